@@ -25,8 +25,14 @@ Two of them had had no model before, and four other steps lost theirs.
 
 **Options.** Following the id wherever it goes would send steps to the wrong servers when an operator puts two swapped ids right.
 
-**Limits.** Models that only exchange names are not followed (`test_a_step_follows_its_model_when_two_exchange_their_names` is expected to fail). Nor is one whose name goes while it takes a retired model's: its steps get what a removal leaves them.
-If the step's own model is in the file under no name, its name means the file's model. That is how a model is upgraded in place,
-and `test_a_step_whose_model_is_gone_does_not_run_on_one_that_it_had_ruled_out` is expected to fail.
-So until a machine is reloaded, a name there means its old model, also for a job that a reloaded machine accepted. Making that job wait
-would strand jobs when the reload is undone, which gives the same two lists.
+**What that left.** Models that only exchanged names were not followed, and a step whose model was gone ran on the next one of its name. Both were expected failures of 0.5.0.
+A file cannot say which model a name used to mean.
+
+**The final fix.** [Committed settings](committed-settings.md) give each model a permanent id when it is committed (`settings/model_identity.py`). A step is stored with those ids,
+and may use only the ones that were within its bounds. `routing/removals.py` and most of the tests named above went with that. Two swapped ids that are put right look
+like nothing that is known, since the ids and the servers disagree, so both models get new ids and their steps wait. A step of 0.5.0 has no permanent ids, and runs only where neither
+the name nor the id was ruled out.
+
+`test_a_step_follows_its_model_when_two_exchange_their_names` and `test_a_step_whose_model_is_gone_does_not_run_on_one_that_it_had_ruled_out` now pass.
+
+**Cost.** A step with a bound no longer moves to a model that was added after it was accepted. If its own are all removed, it waits five minutes and fails.

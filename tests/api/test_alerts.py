@@ -4,7 +4,7 @@ import pytest
 from support.scripted_api import SERVERS, report
 
 from keelhaul.api.service import ClusterHealth, NodeState
-from keelhaul.config.schema import Config, Key, Model
+from keelhaul.config.schema import Config, Model
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.counters import Counters, Histogram
@@ -68,8 +68,9 @@ def recorded(seconds, config_at):
     return recorder.report(seconds)
 
 
-def with_servers(count, **fields):
-    return Config((), (Model("m", tuple(f"http://{n}" for n in range(count)), **fields),))
+def with_servers(count, servers_file="/servers"):
+    found = tuple(f"http://{n}" for n in range(count))
+    return Config((), (Model("m", found, servers_file=servers_file),))
 
 
 async def named_as_differing(api, seconds, **configs_at):
@@ -81,7 +82,7 @@ async def named_as_differing(api, seconds, **configs_at):
 
 
 @pytest.mark.parametrize(("age_s", "named"), [(9, []), (11, ["Node c is"])])
-async def test_settings_may_differ_for_ten_seconds(api, age_s, named):
+async def test_discovered_servers_may_differ_for_ten_seconds(api, age_s, named):
     def reloaded(second):
         return with_servers(1 + (second >= 100))
 
@@ -98,15 +99,13 @@ async def test_a_stale_node_is_named_while_the_servers_keep_changing(api, second
 
     sound = {"b": scaled(0), "c": scaled(3, servers_file="/elsewhere/servers")}
     assert await named_as_differing(api, seconds, a=scaled(4), **sound) == []
-    for stale in lambda _: with_servers(1), scaled(0, slots=7):
-        assert await named_as_differing(api, seconds, a=stale, **sound) == ["Node a is"]
+    stale = {"a": lambda _: with_servers(1)}
+    assert await named_as_differing(api, seconds, **stale, **sound) == ["Node a is"]
 
 
-def test_vitals_cover_a_minute_and_the_order_of_keys_means_nothing():
-    keys = Key("a"), Key("b")
-    vitals = recorded(200, lambda second: Config((), (), keys=keys[:: 1 if second < 195 else -1]))
+def test_vitals_cover_a_minute():
+    vitals = recorded(200, lambda _: with_servers(1))
     assert 60 <= vitals.recent_s == vitals.recent.jobs_accepted <= 66
-    assert len(vitals.settings["keys"]) == 1
 
 
 async def test_servers_are_named_with_their_cause_and_a_changed_model_id(api):

@@ -48,4 +48,5 @@ def test_the_manual_lists_exactly_the_sampling_options():
 def test_the_reference_lists_exactly_the_settings_that_exist(table):
     section = re.search(rf"## `\[+{table.lower()}s?\]+`\n(.*?)\n## ", PAGES[0].read_text(), re.S)
     documented = set(re.findall(r"^\| `(\w+)` \|", section[1], re.MULTILINE))
-    assert documented == {field.name for field in msgspec.structs.fields(getattr(schema, table))}
+    fields = {field.name for field in msgspec.structs.fields(getattr(schema, table))}
+    assert documented == fields - set(schema.NOT_IN_FILES if table == "Model" else ())

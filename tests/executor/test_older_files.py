@@ -1,4 +1,4 @@
-"""A runner whose file is older than its leader's leaves the work to those that can do it."""
+"""A runner whose secrets or servers are out of date leaves the work to those that can do it."""
 
 import pytest
 from msgspec.structs import replace
@@ -7,7 +7,7 @@ from support.scripted_partition import ScriptedPartition, pool
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Failure, Fault
 
-(MODEL,) = (replace(model, api_key="new", extra_sampling=("top_a",)) for model in pool((2, 4)))
+(MODEL,) = (replace(model, api_key="new") for model in pool((2, 4)))
 
 
 def node_and_runner(**older):
@@ -24,18 +24,7 @@ def refuse(partition, executor, seconds, status=401):
         partition.run(0.1)
 
 
-def test_one_that_lacks_an_option_has_no_slots_until_it_is_reloaded():
-    partition, node, runner = node_and_runner(extra_sampling=())
-    partition.run(3)
-    assert runner.assignment.hold.slots, "a reload that is only a little late moves nothing"
-    partition.run(5)
-    assert node.assignment.hold.slots and not runner.assignment.hold.slots
-    runner.configure(partition.now, [MODEL])
-    partition.run(2)
-    assert runner.assignment.hold.slots
-
-
-@pytest.mark.parametrize("older", [{"api_key": "old"}, {"model": "old"}])
+@pytest.mark.parametrize("older", [{"api_key": "old"}, {"queries": {"m0-0": "m0-0?key=old"}}])
 def test_one_that_the_servers_refuse_has_no_slots_until_it_is_reloaded(older):
     partition, node, runner = node_and_runner(**older)
     job = partition.submit()

@@ -48,15 +48,20 @@ def test_servers_that_fail_or_die_are_named(tmp_path):
         assert all(server in warnings(url) for server in (*large.servers, small.servers[0]))
 
 
-def test_a_node_that_missed_a_reload_is_named_and_so_are_refusals_in_a_minority(tmp_path):
+def test_a_node_whose_file_is_stale_is_named_and_so_are_refusals_in_a_minority(tmp_path):
     with running_cluster(tmp_path, settings=SETTINGS) as (cluster, _):
         url = cluster.url("n1")
-        write_config(cluster.config_path, replace(cluster.config, keys=KEYS[:1]))
+        current = replace(cluster.config, keys=KEYS[:1])
+        cluster.stop("n3")
+        shared, cluster.config_path = cluster.config_path, tmp_path / "n3.toml"
+        write_config(cluster.config_path, cluster.config)
+        cluster.start("n3")
+        write_config(shared, current)
         cluster.reload("n1", "n2")
-        eventually(lambda: alerted(url, "keys_differ") == {"n3"})
-        assert "Node n3 is running with other keys than n1, n2" in warnings(cluster.url("n3"))
-        cluster.reload("n3")
-        eventually(lambda: not alerted(url, "keys_differ"))
+        eventually(lambda: alerted(url, "file_differs") == {"n3"})
+        assert "The file of n3 differs" in warnings(cluster.url("n3"))
+        write_config(cluster.config_path, current)
+        eventually(lambda: not alerted(url, "file_differs"))
 
         cluster.kill("n2", "n3")
         eventually(lambda: fetch(f"{url}/readyz")[0] == 503)

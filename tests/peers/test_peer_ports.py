@@ -193,8 +193,9 @@ def test_a_runner_with_no_secret_is_cut_off_once_a_reload_gives_the_nodes_one(tm
         m.wait_ready("stranger")
         m.file(NODES, cluster=WITH_SECRET, keys=(Key("acme-token", "acme"),))
         m.reload(*NODES)
-        assert within(10, lambda: m.call("stranger", "/v1/ended")[0] == 503)
         m.token = "acme-token"
+        assert within(10, lambda: m.call("stranger", "/v1/ended")[0] == 503)
         job_id = m.completed("n1", 1)["job-0"]["id"]
-        m.token = None
         assert m.call("stranger", f"/v1/jobs/{job_id}")[0] == 503
+        m.token = None
+        assert m.call("stranger", f"/v1/jobs/{job_id}")[0] in (401, 503)

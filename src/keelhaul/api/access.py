@@ -1,43 +1,48 @@
 """Who is asking: keys, tenants, and the guard that stands in for keys on loopback."""
 
 import functools
-import hashlib
 import re
 
 from aiohttp import web
 
+from keelhaul.api.service import SettingsAccess
 from keelhaul.config.rules import is_loopback
-from keelhaul.config.schema import Key
 from keelhaul.jobs.problem import Problem
+from keelhaul.settings.keys import Keyring
 
+_STATUS_PATHS = ("/v1/status", "/v1/cluster", "/metrics")
 _AUTHORITY = re.compile(r"(?:\[([0-9a-f:.]+)\]|([0-9a-z.]+))(?::[0-9]+)?")
 
 
-class Keyring:
-    """Finds a key by its token's digest, so the time taken says nothing about any token."""
-
-    def __init__(self) -> None:
-        self._keys: tuple[Key, ...] = ()
-        self._by_digest: dict[bytes, Key] = {}
-
-    def tenant_of(self, request: web.BaseRequest, keys: tuple[Key, ...]) -> str | None:
-        """The caller's tenant, or None for an operator. Without keys, everyone is one."""
-        if not keys:
-            return None
-        if keys is not self._keys:
-            self._keys = keys
-            self._by_digest = {_digest(key.token): key for key in keys}
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() != "bearer":
-            raise Problem(401, "unauthorized", 'Send a key as "Authorization: Bearer TOKEN".')
-        key = self._by_digest.get(_digest(token.strip()))
-        if key is None:
-            raise Problem(401, "unauthorized", "The key in the Authorization header is not known.")
-        return key.tenant
+def tenant_of(request: web.BaseRequest, keyring: Keyring) -> str | None:
+    """The caller's tenant, or None for an operator. Without keys, everyone is one."""
+    if not keyring:
+        return None
+    if (key := keyring.find(_token(request))) is None:
+        raise Problem(401, "unauthorized", "The key in the Authorization header is not known.")
+    return key.tenant
 
 
-def _digest(token: str) -> bytes:
-    return hashlib.sha256(token.encode(errors="surrogateescape")).digest()
+async def confirm_keys(request: web.BaseRequest, settings: SettingsAccess) -> None:
+    """For when the settings are not known to be current, so that any key may have been removed."""
+    if settings.keyring:
+        _token(request)
+    if request.path not in _STATUS_PATHS:
+        await settings.confirm()
+    elif settings.keyring:
+        # An operator needs the status most when the majority is gone.
+        await settings.seek_majority()
+        if tenant_of(request, settings.keyring) is not None:
+            await settings.confirm()
+    if not settings.keyring:
+        guard_keyless(request)
+
+
+def _token(request: web.BaseRequest) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise Problem(401, "unauthorized", 'Send a key as "Authorization: Bearer TOKEN".')
+    return token.strip()
 
 
 def acting_for(own: str | None, named: str | None) -> str | None:

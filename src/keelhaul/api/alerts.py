@@ -36,7 +36,7 @@ def find_alerts(
     found = [
         *_about_majority(status),
         *_about_nodes(status.nodes),
-        *_about_settings(reports),
+        *_about_discovery(reports),
         *_about_disks(status.nodes, reports),
         *_about_refusals(status.recent),
         *_about_jobs(status.recent),
@@ -88,24 +88,25 @@ def _about_nodes(nodes: list[NodeStatus]) -> Iterator[Alert]:
         yield Alert(kind, "ticket", message, tuple(names))
 
 
-def _about_settings(reports: Sequence[WorkerReport]) -> Iterator[Alert]:
+def _about_discovery(reports: Sequence[WorkerReport]) -> Iterator[Alert]:
     """Two processes have differed throughout if their recent versions have none in common."""
-    sections = defaultdict[str, defaultdict[frozenset[bytes], set[str]]](lambda: defaultdict(set))
+    nodes = defaultdict[frozenset[bytes], set[str]](set)
     for report in reports:
-        for section, digests in report.vitals.settings.items():
-            sections[section][digests].add(report.node)
-    for section, nodes in sections.items():
-        agreeing = {
-            digests: sorted({name for other in nodes if other & digests for name in nodes[other]})
-            for digests in nodes
-        }
-        common, usual = min(agreeing.items(), key=lambda pair: (-len(pair[1]), pair[1]))
-        if odd := sorted({name for other in nodes if not other & common for name in nodes[other]}):
-            message = (
-                f"{_subject('Node', odd)} running with other {section} than {_listed(usual)}. "
-                "Give every node the same file, and reload them all."
-            )
-            yield Alert(f"{section}_differ", "page", message, tuple(odd))
+        if report.vitals.discovered:
+            nodes[report.vitals.discovered].add(report.node)
+    agreeing = {
+        digests: sorted({name for other in nodes if other & digests for name in nodes[other]})
+        for digests in nodes
+    }
+    if len(agreeing) < 2:
+        return
+    common, usual = min(agreeing.items(), key=lambda pair: (-len(pair[1]), pair[1]))
+    if odd := sorted({name for other in nodes if not other & common for name in nodes[other]}):
+        message = (
+            f"{_subject('Node', odd)} running with other servers than {_listed(usual)}. "
+            "Make `servers_file` or `servers_dns` give the same on every machine."
+        )
+        yield Alert("servers_differ", "page", message, tuple(odd))
 
 
 def _about_disks(nodes: list[NodeStatus], reports: Sequence[WorkerReport]) -> Iterator[Alert]:
@@ -194,7 +195,7 @@ def _about_servers(model: Model, servers: list[ServerLoad]) -> Iterator[Alert]:
         urls = [server.url for server in servers if server.changed_id == (old, new)]
         message = (
             f"Servers of model {model.name} answered as {old!r} and now answer as {new!r}: "
-            f"{_listed(urls)}. If that is intended, reload the nodes."
+            f"{_listed(urls)}. If that is intended, reload a node or run `keelhaul apply`."
         )
         yield Alert("model_id_changed", "ticket", message, tuple(urls))
 

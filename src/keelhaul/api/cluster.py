@@ -30,7 +30,8 @@ async def ready(call: Call) -> web.Response:
 
 async def members(call: Call) -> web.Response:
     health = await call.service.health()
-    return replies.json(Members(health.nodes, [Runner(api) for api in health.runners]))
+    runners, settings = [Runner(api) for api in health.runners], call.service.settings.committed
+    return replies.json(Members(health.nodes, runners, settings.version if settings else 0))
 
 
 async def pool(call: Call) -> web.Response:

@@ -109,7 +109,7 @@ async def _send_drafts(call: Call, response: web.StreamResponse, writing: asynci
     with watching(call, call.id) as watcher:
         while True:
             draft = await watcher.next()
-            call.check_key()
+            await call.confirm_key()
             draft.source = 0
             data = msgspec.json.encode(draft)
             async with writing:

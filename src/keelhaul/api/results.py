@@ -47,7 +47,7 @@ async def ended(call: Call) -> web.Response:
                 await asyncio.sleep(0)
             if now() < began + wait_s:
                 await call.pace_next_look("feed waits")
-    call.check_key()
+    await call.confirm_key()
     shown = [msgspec.Raw(call.shown(job).json) for job in jobs]
     cursor += "" if is_at_end else _BEHIND
     return replies.json({"jobs": shown, "cursor": cursor, "more": not is_at_end})

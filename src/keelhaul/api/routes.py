@@ -16,6 +16,7 @@ from keelhaul.api import (
     metrics,
     replies,
     results,
+    settings,
     tags,
 )
 from keelhaul.api.call import Call
@@ -25,7 +26,7 @@ from keelhaul.api.openapi import describe
 from keelhaul.api.responses_reply import Response
 from keelhaul.api.responses_request import ResponsesRequest
 from keelhaul.api.route import Route
-from keelhaul.api.service import MembershipChange, Upgrade, WantedNodes
+from keelhaul.api.service import MembershipChange, Upgrade, WantedNodes, WantedSettings
 from keelhaul.api.shapes import (
     ClusterStatus,
     EndedPage,
@@ -41,6 +42,7 @@ from keelhaul.api.shapes import (
     Pool,
     Report,
     ReportQuery,
+    SettingsVersion,
     TagOutcome,
     TagQuery,
 )
@@ -106,6 +108,10 @@ ROUTES = (
           body=WantedNodes, reply=MembershipChange, refusals=(409, 504)),
     Route("POST", "/v1/cluster/finalize", membership.finalize, "operator", "End an upgrade",
           reply=Upgrade, refusals=(409, 504)),
+    Route("GET", "/v1/settings", settings.read, "operator", "The settings' version and salt",
+          reply=SettingsVersion),
+    Route("PUT", "/v1/settings", settings.apply, "operator", "Replace the settings",
+          body=WantedSettings, reply=SettingsVersion, refusals=(409, 504)),
     Route("GET", "/v1/status", cluster.status, "operator", "Nodes, models, servers and warnings",
           reply=ClusterStatus),
     Route("GET", "/metrics", metrics.scrape, "operator", "This node's Prometheus metrics",

@@ -115,12 +115,12 @@ class ApiServer:
         return Connection(self._server, self.shared.capacity.connections, self._dispatcher.refuse)
 
     async def _watch_keys(self) -> None:
-        """End each wait, stream and chat whose key a reload has removed."""
-        keys = self._service.config.keys
+        """End each wait, stream and chat whose key has been removed."""
+        keys = self._service.settings.keyring
         while True:
             await asyncio.sleep(_KEY_CHECK_S)
-            if keys != self._service.config.keys:
-                keys = self._service.config.keys
+            if keys is not self._service.settings.keyring:
+                keys = self._service.settings.keyring
                 for call in self.shared.waiting:
                     try:
                         call.check_key()

@@ -118,7 +118,8 @@ class Listings:
         return server
 
     async def _ask(self, url: str, server: _Server, model: Model) -> bool:
-        began_at, target = self._pool.loop.time(), route("GET", url, "/models", model.api_key)
+        began_at = self._pool.loop.time()
+        target = route("GET", model.address(url), "/models", model.api_key)
         try:
             status, body = await fetch(self._pool, target, None, TIMEOUT_S)
             # Any refusal is a sign of life: a key may be good for chats and not for this list.

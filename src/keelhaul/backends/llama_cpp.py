@@ -78,7 +78,8 @@ class OwnApi:
 
     # By default it is the router that decides when to give up.
     def __init__(self, pool: ConnectionPool, url: str, model: Model, timeout_s: float = 600.0):
-        self._pool, self._url, self._model, self._timeout_s = pool, url, model, timeout_s
+        self._pool, self._model, self._timeout_s = pool, model, timeout_s
+        self._url = model.address(url)
         self._name = model.model or model.name
 
     async def count(self, chat: bytes) -> int:

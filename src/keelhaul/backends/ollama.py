@@ -48,7 +48,7 @@ async def loaded_context(pool: ConnectionPool, server: str, model: Model) -> int
 
     Old versions and some proxies do not report it.
     """
-    target = own_route("GET", server, "/api/ps", model.api_key)
+    target = own_route("GET", model.address(server), "/api/ps", model.api_key)
     try:
         _, body = await fetch(pool, target, None, _LISTING_TIMEOUT_S)
         listing = msgspec.json.decode(body, type=_Listing)
@@ -96,7 +96,8 @@ async def _had_room(pool: ConnectionPool, stream: Stream, read: int, written: in
 
 
 async def _count(pool: ConnectionPool, stream: Stream, filler_tokens: int) -> int:
-    target = route("POST", stream.attempt.server, "/chat/completions", stream.model.api_key)
+    server = stream.model.address(stream.attempt.server)
+    target = route("POST", server, "/chat/completions", stream.model.api_key)
     request = counting_body(stream.prompt, stream.model, stream.dialect, filler_tokens)
     try:
         status, body = await fetch(pool, target, request, _COUNTING_TIMEOUT_S)

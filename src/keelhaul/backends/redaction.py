@@ -75,7 +75,7 @@ def _hidden(token: str) -> str:
 
 def _private_parts(model: Model) -> tuple[set[str], set[str]]:
     secrets, addresses = {(model.api_key or "").lower()}, {"localhost"}
-    for url in map(urlsplit, model.servers):
+    for url in map(urlsplit, map(model.address, model.servers)):
         secrets.update(value.lower() for _, value in parse_qsl(url.query))
         addresses.update((str(url.port), (url.hostname or "").partition(".")[0]))
     return secrets - {""}, addresses

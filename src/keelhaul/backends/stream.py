@@ -73,7 +73,7 @@ class Stream(Exchange):
         self._has_turn_coming = False
         self._on_outcome = on_outcome
         self._sent_at = pool.loop.time()
-        chat = route("POST", attempt.server, "/chat/completions", model.api_key)
+        chat = route("POST", model.address(attempt.server), "/chat/completions", model.api_key)
         self._asks_to_close = batching.pays(model.name, attempt.server, secure=chat.origin.secure)
         request = chat.request(
             chat_body(prompt, model, dialect),

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from keelhaul.cli._process import foreground, worker_option, workers_option
+from keelhaul.cli._process import foreground, watch_option, worker_option, workers_option
 
 
 @click.command("node")
@@ -31,6 +31,7 @@ from keelhaul.cli._process import foreground, worker_option, workers_option
     help="Trust this intact disk as current, for this start. If it is not, jobs can be lost. "
     "Older copies of it must never be started again.",
 )
+@watch_option
 @worker_option
 @workers_option
 def command(
@@ -39,6 +40,7 @@ def command(
     data: Path,
     new_cluster: bool,
     vouch: bool,
+    watch_config: bool,
     worker: int,
     workers: int | None,
 ) -> None:
@@ -57,6 +59,7 @@ def command(
                 data,
                 new_cluster=new_cluster,
                 vouch=vouch,
+                watch_config=watch_config,
                 worker=worker,
                 workers=workers,
             ).run()

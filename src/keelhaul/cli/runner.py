@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from keelhaul.cli._process import foreground, worker_option, workers_option
+from keelhaul.cli._process import foreground, watch_option, worker_option, workers_option
 
 
 @click.command("runner")
@@ -16,9 +16,12 @@ from keelhaul.cli._process import foreground, worker_option, workers_option
     metavar="HOST:PORT",
     help="This machine's address among the nodes. Its host stands in for a wildcard in --api.",
 )
+@watch_option
 @worker_option
 @workers_option
-def command(config: Path, api: str, peer: str, worker: int, workers: int | None) -> None:
+def command(
+    config: Path, api: str, peer: str, watch_config: bool, worker: int, workers: int | None
+) -> None:
     """Add capacity to a running cluster.
 
     A runner answers the API and runs jobs, but is not in the file, stores nothing and has no vote.
@@ -27,4 +30,4 @@ def command(config: Path, api: str, peer: str, worker: int, workers: int | None)
     with foreground():
         from keelhaul.runtime.runner_process import RunnerProcess
 
-        RunnerProcess(config, api, peer, worker, workers).run()
+        RunnerProcess(config, api, peer, worker, workers, watch_config=watch_config).run()

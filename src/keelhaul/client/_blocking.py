@@ -78,6 +78,7 @@ class Client:
     status = _blocking(AsyncClient.status)
     reconfigure = _blocking(AsyncClient.reconfigure)
     finalize = _blocking(AsyncClient.finalize)
+    apply = _blocking(AsyncClient.apply)
     nodes_change = _blocking(AsyncClient.nodes_change)
 
     def add_urls(self, urls: Iterable[str]) -> None:

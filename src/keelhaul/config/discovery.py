@@ -64,7 +64,7 @@ class Discovery:
 
     def apply(self, config: Config) -> Config:
         """`config` with the servers that were found. Each goes to the first model that has it."""
-        taken = {url.rstrip("/") for model in config.models for url in model.servers}
+        taken = {m.address(url).rstrip("/") for m in config.models for url in m.servers}
         models = []
         for model in config.models:
             found = []

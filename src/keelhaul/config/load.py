@@ -14,7 +14,7 @@ from msgspec.inspect import LiteralType, StructType, Type, UnionType, VarTupleTy
 from keelhaul.config.error import ConfigError
 from keelhaul.config.paths import anchored
 from keelhaul.config.rules import check_rules
-from keelhaul.config.schema import Config
+from keelhaul.config.schema import NOT_IN_FILES, Config, Model
 
 __all__ = ["ConfigError", "load_config"]
 
@@ -28,16 +28,21 @@ _TOML_WORDS = {
 }
 
 
-def load_config(path: Path) -> Config:
-    """Read and check the file. Secrets come back resolved and paths absolute."""
+def load_config(path: Path, named: list[str] | None = None) -> Config:
+    """Read and check the file. Secrets come back resolved and paths absolute.
+
+    The paths of the secrets and certificates that it names are added to `named`.
+    """
+    named = [] if named is None else named
     folder = anchored(path).parent
     try:
         document = _parse(_read_text(path))
         _refuse_wide_numbers(document, "")
         _refuse_unknown_names(document, type_info(Config), "")
         _convert(document)  # so that the next two steps can rely on the shapes
-        _resolve_secrets(document, folder)
+        _resolve_secrets(document, folder, named)
         _resolve_paths(document, folder)
+        named += document.get("tls", {}).values()
         config = _convert(document)
         check_rules(config)
     except ConfigError as error:
@@ -115,12 +120,17 @@ def _refuse_unknown_names(value: object, kind: Type, key: str) -> None:
         choices = ", ".join(f'"{choice}"' for choice in kind.values)
         raise ConfigError(f"{key}: must be one of {choices}")
     elif isinstance(kind, StructType) and isinstance(value, dict):
-        known = {field.name: field.type for field in kind.fields}
+        known = _keys_of(kind)
         for name, item in value.items():
             inner = f"{key}.{name}" if key else name
             if name not in known:
                 raise ConfigError(f"{inner}: unknown key; {_suggestion(name, list(known))}")
             _refuse_unknown_names(item, known[name], inner)
+
+
+def _keys_of(kind: StructType) -> dict[str, Type]:
+    hidden = NOT_IN_FILES if kind.cls is Model else ()
+    return {field.name: field.type for field in kind.fields if field.name not in hidden}
 
 
 def _suggestion(name: str, known: list[str]) -> str:
@@ -142,11 +152,11 @@ def _keys_by_heading() -> dict[str, set[str]]:
         if isinstance(kind, VarTupleType):
             kind, heading = kind.item_type, f"[{heading}]"
         if isinstance(kind, StructType):
-            headings[heading] = {inner.name for inner in kind.fields}
+            headings[heading] = set(_keys_of(kind))
     return headings
 
 
-def _resolve_secrets(document: dict[str, Any], folder: Path) -> None:
+def _resolve_secrets(document: dict[str, Any], folder: Path, named: list[str]) -> None:
     places = [
         (document.get("cluster", {}), "cluster", "secret"),
         *[(key, f"keys[{i}]", "token") for i, key in enumerate(document.get("keys", ()))],
@@ -157,14 +167,14 @@ def _resolve_secrets(document: dict[str, Any], folder: Path) -> None:
             try:
                 written = table[name]
                 if isinstance(written, list):
-                    table[name] = [_secret(one, folder) for one in written]
+                    table[name] = [_secret(one, folder, named) for one in written]
                 else:
-                    table[name] = _secret(written, folder)
+                    table[name] = _secret(written, folder, named)
             except ConfigError as error:
                 raise ConfigError(f"{table_key}.{name}: {error}") from None
 
 
-def _secret(written: str, folder: Path) -> str:
+def _secret(written: str, folder: Path, named: list[str]) -> str:
     """Resolves `env:` and `file:`. A file is read at each reload, which lets keys rotate."""
     if written.startswith("env:"):
         variable = written.removeprefix("env:").strip()
@@ -173,7 +183,7 @@ def _secret(written: str, folder: Path) -> str:
             raise ConfigError(f"{source} is not set")
         value = os.environ[variable]
     elif written.startswith("file:"):
-        source = _path(written.removeprefix("file:").strip(), folder)
+        named.append(source := _path(written.removeprefix("file:").strip(), folder))
         try:
             value = _read_text(Path(source))
         except ConfigError as error:

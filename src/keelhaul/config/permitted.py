@@ -3,13 +3,13 @@
 from collections.abc import Sequence
 
 from keelhaul.config.schema import Model
-from keelhaul.jobs.request import ModelList, StepRequest
+from keelhaul.jobs.request import JobRequest, ModelList, StepRequest
 from keelhaul.jobs.sampling import RESERVED_OPTIONS, extra_options
 from keelhaul.jobs.steps import Objection
 
 
 def model_list(models: Sequence[Model]) -> ModelList:
-    return tuple((model.name, model.model or model.name) for model in models)
+    return tuple((model.name, model.id or model.asked_for) for model in models)
 
 
 def models_named_by(steps: Sequence[StepRequest], models: Sequence[Model]) -> ModelList:
@@ -17,21 +17,21 @@ def models_named_by(steps: Sequence[StepRequest], models: Sequence[Model]) -> Mo
     return model_list(models) if any(step.is_bounded for step in steps) else ()
 
 
-def permitted_ranks(step: StepRequest, models: Sequence[Model]) -> list[int]:
-    """Positions in `models`, which are weakest first.
+def accepted_with(request: JobRequest, index: int) -> ModelList:
+    """The models at the time of the submit or append that brought this step, if it has bounds."""
+    return next((then for first, then in reversed(request.model_lists) if first <= index), ())
 
-    These may not be the models that the step was accepted with, after a reload or on a machine that
-    missed one. A bound that they lack leaves none, since nothing says where it lies among them.
+
+def permitted_ranks(step: StepRequest, models: Sequence[Model], then: ModelList = ()) -> list[int]:
+    """Positions in `models`, which are weakest first. The step was accepted with those of `then`.
+
+    A step from before 0.5.0 has none, so its bounds can only mean what they do now.
     """
-    ranks = {model.name: rank for rank, model in enumerate(models)}
-    lowest = 0 if step.min_model is None else ranks.get(step.min_model, len(models))
-    highest = len(models) - 1 if step.max_model is None else ranks.get(step.max_model, -1)
+    ranks = _within_bounds(step, models, then or model_list(models))
     # A step of disk format 1 may hold reserved options. They are not sent, as they were not then.
     extras = [option for option in extra_options(step.sampling) if option not in RESERVED_OPTIONS]
     return [
-        rank
-        for rank in range(lowest, highest + 1)
-        if all(option in models[rank].extra_sampling for option in extras)
+        rank for rank in ranks if all(option in models[rank].extra_sampling for option in extras)
     ]
 
 
@@ -55,3 +55,27 @@ def step_objection(step: StepRequest, models: Sequence[Model]) -> Objection | No
         cause = f"uses {', '.join(extras)}, which none of the step's models takes in full"
         return Objection("sampling", cause)
     return None
+
+
+def _within_bounds(step: StepRequest, models: Sequence[Model], then: ModelList) -> Sequence[int]:
+    if not step.is_bounded:
+        return range(len(models))
+    places = {name: place for place, (name, _) in enumerate(then)}
+    lowest = 0 if step.min_model is None else places.get(step.min_model, len(then))
+    highest = len(then) if step.max_model is None else places.get(step.max_model, -1)
+    allowed = dict(then[lowest : highest + 1])
+    if any(isinstance(its_id, int) for its_id in allowed.values()):
+        return [rank for rank, model in enumerate(models) if model.id in allowed.values()]
+    others = {name: asked_for for name, asked_for in then if name not in allowed}
+    asked_now = {model.asked_for for model in models}
+
+    def was_allowed(model: Model) -> bool:
+        """0.5.0 stored no permanent ids, so neither the name nor the id may be another's."""
+        if allowed.get(model.name) == model.asked_for:
+            return True
+        if model.name in others or model.asked_for in others.values():
+            return False
+        is_upgrade = model.name in allowed and allowed[model.name] not in asked_now
+        return is_upgrade or model.asked_for in allowed.values()
+
+    return [rank for rank, model in enumerate(models) if was_allowed(model)]

@@ -70,6 +70,24 @@ class Model(Section, frozen=True):
     # More servers: a file with a URL on each line, and a URL whose host has an address for each.
     servers_file: str | None = None
     servers_dns: str | None = None
+    # No file has these three. The cluster gives the id, which stays through any renaming.
+    id: int = 0
+    # The whole URL of each server that has a query. Only this machine knows it.
+    queries: dict[str, str] = {}
+    # The servers for which this machine's file lacks a key or a query.
+    locked: frozenset[str] = frozenset()
+
+    @property
+    def asked_for(self) -> str:
+        """What its servers are asked for as `model`."""
+        return self.model or self.name
+
+    def address(self, server: str) -> str:
+        """Where requests to one of its servers go."""
+        return self.queries.get(server, server)
+
+
+NOT_IN_FILES = ("id", "queries", "locked")
 
 
 class Workflow(Section, frozen=True):

@@ -21,16 +21,15 @@ _ONE_JOB_S = 30.0
 
 class Reach:
     def __init__(self) -> None:
-        # Since when each has been missing from that model in this machine's file.
+        # Since when each has been missing from that model here: it was not discovered, or its
+        # secret is not in this machine's file.
         self.unlisted: dict[str, float] = {}
         # Since when each has been down here, though another executor reached it.
         self.cut_off: dict[str, float] = {}
         self._pool = Pool({})
-        # A digest of what servers judge this machine by: its keys and model ids.
+        # A digest of what servers judge this machine by: its keys and queries.
         self.access = b""
-        # By model: since when this machine's file has lacked one of its options, and since when its
-        # servers have only denied this machine.
-        self._short_of_options: dict[str, float] = {}
+        # By model: since when its servers have only denied this machine.
         self._denied: dict[str, float] = {}
         # By model: the one job that may account for all of those denials.
         self._denied_job: dict[str, bytes | None] = {}
@@ -48,13 +47,7 @@ class Reach:
             for url in urls
             if url not in own.get(name, ())
         }
-        options = {model.name: set(model.extra_sampling) for model in models}
-        self._short_of_options = {
-            name: self._short_of_options.get(name, since)
-            for name, wanted in self._pool.extra_sampling.items()
-            if not options.get(name, set()).issuperset(wanted)
-        }
-        named = repr([(model.api_key, model.model) for model in models]).encode()
+        named = repr([(model.api_key, model.queries) for model in models]).encode()
         if self.access != (access := hashlib.sha256(named).digest()[:8]):
             self.access, self._denied = access, {}
 
@@ -92,6 +85,5 @@ class Reach:
         lasting = self.lasting(now)
         return sum(
             len(lasting.intersection(urls)) > _MOST_LACKED * len(urls)
-            or now - self._short_of_options.get(name, now) > _LASTING_S
-            for name, urls in self._pool.servers.items()
+            for urls in self._pool.servers.values()
         )

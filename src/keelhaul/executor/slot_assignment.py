@@ -46,6 +46,8 @@ class SlotAssignment:
         self._random = random
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
+        if not any(model.servers for model in self.models):
+            self._began_at, self._surveyed_at = now, -math.inf
         self.models = models
         self.reach.compare(now, models)
         self.lacks_models = self.reach.lacked_models(now)

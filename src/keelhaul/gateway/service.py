@@ -17,6 +17,7 @@ from keelhaul.api.service import (
     ClusterHealth,
     MembershipChange,
     NodeState,
+    SettingsAccess,
     Upgrade,
     WantedNodes,
     WorkerReport,
@@ -55,9 +56,12 @@ _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
 class NodeService(Generic[_Worker]):
-    def __init__(self, name: str, config: Config, *, is_runner: bool) -> None:
+    def __init__(
+        self, name: str, config: Config, settings: SettingsAccess, *, is_runner: bool
+    ) -> None:
         self.name = name
         self.config = config
+        self.settings = settings
         self.counters = Counters()
         self._is_runner = is_runner
         # These are set one after the other as the node starts.
@@ -267,14 +271,14 @@ class NodeService(Generic[_Worker]):
             ):
                 if isinstance(answer, Problem):
                     silent = "One of this node's workers is starting or does not answer."
-                    cause = self._starting() if self._is_runner else silent
+                    cause = self.starting() if self._is_runner else silent
                 else:
                     cause = cause or answer[0]
                     views.append(answer[1])
                     runners.update(answer[2])
         if not views:
             unheard = [self._before_start(node.name) for node in self.config.nodes]
-            return ClusterHealth(self._starting(), unheard, [])
+            return ClusterHealth(self.starting(), unheard, [])
         # During a change of membership the partitions' lists differ, and the first one's is newest.
         nodes = [
             min(
@@ -285,11 +289,11 @@ class NodeService(Generic[_Worker]):
         ]
         order = {node.name: place for place, node in enumerate(self.config.nodes)}
         nodes.sort(key=lambda node: order.get(node.name, len(order)))
-        return ClusterHealth(cause, nodes, sorted(runners))
+        return ClusterHealth(cause or self.settings.trouble() or None, nodes, sorted(runners))
 
     def _before_start(self, name: str) -> NodeState:
         if name == self.name:
-            return NodeState(name, "recovering", self._starting())
+            return NodeState(name, "recovering", self.starting())
         heard = self.waiting is not None and name in self.waiting.introductions.heard
         return NodeState(name, "recovering" if heard else "down")
 
@@ -297,7 +301,7 @@ class NodeService(Generic[_Worker]):
     def _draft_turns(self) -> Turns:
         return Turns(self._started().load)
 
-    def _starting(self) -> str:
+    def starting(self) -> str:
         if self._is_runner:
             return "This runner reaches no node of its cluster."
         waiting_for = self.waiting.waiting_for if self.waiting else "its disk"
@@ -305,7 +309,7 @@ class NodeService(Generic[_Worker]):
 
     def _started(self) -> Host:
         if self.worker is None:
-            raise unavailable(self._starting())
+            raise unavailable(self.starting())
         # Every request passes here, and a flood of them makes for long turns of the loop.
         self.worker.stir(asyncio.get_running_loop().time())
         return self.worker

@@ -20,6 +20,7 @@ from keelhaul.jobs.records import (
     Accepted,
     Appended,
     Deleted,
+    Document,
     Entry,
     Expired,
     Failed,
@@ -48,6 +49,7 @@ class LedgerImage(msgspec.Struct, array_like=True):
     last_ended_s: float
     last_expiry: Expired = Expired(-1.0)
     last_created_at: float = 0.0
+    documents: dict[str, Document] = {}
 
 
 class History(list[Entry]):
@@ -111,6 +113,7 @@ class Ledger:
         self.last_expiry = image.last_expiry
         # The latest of any job. Jobs may be committed in another order than they were created.
         self.last_created_at = image.last_created_at
+        self.documents = dict(image.documents)
 
     def apply(self, index: int, entry: Entry) -> None:
         """The first record to decide something wins, and any later rival changes nothing."""
@@ -148,6 +151,10 @@ class Ledger:
         elif isinstance(record, Expired):
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
+        elif isinstance(record, Document):
+            last = self.documents.get(record.name)
+            if record.revision == (last.revision if last else 0) + 1:
+                self.documents[record.name] = record
 
     def new_entry(
         self, term: int, time_s: float, record: Record | None, summary: Summary | None = None
@@ -188,7 +195,7 @@ class Ledger:
         live = {key_hash: list(history) for key_hash, history in self.live.items()}
         rows, after = self.rows_since(archived), max(archived, self.rows_after)
         times = self.expired_through_s, self.last_ended_s, self.last_expiry, self.last_created_at
-        return LedgerImage(live, rows, after, *times)
+        return LedgerImage(live, rows, after, *times, documents=dict(self.documents))
 
     def _end(self, index: int, key_hash: bytes) -> None:
         history = self.live.pop(key_hash)

@@ -176,6 +176,19 @@ class Reconfigured(_Record, frozen=True, tag=15):
     body: bytes
 
 
+class Document(_Record, frozen=True, tag=14):
+    """A new revision of something that the whole cluster shares, such as its settings.
+
+    It counts only if it is the next one. Only the first partition's documents are read.
+    """
+
+    name: str
+    revision: int
+    # Drawn at random, so that a writer can tell its own revision from a rival's.
+    nonce: int
+    body: bytes
+
+
 Record = (
     Accepted
     | StepDone
@@ -186,6 +199,7 @@ Record = (
     | Labelled
     | Expired
     | Reconfigured
+    | Document
 )
 
 _ENTRY_OVERHEAD_BYTES = 64

@@ -29,8 +29,8 @@ Seconds = Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_S)]
 Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
 Preference = Literal["balanced", "speed", "quality"]
 Priority = Literal["normal", "background"]
-# Each configured model's name and the id that it is asked for by, weakest first.
-ModelList = tuple[tuple[str, str], ...]
+# Each model's name and permanent id, weakest first. 0.5.0 stored the id that it is asked for by.
+ModelList = tuple[tuple[str, int | str], ...]
 
 
 class SkipIf(msgspec.Struct, frozen=True, omit_defaults=True):

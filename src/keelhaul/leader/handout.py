@@ -21,7 +21,6 @@ from keelhaul.leader.protocol import (
     fingerprint,
     fingerprints,
 )
-from keelhaul.routing.model_ids import ModelIds
 
 # At most this many jobs are handed out in a tick, so that new jobs and running steps never queue
 # behind the thousands of a fail-over.
@@ -39,12 +38,11 @@ class Handout:
         partitions: int,
         jobs: dict[bytes, LiveJob],
         find: Callable[[bytes], LiveJob | None],
-        model_ids: ModelIds | None,
     ) -> None:
         """A background job is taken out of `jobs` while it waits, and `find` puts it back."""
         self.background = BackgroundQueue()
         self._jobs, self._find = jobs, find
-        self.executors = Executors(partition, partitions, self._take_back_all, model_ids)
+        self.executors = Executors(partition, partitions, self._take_back_all)
         # Offers with no verdict yet, each with when it was made, on the pause-aware clock.
         self.offers: dict[LiveJob, float] = {}
         # The disk's room for outputs, and the size of the last one that did not fit.

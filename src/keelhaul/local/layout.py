@@ -11,7 +11,7 @@ import tomli_w
 from msgspec.structs import replace
 
 from keelhaul.config.addresses import join_address
-from keelhaul.config.schema import Config, Model, Node
+from keelhaul.config.schema import NOT_IN_FILES, Config, Model, Node
 from keelhaul.local.ports import free_ports
 
 PORTS_PER_PEER = 16
@@ -62,5 +62,6 @@ def _without_defaults(value: Any) -> Any:
             field.encode_name: _without_defaults(getattr(value, field.name))
             for field in msgspec.structs.fields(value)
             if getattr(value, field.name) != field.default
+            and not (isinstance(value, Model) and field.name in NOT_IN_FILES)
         }
     return value

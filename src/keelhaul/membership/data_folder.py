@@ -27,8 +27,16 @@ from keelhaul.storage.log import WriteAheadLog
 _log = logging.getLogger(__name__)
 _WORKER = re.compile(r"worker-([0-9]+)(\.damaged-[0-9]+)?")
 _DRAFT = re.compile(r"split-[0-9]+")
+LAST_READ_FILE = "last-read"
 # What an empty folder may hold: what file systems put there, and what a waiting node writes.
-_NO_DATA = {*files.SYSTEM_NAMES, files.LOCK_NAME, "identity", "identity.new", MARK_NAME}
+_NO_DATA = {
+    *files.SYSTEM_NAMES,
+    files.LOCK_NAME,
+    "identity",
+    "identity.new",
+    LAST_READ_FILE,
+    MARK_NAME,
+}
 _NAMES_SHOWN = 3
 # What `keelhaul recover` has found: while it is under way, and then until the node starts.
 RECOVERING_NOTE, RECOVERED_NOTE = "recovering", "recovered"

@@ -377,8 +377,5 @@ class Router(Protocol):
 
     def save(self) -> bytes: ...
 
-    def restore(self, saved: bytes, is_own: bool = False) -> bool:
-        """Resume from `save`, after the first `hold`. False if that cannot be read.
-
-        `is_own` says that this machine saved it, so that models which it lacks now were removed.
-        """
+    def restore(self, saved: bytes) -> bool:
+        """Resume from `save`, after the first `hold`. False if that cannot be read."""

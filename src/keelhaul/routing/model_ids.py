@@ -1,10 +1,9 @@
 """The model id that each server answers with: one table for the whole cluster.
 
-Every process has a copy, which all its routers use. Copies merge in any order, so they are simply
-passed on: between leaders and executors, between a node's partitions, and through the disk.
+Every process has a copy, which all its routers use. It commits what they add, as a document beside
+the settings, and merges in what the others have committed.
 """
 
-import itertools
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
@@ -32,23 +31,23 @@ class _Seen(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
     is_down: bool = False
 
 
-class IdNews(msgspec.Struct, frozen=True, array_like=True):
+class IdTable(msgspec.Struct, frozen=True, array_like=True):
     reloads: int = 0
     servers: list[tuple[_Key, _Seen]] = []
 
 
 class ModelIds:
     def __init__(self) -> None:
-        # Rises with each change to this copy.
-        self.revision = 0
+        # How many changes were made here, as opposed to merged in.
+        self.own_changes = 0
         self._reloads = 0
-        # Each with the revision of its last change, and in that order.
-        self._servers: dict[_Key, tuple[int, _Seen]] = {}
+        # In the order of their last changes.
+        self._servers: dict[_Key, _Seen] = {}
 
     def note_reload(self) -> None:
         """The operator says that servers may have changed, so each one's next id is its name."""
         self._reloads += 1
-        self.revision += 1
+        self.own_changes += 1
 
     def accepts(self, model: Model, url: str, model_id: str, models: Iterable[Model]) -> bool:
         """Notes the id of a reply. False if the server gave another before.
@@ -58,10 +57,14 @@ class ModelIds:
         """
         seen = self._seen(model, url)
         if not seen.first:
-            known = self._servers.get((asked_for(model), url))
-            is_new = known is None or not known[1].accepted
-            if is_new and model_id != asked_for(model) and model_id in map(asked_for, models):
-                self._update(model, url, first=asked_for(model), latest=model_id)
+            known = self._servers.get((model.asked_for, url))
+            is_new = known is None or not known.accepted
+            if (
+                is_new
+                and model_id != model.asked_for
+                and any(model_id == m.asked_for for m in models)
+            ):
+                self._update(model, url, first=model.asked_for, latest=model_id)
                 return False
             self._update(model, url, first=model_id, accepted=model_id, latest=model_id)
             return True
@@ -84,7 +87,7 @@ class ModelIds:
         model_id = self._seen(model, url).latest
         serving = set(model.servers) - set(model.draining)
         live = {url, *[each for each in serving if not self._seen(model, each).is_down]}
-        if model_id in [asked_for(other) for other in others]:
+        if model_id in [other.asked_for for other in others]:
             return False
         if any(self._seen(model, each).latest != model_id for each in live):
             return False
@@ -97,58 +100,38 @@ class ModelIds:
         seen = self._seen(model, url)
         return None if seen.first == seen.latest else (seen.first, seen.latest)
 
-    def news(self, after: int = 0) -> IdNews:
-        """What has changed since this copy had that revision."""
-        newest_first = reversed(self._servers.items())
-        changed = itertools.takewhile(lambda item: item[1][0] > after, newest_first)
-        return IdNews(self._reloads, [(key, seen) for key, (_, seen) in changed][::-1])
+    def table(self) -> IdTable:
+        return IdTable(self._reloads, list(self._servers.items()))
 
-    def merge(self, news: IdNews) -> None:
-        if news.reloads > self._reloads:
-            self._reloads = news.reloads
-            self.revision += 1
-        for key, seen in news.servers:
-            if key not in self._servers or seen > self._servers[key][1]:
+    def merge(self, table: IdTable) -> None:
+        self._reloads = max(self._reloads, table.reloads)
+        for key, seen in table.servers:
+            if key not in self._servers or seen > self._servers[key]:
                 self._put(key, seen)
+
+    def inherit(self, table: IdTable) -> None:
+        """From a file of 0.5.0, where a server's name still had its query."""
+        servers = [((asked, url.partition("?")[0]), seen) for (asked, url), seen in table.servers]
+        self.merge(IdTable(table.reloads, servers))
+        self.own_changes += len(servers)
 
     def prune(self, models: Collection[Model]) -> None:
         if len(self._servers) > _MOST_FORMER_SERVERS:
-            present = {(asked_for(model), url) for model in models for url in model.servers}
+            present = {(model.asked_for, url) for model in models for url in model.servers}
             former = [key for key in self._servers if key not in present]
             for key in former[:-_MOST_FORMER_SERVERS]:
                 del self._servers[key]
 
     def _seen(self, model: Model, url: str) -> _Seen:
-        known = self._servers.get((asked_for(model), url))
-        is_current = known is not None and known[1].reloads == self._reloads
-        return known[1] if known and is_current else _Seen(self._reloads)
+        known = self._servers.get((model.asked_for, url))
+        return known if known and known.reloads == self._reloads else _Seen(self._reloads)
 
     def _update(self, model: Model, url: str, *, is_down: bool = False, **ids: str) -> None:
         seen = self._seen(model, url)
         seen = replace(seen, version=seen.version + 1, is_down=is_down, **ids)
-        self._put((asked_for(model), url), seen)
+        self._put((model.asked_for, url), seen)
+        self.own_changes += 1
 
     def _put(self, key: _Key, seen: _Seen) -> None:
-        self.revision += 1
         self._servers.pop(key, None)
-        self._servers[key] = self.revision, seen
-
-
-class IdFeed:
-    """Tells one listener what it has not yet been told of a table."""
-
-    def __init__(self, table: ModelIds) -> None:
-        self._table = table
-        self._told = 0
-
-    @property
-    def has_news(self) -> bool:
-        return self._told != self._table.revision
-
-    def take(self) -> IdNews:
-        after, self._told = self._told, self._table.revision
-        return self._table.news(after)
-
-
-def asked_for(model: Model) -> str:
-    return model.model or model.name
+        self._servers[key] = seen

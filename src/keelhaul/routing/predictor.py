@@ -22,7 +22,6 @@ from keelhaul.routing.quality_signals.labels import Labels
 from keelhaul.routing.quality_signals.score_groups import GroupNews, SavedGroup, ScoreGroups
 from keelhaul.routing.quality_signals.validity import Evidence, Traces
 from keelhaul.routing.quality_signals.voting import Voting
-from keelhaul.routing.removals import KnownRemovals
 from keelhaul.routing.statistics import score_scale
 from keelhaul.routing.statistics.features import FeatureReader
 from keelhaul.routing.statistics.forecast import Forecast
@@ -59,7 +58,6 @@ class _Saved(msgspec.Struct):
     traits: Traits
     variances: Variances
     histories: Histories
-    removals: KnownRemovals = msgspec.field(default_factory=KnownRemovals)
     apart: dict[str, SavedGroup] = {}
 
 
@@ -205,7 +203,7 @@ class Predictor:
             self.groups.absorb(tenant, news)
         self.groups.absorb(None, GroupNews(shared.scales, shared.traces))
 
-    def save(self, removals: KnownRemovals) -> bytes:
+    def save(self) -> bytes:
         saved = _Saved(
             FORMAT,
             self.lengths.regression.save(),
@@ -216,13 +214,11 @@ class Predictor:
             self.quality.traits,
             self.lengths.variances,
             self._declines.save(),
-            removals,
             self.groups.save(),
         )
         return msgspec.msgpack.encode(saved)
 
-    def restore(self, data: bytes) -> KnownRemovals:
-        """Returns what `save` was given."""
+    def restore(self, data: bytes) -> None:
         saved = msgspec.msgpack.decode(data, type=_Saved)
         if saved.format != FORMAT:
             raise ValueError(f"What was learned is in format {saved.format}, not {FORMAT}.")
@@ -238,4 +234,3 @@ class Predictor:
                 model.scale.restore(histogram)
                 model.allowance.reserve = min(model.allowance.reserve, saved.reserves[model.name])
                 self._calibrate(None)
-        return saved.removals

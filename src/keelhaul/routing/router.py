@@ -25,7 +25,7 @@ from keelhaul.routing.interface import (
     ServerLoad,
     Task,
 )
-from keelhaul.routing.model_ids import ModelIds, asked_for
+from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.policy import Overload, Policy
 from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.crashes import Loss
@@ -36,7 +36,6 @@ from keelhaul.routing.pool.work import RoutedJob, Run, Step
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
-from keelhaul.routing.removals import KnownRemovals
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.state import RouterState
@@ -51,7 +50,6 @@ class _Shared(msgspec.Struct, array_like=True):
     levels: Levels
     speeds: dict[str, Speed]
     overload: Overload
-    removals: KnownRemovals | None = None
     resting: rests.RestNews = {}
 
 
@@ -74,12 +72,11 @@ class PolicyRouter:
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         before = [(model, model.config) for model in self.state.models]
         self.state.hold(now, models, slots)
-        self.state.removals.configure(now, models)
         self._watch.regroup(now)
         self.state.backlog.gauge()
         if [config for _, config in before] != list(models):
             for model, config in before:
-                if asked_for(model.config) != asked_for(config):
+                if (model.config.id, model.config.asked_for) != (config.id, config.asked_for):
                     self._forget_failures(model)
             for step in [step for model, _ in before for step in model.waiting]:
                 self._recheck(now, step)
@@ -227,7 +224,6 @@ class PolicyRouter:
         self.state.predictor.feedback(task, correct)
 
     def tick(self, now: float) -> None:
-        self.state.removals.now = now
         self._watch.tick(now)
         self.state.predictor.tick(now)
         self.state.backlog.gauge()
@@ -291,22 +287,19 @@ class PolicyRouter:
             self.state.predictor.share(),
             rests.news(now, self.state.servers.values()),
         )
-        removals = self.state.removals.known() if self.state.removals else None
-        if not (learned or resting or removals):
+        if not (learned or resting):
             return None
         speeds = {model.name: model.speed for model in self.state.models if model.slots}
         levels = self.policy.price_levels() if speeds else {}
         return msgspec.msgpack.encode(
-            _Shared(learned, levels, speeds, self.policy.overload(), removals, resting)
+            _Shared(learned, levels, speeds, self.policy.overload(), resting)
         )
 
     def absorb(self, now: float, shared: bytes) -> None:
         # A message that cannot be read is ignored, since each router also learns by itself.
         with contextlib.suppress(ValueError):
-            learned, levels, speeds, overload, removals, resting = astuple(_decode_shared(shared))
+            learned, levels, speeds, overload, resting = astuple(_decode_shared(shared))
             self.state.rests.hear(now, resting)
-            if removals is not None:
-                self.state.removals.merge(removals, is_earlier=False)
             if learned is None:
                 return
             self.policy.adopt_overload(overload)
@@ -319,11 +312,11 @@ class PolicyRouter:
             self.state.predictor.absorb(learned)
 
     def save(self) -> bytes:
-        return self.state.predictor.save(self.state.removals.known())
+        return self.state.predictor.save()
 
-    def restore(self, saved: bytes, is_own: bool = False) -> bool:
+    def restore(self, saved: bytes) -> bool:
         try:
-            self.state.removals.merge(self.state.predictor.restore(saved), is_earlier=is_own)
+            self.state.predictor.restore(saved)
         except ValueError:
             return False
         return True
@@ -364,7 +357,7 @@ class PolicyRouter:
     def _new_job(self, task: Task) -> RoutedJob:
         forecast = self.state.predictor.forecast(task)
         tokens = self._step_tokens(task, forecast, min(task.index, len(task.request.steps)))
-        return RoutedJob(task, forecast, tokens, self.state.removals)
+        return RoutedJob(task, forecast, tokens)
 
     def _step_tokens(self, task: Task, forecast: Forecast, first: int) -> list[float]:
         tokens = self.state.predictor.lengths.step_tokens(forecast, task.request.steps, first)

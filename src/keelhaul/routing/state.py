@@ -1,6 +1,7 @@
 """Everything that one router knows. A policy reads it; the mechanics change it."""
 
 import bisect
+import math
 from collections import deque
 from collections.abc import Mapping, Sequence
 from random import Random
@@ -18,7 +19,6 @@ from keelhaul.routing.pool.step_queue import StepQueue
 from keelhaul.routing.pool.work import Step
 from keelhaul.routing.prediction.quality import ordered_margin
 from keelhaul.routing.predictor import Predictor
-from keelhaul.routing.removals import Removals
 
 
 class RouterState:
@@ -30,7 +30,8 @@ class RouterState:
         # Servers whose slots this router no longer holds, but that still run some of its requests.
         self.leaving: dict[str, Server] = {}
         self.model_ids = ModelIds()
-        self.removals = Removals()
+        # When a model was last removed, and the most context of those that went then.
+        self.removed_at, self.removed_context_tokens = -math.inf, 0
         self.rests = rests.Rests()
         self.predictor = Predictor(self.models)
         # Steps that wait for any model, while every slot is taken.
@@ -56,6 +57,10 @@ class RouterState:
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         old_models = {model.name: model for model in self.models}
+        kept = {config.id or config.name for config in models}
+        if gone := [m.config for m in self.models if (m.config.id or m.name) not in kept]:
+            self.removed_at = now
+            self.removed_context_tokens = max(config.context_tokens for config in gone)
         old_servers = self.leaving | self.servers
         self.models.clear()
         self.servers = {}

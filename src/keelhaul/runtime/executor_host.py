@@ -2,11 +2,14 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from random import Random
 from typing import Any
+
+from msgspec.structs import replace
 
 from keelhaul.admission.load import LoadSignal
 from keelhaul.admission.turns import Turns
@@ -36,11 +39,13 @@ from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime import tracing
 from keelhaul.runtime.bugs import log_job_bug, stop_process
 from keelhaul.runtime.output_batching import OutputBatching
+from keelhaul.settings.secrets import usable
 from keelhaul.telemetry.counters import Counters, add
 
 _log = logging.getLogger(__name__)
 # A server gets this long to notice that a request is over, before its shared slot is used again.
 _TURN_S = 0.05
+_FIRST_PROBE_S = 0.3
 
 
 class ExecutorHost:
@@ -82,19 +87,33 @@ class ExecutorHost:
         self._models: dict[str, Model] = {}
         self._tasks = asyncio.TaskGroup()
         self._is_running = self._will_send = False
-        self.configure(config)
+        # Each node's latest invitation or its end, until this process has the cluster's settings.
+        self._early: dict[str, Iterable[Order]] | None = {}
+        self._follows_at = math.inf
+        self.configure(config, is_committed=False)
 
-    def configure(self, config: Config) -> None:
+    def configure(self, config: Config, *, is_committed: bool) -> None:
+        """No server is called until the settings are the cluster's, and not the file's."""
+        models = usable(config.models)
+        if is_committed:
+            self._follows_at = min(self._follows_at, self._now() + _FIRST_PROBE_S)
+        elif self._early is not None:
+            models = tuple(replace(model, servers=()) for model in models)
         # A model that was removed stays known, for requests that the router has already chosen.
         self._models |= {model.name: model for model in config.models}
-        self.core.configure(self._now(), config.models)
+        self.core.configure(self._now(), models)
         self.core.weigh(config.weights)
 
     def receive(self, node: str, orders: Iterable[Order]) -> None:
+        if self._early is not None:
+            self._early[node] = orders
+            return
         self.core.receive(self._now(), node, orders)
         self._pump()
 
     def disconnected(self, node: str) -> None:
+        if self._early is not None:
+            self._early.pop(node, None)
         self.core.disconnected(self._now(), node)
         self._pump()
 
@@ -114,10 +133,19 @@ class ExecutorHost:
                     self.core.tick(now)
                     self._pump()
                     self._log_changes()
+                    if self._early is not None:
+                        self._follow_if_ready(now, self._early)
                     await next_tick(TICK_S)
         finally:
             self._is_running = False
             await self._client.aclose()
+
+    def _follow_if_ready(self, now: float, early: dict[str, Iterable[Order]]) -> None:
+        """A leader gives its slots to the executors that say they reach a server."""
+        if now >= self._follows_at or self.core.assignment.reaches_servers(now):
+            self._early = None
+            for node, orders in early.items():
+                self.receive(node, orders)
 
     def _pump(self) -> None:
         """Carry out whatever the executor now wants."""

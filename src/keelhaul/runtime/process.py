@@ -8,19 +8,24 @@ import signal
 import sys
 import threading
 from abc import ABC, abstractmethod
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import uvloop
+from msgspec.structs import replace
 
 from keelhaul.api.server import ApiServer, start_api
 from keelhaul.config.discovery import Discovery
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
 from keelhaul.config.paths import anchored
+from keelhaul.config.rules import is_loopback
 from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.config.throwaway import THROWAWAY, is_throwaway
 from keelhaul.config.tls import api_context
+from keelhaul.config.watching import FileWatch
 from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.eventloop.sockets import bind
 from keelhaul.eventloop.threads import on_own_thread
@@ -29,9 +34,13 @@ from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import CannotStart, ClusterLayout
 from keelhaul.runtime import signals, tracing
 from keelhaul.runtime.bugs import handle_loop_error
+from keelhaul.runtime.cluster_settings import ClusterSettings
+from keelhaul.runtime.file_alerts import FileAlerts
+from keelhaul.runtime.file_changes import FileChanges
 from keelhaul.runtime.reloading import take_reloadable
 from keelhaul.runtime.siblings import Siblings, follow_parent, stop_parent
 from keelhaul.runtime.worker import Worker
+from keelhaul.settings.secrets import with_queries_apart
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.logs import configure_logging
 
@@ -47,19 +56,37 @@ _MOST_MORE_WITNESS_S = 3.0
 # Whatever hangs, be it a disk or another worker, the process ends after this long.
 _EXIT_S = 29.0
 _DISCOVER_S = 2.0
+_WATCH_S = 1.0
+# A reload waits this long for its commit, before the next may begin.
+_COMMIT_S = 2.0
+_T = TypeVar("_T")
 
 
 class Process(ABC):
     def __init__(
-        self, file: Path, config: Config, own: Node, profile: Profile, workers: int | None
+        self,
+        file: Path,
+        config: Config,
+        own: Node,
+        profile: Profile,
+        workers: int | None,
+        *,
+        watch_config: bool,
     ) -> None:
         """Worker 0 decides how many `workers` there are, and tells the others."""
-        # The file's settings in force. The service has them with the discovered servers added.
-        self._settings = config
+        self._settings = ClusterSettings(
+            config,
+            is_exposed=not is_loopback(split_address(own.api)[0]),
+            is_runner=profile.is_runner,
+            on_change=self._configure,
+        )
         self._discovery = Discovery()
         self._discovery.refresh(config, _DISCOVER_S)
-        config = self._discovery.apply(config)
-        self.service = NodeService[Worker](own.name, config, is_runner=profile.is_runner)
+        config = self._in_force()
+        self.service = NodeService[Worker](
+            own.name, config, self._settings, is_runner=profile.is_runner
+        )
+        self._settings.starting = self.service.starting
         self._file = anchored(file)
         self._own = own
         self._profile = profile
@@ -70,6 +97,10 @@ class Process(ABC):
         # Why the last reload was refused, if it was.
         self._refusal = ""
         self._reload_wanted = asyncio.Event()
+        self._watches = watch_config
+        # Only a node's first worker commits anything of the file.
+        self._changes: FileChanges | None = None
+        self._file_alerts = FileAlerts(own.name)
 
     @abstractmethod
     def count_workers(self, config: Config) -> int:
@@ -145,7 +176,8 @@ class Process(ABC):
         """The paths in the command that started this process may no longer lead anywhere."""
         # With -P, no file in the working directory can stand in for a module.
         program = sys.executable, "-P", "-m", "keelhaul"
-        return [*program, *self.arguments(), "--config", str(self._file)]
+        watching = ["--watch-config"] * self._watches
+        return [*program, *self.arguments(), "--config", str(self._file), *watching]
 
     async def _run(self) -> None:
         loop, service = asyncio.get_running_loop(), self.service
@@ -155,12 +187,14 @@ class Process(ABC):
         loop.add_signal_handler(signal.SIGHUP, self._reload_wanted.set)
         if self._profile.worker:
             follow_parent(self.stop)
+        watch = None if self._profile.worker else await _on_thread(partial(FileWatch, self._file))
         await self._reload()
         tls = api_context(lambda: service.config)
         api = await start_api(service, self._own.api, reuse_port=True, tls=tls)
         try:
             async with asyncio.TaskGroup() as tasks:
-                loops = self._start_working(tasks), self._reload_on_signal(), self._discover()
+                loops = [self._start_working(tasks), self._reload_on_signal(), self._discover()]
+                loops += [self._watch_file(watch)] if watch else []
                 collecting = collect_garbage(
                     partial(self._items_in_hand, api), partial(self._bytes_in_hand, api)
                 )
@@ -191,8 +225,10 @@ class Process(ABC):
         command = [*self._command(), "--workers", str(workers)]
         for number in range(1, workers) if self._profile.worker == 0 else ():
             numbered = [*command, "--worker", str(number)]
-            tasks.create_task(self._siblings.run(numbered, self._settings))
-        worker = Worker(self._profile, workers, layout, lambda: service.config, service.counters)
+            tasks.create_task(self._siblings.run(numbered, self._settings.file))
+        worker = Worker(
+            self._profile, workers, layout, lambda: service.config, self._settings, service.counters
+        )
         service.worker = worker
         await self.work(worker)
 
@@ -226,16 +262,17 @@ class Process(ABC):
         while await self._reload_wanted.wait():
             self._reload_wanted.clear()
             if await self._reload():
-                if self.service.worker is not None:
-                    self.service.worker.model_ids.note_reload()
+                if self._changes is not None:
+                    await self._changes.see_through(_COMMIT_S)
+                    self._settings.on_operators_word()
                 _log.info("reloaded the settings")
 
     async def _reload(self) -> bool:
         try:
             # A file of many servers takes long enough to read to cost a leader its lead.
-            config = await asyncio.wrap_future(on_own_thread(lambda: load_config(self._file)))
+            config = await _on_thread(lambda: load_config(self._file))
             self.check(config)
-            settings = take_reloadable(self._settings, config, self._own)
+            file = take_reloadable(self._settings.file, config, self._own)
         except (ConfigError, CannotStart, OSError) as error:
             _log.error("the new settings are refused", extra={"cause": str(error)})
             self._refusal = str(error)
@@ -244,39 +281,56 @@ class Process(ABC):
         self._siblings.reload()
         # A model must not be left without servers meanwhile, but a slow name server must not hold
         # up the other settings for long either.
-        await self._discovery.read_new_sources(self._settings, settings, _DISCOVER_S)
-        self._settings = settings
-        self._configure(self._discovery.apply(settings))
+        await self._discovery.read_new_sources(self._settings.file, file, _DISCOVER_S)
+        self._settings.take_file(file)
+        self._configure()
         return True
 
     async def _discover(self) -> None:
         while True:
             await asyncio.sleep(_DISCOVER_S)
-            if any(model.servers_file or model.servers_dns for model in self._settings.models):
-                await self._discovery.read_again(self._settings, _DISCOVER_S / 2)
-                if (config := self._discovery.apply(self._settings)) != self.service.config:
+            # The file's are read too, since they may be committed at any moment.
+            config = self.service.config
+            models = *self._settings.file.models, *config.models
+            if any(model.servers_file or model.servers_dns for model in models):
+                await self._discovery.read_again(replace(config, models=models), _DISCOVER_S / 2)
+                if (config := self._in_force()) != self.service.config:
                     counts = {model.name: len(model.servers) for model in config.models}
                     _log.info("the servers changed", extra={"servers": counts})
-                    self._configure(config)
-            if self.service.worker is not None:
-                self.service.worker.alerts = self._alerts()
+                    self._configure()
 
-    def _alerts(self) -> list[Alert]:
+    async def _watch_file(self, watch: FileWatch) -> None:
+        """The file on disk is compared with the cluster's settings, reloaded or not."""
+        settings, now = self._settings, asyncio.get_running_loop().time
+        while True:
+            await asyncio.sleep(_WATCH_S)
+            if await _on_thread(watch.look) and self._watches:
+                self._reload_wanted.set()
+            if settings.committed is not None and settings.is_in_touch:
+                self._file_alerts.compare(now(), watch.config or settings.file, settings.committed)
+                if self._changes is not None and self._file_alerts.matching is not None:
+                    self._changes.note_applied(self._file_alerts.matching)
+            if self.service.worker is not None:
+                self.service.worker.alerts = self._alerts(now())
+
+    def _alerts(self, now: float) -> list[Alert]:
+        config, name = self.service.config, self._own.name
         alerts = [
             Alert("servers_unreadable", "ticket", f"{cause}.", (model,))
-            for model, cause in self._discovery.errors(self._settings).items()
+            for model, cause in self._discovery.errors(config).items()
         ]
         if self._refusal:
-            # If all refuse it, no settings differ, and a key that it revokes goes on working.
-            name = self._own.name
-            message = (
-                f"{name} refused its file, and keeps its old settings and keys: {self._refusal}."
-            )
+            message = f"{name} refused its file, and took nothing from it: {self._refusal}."
             alerts.append(Alert("reload_refused", "ticket", message, (name,)))
-        return alerts
+        left_out = self._changes.left_out if self._changes else ()
+        return [*alerts, *self._file_alerts.alerts(now, self._settings, left_out)]
 
-    def _configure(self, config: Config) -> None:
-        self.service.config = config
+    def _in_force(self) -> Config:
+        config = self._discovery.apply(self._settings.config)
+        return replace(config, models=with_queries_apart(config.models))
+
+    def _configure(self) -> None:
+        self.service.config = self._in_force()
         if self.service.worker is not None:
             self.service.worker.configure()
 
@@ -296,6 +350,10 @@ def _check_api_is_free(address: str) -> None:
             listening.close()
     except OSError as error:
         raise CannotStart(f"cannot listen on {address}: {error.strerror}") from error
+
+
+def _on_thread(work: Callable[[], _T]) -> Awaitable[_T]:
+    return asyncio.wrap_future(on_own_thread(work))
 
 
 def _first(error: BaseException) -> BaseException:

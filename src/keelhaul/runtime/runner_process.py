@@ -22,12 +22,23 @@ _POLL_S = 0.02
 
 
 class RunnerProcess(Process):
-    def __init__(self, file: Path, api: str, peer: str, worker: int, workers: int | None) -> None:
+    def __init__(
+        self,
+        file: Path,
+        api: str,
+        peer: str,
+        worker: int,
+        workers: int | None,
+        *,
+        watch_config: bool,
+    ) -> None:
         config = inherited_settings() if worker else load_config(file)
         name = check_runner(config, api, peer)
         renew_certificates(config, is_runner=True)
         profile = Profile(name, worker, is_runner=True)
-        super().__init__(file, config, Node(name, api, peer), profile, workers)
+        super().__init__(
+            file, config, Node(name, api, peer), profile, workers, watch_config=watch_config
+        )
 
     def count_workers(self, config: Config) -> int:
         return default_workers(config.models, 1, cores_for(config, self._own.peer))

@@ -43,6 +43,8 @@ class Uplink:
         # The cluster's layout, as each node gave it.
         self.layouts: dict[str, ClusterLayout] = {}
         self.mesh = Mesh(self._addresses, lambda: _encode(guest), peer_security(config), self)
+        # Whether this process must ask other nodes what its own cannot tell it.
+        self.needs_others: Callable[[], bool] = bool
         self._calls = Calls(lambda _: report())
         self._guest = guest
         self._machine = guest.profile.machine
@@ -205,7 +207,8 @@ class Uplink:
         nodes: dict[str, tuple[str, ...]] = {}
         # A node needs the others only for its executors, and to pass requests on as it leaves.
         is_leaving = own is not None and own.is_leaving
-        if self._guest.profile.is_runner or self._executor is not None or is_leaving:
+        needs_others = self._executor is not None or is_leaving or self.needs_others()
+        if self._guest.profile.is_runner or needs_others:
             # The file may be newer than anything that this process has heard.
             if 2 * len(newest.peers.keys() & self._told.keys()) <= len(newest.peers):
                 nodes |= listed

@@ -37,11 +37,13 @@ from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.peers.requests import ForLeader, Health, LearnMembership, Read, Request, Stop
 from keelhaul.routing.model_ids import ModelIds
+from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
-from keelhaul.runtime.learning import exchange_ids
 from keelhaul.runtime.partition import Partition
+from keelhaul.runtime.server_ids import ServerIds
 from keelhaul.runtime.uplink import Uplink
+from keelhaul.settings.copy import News
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import VitalsRecorder
@@ -61,6 +63,7 @@ class Worker:
         workers: int,
         layout: ClusterLayout,
         config: Callable[[], Config],
+        settings: ClusterSettings,
         counters: Counters,
     ) -> None:
         self.layout = layout
@@ -71,7 +74,7 @@ class Worker:
         own = range(profile.worker, layout.partitions, workers)
         self.kept = range(0) if profile.is_runner else own
         self._profile = profile
-        self._config = config
+        self._config, self._settings = config, settings
         self._counters = counters
         self._now = asyncio.get_running_loop().time
         self._vitals = VitalsRecorder(counters)
@@ -79,6 +82,7 @@ class Worker:
         self.load = load = LoadSignal()
         self.pacer = Pacer(lambda: load.late_s)
         self.model_ids = ModelIds()
+        self._server_ids = ServerIds(self.model_ids, settings, config)
         shared_slots = SharedSlots(layout.partitions)
         if profile.worker == 0 and shares_slots(config().models, layout.partitions):
             # Requests can take turns at a slot only within one process.
@@ -90,10 +94,13 @@ class Worker:
             for number in own or [profile.worker % layout.partitions]
         }
         self.uplinks = {number: self._uplink(number) for number in range(layout.partitions)}
+        self.uplinks[0].needs_others = settings.needs_others
 
     def configure(self) -> None:
+        # An executor has them before it gets its first slot.
+        self._server_ids.take_committed()
         for executor in self.executors.values():
-            executor.configure(self._config())
+            executor.configure(self._config(), is_committed=self._settings.are_usable)
         for partition in self.partitions.values():
             partition.configure()
 
@@ -109,8 +116,8 @@ class Worker:
             for executor in self.executors.values():
                 tasks.create_task(executor.run())
             tasks.create_task(self._measure_load())
-            if not self._profile.is_runner and 0 not in self.kept:
-                tasks.create_task(exchange_ids(self.model_ids, partial(self.ask, 0)))
+            tasks.create_task(self._settings.follow(self.layout.id, self))
+            tasks.create_task(self._server_ids.run())
             for uplink in self.uplinks.values():
                 tasks.create_task(uplink.mesh.dial())
                 if self._profile.is_runner:
@@ -133,6 +140,7 @@ class Worker:
                 self._config,
                 disk,
                 self._counters,
+                settings=self._settings,
                 executor=executor,
                 pacer=self.pacer,
                 report=partial(self.report, number),
@@ -185,6 +193,21 @@ class Worker:
             return msgspec.msgpack.decode(await uplink.health(), type=result)
         relay = uplink.to_others if self._profile.is_runner else uplink.to_own_node
         return await _pass_on(relay, request, result, wait_s)
+
+    def news_at_hand(self, known: dict[str, int]) -> News | None:
+        first = self.partitions.get(0)
+        return None if first is None else first.documents.news(known)
+
+    async def ask_first_partition(self, request: Request) -> News:
+        return await self.ask(0, request, News)
+
+    async def ask_other_nodes(self, request: Request) -> News:
+        return await _pass_on(self.uplinks[0].to_others, request, News, 0.0)
+
+    async def majority_shares(self, digest: bytes, salt: bytes) -> bool | None:
+        if (first := self.partitions.get(0)) is None:
+            return None
+        return await first.documents.majority_shares(self._profile.machine, digest, salt)
 
     async def hand_over(self) -> None:
         """Give up leadership, slots and waiting jobs, as far as others can take them."""

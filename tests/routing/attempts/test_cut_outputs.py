@@ -166,11 +166,11 @@ def test_a_router_that_takes_over_knows_what_each_server_answered_as(reloads, ou
     heir.router.hold(heir.now, heir.models, {})
     assert {holder.result().output for _ in range(20)} == {"same"}
     table = holder.router.state.model_ids
-    heir.router.state.model_ids.merge(table.news())
+    heir.router.state.model_ids.merge(table.table())
     ids["only-0"] = "other"
     if reloads:
         table.note_reload()
-        heir.router.state.model_ids.merge(table.news())
+        heir.router.state.model_ids.merge(table.table())
     heir.router.hold(heir.now, heir.models, dict.fromkeys(ids, 4))
     assert {heir.result().output for _ in range(20)} == outputs
 

@@ -23,6 +23,8 @@ from keelhaul.routing.state import RouterState
 
 # Once a step has an output, no attempt is made after this many.
 MAX_ATTEMPTS_TO_IMPROVE = 8
+# An accepted step waits this long for a model that was removed.
+REMOVED_MODEL_S = 300.0
 REROUTED_PER_TICK = 200
 REROUTED_PER_EVENT = 8
 QUEUE_LOOKAHEAD = 8
@@ -141,17 +143,24 @@ class Dispatcher:
             self._place(now, step, choice)
 
     def _go_without_model(self, now: float, step: Step) -> None:
-        state = self._state
-        if fitting.permitted_models(step.job, step.index, state.models):
-            self.give_up(now, step, *(step.history.problem or TOO_LONG))
-            return
-        cause = _lack_of_models(step, state.models)
-        if state.removals.has_lost_a_bound(step.job.task, step.index):
-            self.give_up(now, step, "rejected", cause)
+        """A removal may be a mistake that is soon undone, and a new model may be on its way."""
+        state, history, task = self._state, step.history, step.job.task
+        if permitted := fitting.permitted_models(step.job, step.index, state.models):
+            code, cause = history.problem or TOO_LONG
+            roomiest = max(model.config.context_tokens for model in permitted)
+            has_lost_room = (
+                task.accepted_at <= state.removed_at and roomiest < state.removed_context_tokens
+            )
+            since = state.removed_at if has_lost_room else -math.inf
         else:
-            # This machine's file may be older than the one that the step was accepted with.
+            code, cause = "rejected", _lack_of_models(step, state.models)
+            history.first_without_model_at = min(history.first_without_model_at, now)
+            since = max(history.first_without_model_at, state.removed_at)
+        if now - since >= REMOVED_MODEL_S:
+            self.give_up(now, step, code, cause)
+        else:
             self._strand(step, {})
-            step.job.task.obstacle = f"{cause} Has every machine been reloaded?"
+            task.obstacle = f"{cause} It waits for a model that was removed."
 
     def _strand(self, step: Step, allowed: MaxTokens) -> None:
         if step.job.task.is_background:
@@ -460,11 +469,9 @@ class Dispatcher:
 
 
 def _lack_of_models(step: Step, models: list[ModelState]) -> str:
-    job, configs = step.job, [model.config for model in models]
-    # Its names may all be here, but as other models.
-    present = job.removals.with_stand_ins(job.task, step.index)
-    objection = step_objection(step.request, configs) or step_objection(present, configs)
-    assert objection is not None
+    objection = step_objection(step.request, [model.config for model in models])
+    if objection is None:
+        return "Its bounds now name only other models than those that it was accepted with."
     return f"No configured model may run it: `{objection.field}` {objection.cause}."
 
 

@@ -35,6 +35,8 @@ class StepHistory(msgspec.Struct, eq=False):
     ended: list[Decision] = []
     # The code and message to fail with if nothing else can be tried.
     problem: tuple[str, str] | None = None
+    # When it first found that none of the models that it allows is configured.
+    first_without_model_at: float = math.inf
     # Set once only the requests that are still open can save it.
     is_given_up: bool = False
 

@@ -17,7 +17,6 @@ from keelhaul.routing.pool.comparison import Comparison, Vote
 from keelhaul.routing.pool.crashes import MAX_CRASHES, Loss, is_past
 from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.pool.step_history import StepHistory
-from keelhaul.routing.removals import Removals
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect, judged
 
@@ -49,8 +48,6 @@ class RoutedJob:
     forecast: Forecast
     # The predicted length of each step from the current one on, and their sum.
     step_tokens: list[float]
-    # Its steps may name models that have gone.
-    removals: Removals
     remaining_tokens: float = field(init=False)
     most_remaining_tokens: float = field(init=False)
     tenant: str = field(init=False)

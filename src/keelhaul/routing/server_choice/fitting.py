@@ -7,7 +7,7 @@ refusal or its count of the prompt corrects.
 import math
 from collections.abc import Sequence
 
-from keelhaul.config.permitted import permitted_ranks
+from keelhaul.config.permitted import accepted_with, permitted_ranks
 from keelhaul.routing.interface import Completion, Failure
 from keelhaul.routing.pool.limits import Fit, ServerProfile
 from keelhaul.routing.pool.model import ModelState
@@ -81,10 +81,10 @@ def permitted_models(
     job: RoutedJob, index: int, models: Sequence[ModelState]
 ) -> Sequence[ModelState]:
     """The models that the step's own fields leave it."""
-    if not job.task.request.steps[index].is_restricted:
+    if not (step := job.task.request.steps[index]).is_restricted:
         return models
-    request = job.removals.with_stand_ins(job.task, index)
-    return [models[rank] for rank in permitted_ranks(request, [model.config for model in models])]
+    configs, then = [model.config for model in models], accepted_with(job.task.request, index)
+    return [models[rank] for rank in permitted_ranks(step, configs, then)]
 
 
 def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]:

@@ -1,0 +1,277 @@
+"""The cluster's settings as one process has them: it keeps asking for them, and changes them.
+
+A process that has not heard for `LEASE_S` that they are current honours no key, since any may have
+been removed meanwhile.
+"""
+
+import asyncio
+import logging
+import math
+import random
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Protocol
+
+from keelhaul.api.service import WantedSettings
+from keelhaul.config.error import ConfigError
+from keelhaul.config.rules import check_rules
+from keelhaul.config.schema import Config
+from keelhaul.eventloop.ticks import next_tick
+from keelhaul.jobs.problem import Problem, conflict, in_doubt, invalid, unavailable
+from keelhaul.jobs.records import Document
+from keelhaul.peers.requests import Amend, ReadDocuments, Request
+from keelhaul.settings.changes import applied
+from keelhaul.settings.copy import Copy, News, known
+from keelhaul.settings.keys import Keyring, hashed_keys
+from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, unpack_settings
+from keelhaul.settings.secrets import as_config, in_force, normalized
+
+_log = logging.getLogger(__name__)
+_ASK_S, _ASK_AT_FIRST_S = 0.25, 0.05
+# A node's process turns to the other nodes once its own has had no news for this long.
+_OWN_NODE_S = 1.5
+# Questions go out on time, whether or not a paused node has answered the last ones.
+_MOST_OPEN_QUESTIONS = 8
+# How long a request waits for the settings to be confirmed, as after a pause or in a fail-over.
+_PATIENCE_S = 2.0
+_UNCONFIRMED = "This machine cannot confirm its keys and settings with a majority of the nodes."
+
+
+class Sources(Protocol):
+    """The ways to the first partition."""
+
+    def news_at_hand(self, known: dict[str, int]) -> News | None:
+        """From this very process, if it keeps that partition."""
+
+    async def ask_first_partition(self, request: Request) -> News:
+        """At this process's own node, or for a runner at any."""
+
+    async def ask_other_nodes(self, request: Request) -> News: ...
+
+
+class ClusterSettings:
+    def __init__(
+        self, file: Config, *, is_exposed: bool, is_runner: bool, on_change: Callable[[], None]
+    ) -> None:
+        """`is_exposed` says that the API listens beyond loopback."""
+        # The last that this process heard of, and None until they are this cluster's.
+        self.committed: Settings | None = None
+        # Those of the cluster that this one was recovered from, until they are committed again.
+        self.inherited: Settings | None = None
+        # What this node must still do before it is ready, if anything.
+        self.pending = ""
+        # What the process waits for before it can even ask.
+        self.starting: Callable[[], str] = str
+        # Called after `apply` and a node's reload, even if those change nothing.
+        self.on_operators_word: Callable[[], None] = lambda: None
+        self._is_exposed, self._is_runner, self._on_change = is_exposed, is_runner, on_change
+        self._copy = Copy()
+        self._nonce: int | None = None
+        self._cluster = b""
+        self._sources: Sources | None = None
+        self._refusal = ""
+        self._stale_since: float | None = time.monotonic()
+        self._heard = asyncio.Event()
+        self.take_file(file)
+
+    def take_file(self, file: Config) -> None:
+        self.file = file
+        self._combine()
+
+    @property
+    def version(self) -> int:
+        return 0 if self.committed is None else self.committed.version
+
+    @property
+    def documents(self) -> dict[str, Document]:
+        return self._copy.documents
+
+    @property
+    def are_usable(self) -> bool:
+        """Whether steps may run by them, for which they must once have been current."""
+        return self.committed is not None and self._copy.current_at > -math.inf
+
+    @property
+    def is_in_touch(self) -> bool:
+        """Whether the documents are known to be current."""
+        if not self._copy.is_current(time.monotonic()):
+            self._look_at_hand()
+        return self._copy.is_current(time.monotonic())
+
+    @property
+    def is_current(self) -> bool:
+        return self.is_in_touch and self._are_keys_committed
+
+    @property
+    def retention_s(self) -> float:
+        """It may have been raised, so nothing expires while the settings are in doubt."""
+        is_sure = self._copy.is_current(time.monotonic())
+        return self.committed.entries.retention_s if self.committed and is_sure else math.inf
+
+    def trouble(self) -> str:
+        """Why this process is not ready, if so."""
+        if self._sources is None:
+            return self.starting()
+        if not self.is_in_touch:
+            return self._refusal or _UNCONFIRMED
+        if self.committed is None:
+            return self.pending or "The cluster has yet to commit its settings."
+        if not self._are_keys_committed:
+            return "The cluster has no keys, but this API is beyond loopback. Use `keelhaul apply`."
+        return self.pending
+
+    async def confirm(self) -> None:
+        """Returns once the settings are current, or raises 503."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_PATIENCE_S):
+                while self._sources and not (self.is_current or self._refusal):
+                    await self._heard.wait()
+        if not self.is_current:
+            raise unavailable(self.trouble())
+
+    async def seek_majority(self) -> None:
+        """Returns once the settings are current, or no majority has been in reach for a while."""
+        left_s = (self._stale_since or time.monotonic()) + _PATIENCE_S - time.monotonic()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(left_s):
+                while not self.is_in_touch:
+                    await self._heard.wait()
+
+    async def follow(self, cluster: bytes, sources: Sources) -> None:
+        """Works until cancelled."""
+        self._cluster, self._sources, self._stale_since = cluster, sources, time.monotonic()
+        asks = sources.ask_first_partition, sources.ask_other_nodes
+        questions: list[set[asyncio.Task[None]]] = [set() for _ in asks]
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                wanted = not self._look_at_hand(), not self._is_runner and self.needs_others()
+                for ask, is_wanted, unanswered in zip(asks, wanted, questions, strict=True):
+                    if is_wanted and len(unanswered) < _MOST_OPEN_QUESTIONS:
+                        unanswered.add(task := tasks.create_task(self._ask(ask, ask is asks[0])))
+                        task.add_done_callback(unanswered.discard)
+                now = time.monotonic()
+                self._stale_since = None if self.is_in_touch else self._stale_since or now
+                await next_tick(_ASK_S if self.are_usable else _ASK_AT_FIRST_S)
+
+    async def amend(self, name: str, change: Callable[[], bytes | None]) -> None:
+        """Commits the body that `change` makes of this process's copy, unless that is None.
+
+        It is called again if the copy proves out of date. Raises a `Problem`.
+        """
+        assert self._sources is not None
+        while True:
+            held, body, document = self.documents, change(), None
+            if body is not None:
+                revision = held[name].revision + 1 if name in held else 1
+                document = Document(name, revision, random.getrandbits(63), body)
+            asked_at = time.monotonic()
+            news = await self._sources.ask_first_partition(Amend(known(held), document))
+            self._take(news, held, asked_at)
+            latest = news.documents.get(name) or held.get(name)
+            if latest == (document or held.get(name)):
+                return
+
+    async def change(self, change: Callable[[Settings], Settings]) -> None:
+        """As `amend`, for the settings, which must have been committed."""
+
+        def body() -> bytes | None:
+            if self.committed is None:
+                raise unavailable(self.trouble())
+            changed = change(self.committed)
+            return None if changed is self.committed else pack(changed)
+
+        await self.amend(SETTINGS, body)
+
+    async def apply(self, wanted: WantedSettings) -> None:
+        entries, version = normalized(wanted.entries), wanted.version
+
+        def change(settings: Settings) -> Settings:
+            # An older copy is put right by the attempt to commit nothing.
+            if settings.version < version:
+                return settings
+            if wanted.salt != settings.salt.hex():
+                raise conflict("The keys were hashed for another cluster.")
+            changed = applied(settings, entries, shorten_retention=wanted.shorten_retention)
+            if changed is not settings and settings.version != version:
+                raise conflict("The settings have changed meanwhile.")
+            return changed
+
+        try:
+            self.check(entries)
+            await self.change(change)
+        except ConfigError as error:
+            raise invalid(f"{error}. Nothing was applied.") from None
+        except Problem as problem:
+            raise in_doubt(problem) if problem.status >= 500 else problem from None
+        if self.version < version:
+            raise conflict("The settings never had this version.")
+        self.on_operators_word()
+
+    def check(self, entries: Entries) -> None:
+        """With this machine's addresses and secret, since keys may need those or be needed."""
+        check_rules(as_config(entries, self.file))
+
+    def needs_others(self) -> bool:
+        """A node whose disk is full or still opening has no news itself, nor has a removed one."""
+        return time.monotonic() - self._copy.current_at > _OWN_NODE_S
+
+    def _look_at_hand(self) -> bool:
+        held, asked_at = self.documents, time.monotonic()
+        news = None if self._sources is None else self._sources.news_at_hand(known(held))
+        if news is not None:
+            self._take(news, held, asked_at)
+            self._note_refusal(news.refusal)
+        return news is not None
+
+    async def _ask(self, ask: Callable[[Request], Awaitable[News]], is_usual: bool) -> None:
+        held, asked_at = self.documents, time.monotonic()
+        try:
+            self._take(news := await ask(ReadDocuments(known(held))), held, asked_at)
+            refusal = news.refusal
+        except Problem as problem:
+            refusal = problem.detail.partition(" This request")[0]
+        if is_usual:
+            self._note_refusal(refusal)
+
+    def _note_refusal(self, refusal: str) -> None:
+        refusal = "" if self._copy.is_current(time.monotonic()) else refusal
+        if refusal != self._refusal:
+            self._refusal = refusal
+            self._wake()
+
+    def _take(self, news: News, held: dict[str, Document], asked_at: float) -> None:
+        copy, now = self._copy, time.monotonic()
+        was_current, was_confirmed = copy.is_current(now), copy.current_at > -math.inf
+        has_changed = copy.take(news, held, asked_at, now)
+        document = copy.documents.get(SETTINGS)
+        if is_news := self._nonce != (document and document.nonce):
+            self._adopt(document)
+        if is_news or was_confirmed != (copy.current_at > -math.inf):
+            self._on_change()
+        if has_changed or was_current != copy.is_current(now):
+            self._wake()
+
+    def _adopt(self, document: Document | None) -> None:
+        self._nonce = None if document is None else document.nonce
+        settings = None if document is None else unpack_settings(document.body)
+        is_ours = settings is not None and settings.cluster == self._cluster
+        self.committed, self.inherited = (settings, None) if is_ours else (None, settings)
+        self._combine()
+        if is_ours:
+            _log.info("took the cluster's settings", extra={"settings_version": self.version})
+
+    def _combine(self) -> None:
+        """Until there are settings, the file sizes the process, and its keys read the status."""
+        settings = self.committed
+        self.config = self.file if settings is None else in_force(settings.entries, self.file)
+        if settings is not None and (settings.entries.keys or not self._is_exposed):
+            self.keyring = Keyring(settings.entries.keys, settings.salt)
+            self._are_keys_committed = True
+        else:
+            self.keyring = Keyring(hashed_keys(self.file.keys, b""), b"")
+            self._are_keys_committed = False
+
+    def _wake(self) -> None:
+        self._heard.set()
+        self._heard = asyncio.Event()

@@ -1,0 +1,90 @@
+"""The first partition's side of the committed documents: it tells of them, and amends them."""
+
+import asyncio
+import math
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from keelhaul.consensus.replica import Replica
+from keelhaul.gateway.leader_calls import RETRY_S, in_time
+from keelhaul.jobs.problem import outcome_unknown, unavailable
+from keelhaul.jobs.records import Document
+from keelhaul.peers.calls import Interrupted
+from keelhaul.peers.requests import Amend, DigestFile
+from keelhaul.runtime.partition_peers import PartitionPeers
+from keelhaul.settings.copy import News
+
+
+class DocumentLog:
+    def __init__(
+        self,
+        replica: Replica,
+        peers: PartitionPeers,
+        *,
+        unusable: Callable[[], str | None],
+        confirm: Callable[[int], Awaitable[None]],
+        pump: Callable[[], None],
+    ) -> None:
+        """`confirm` returns once this replica of a shard is current."""
+        self._replica = replica
+        self._peers = peers
+        self._unusable = unusable
+        self._confirm = confirm
+        self._pump = pump
+        # The log then holds no two proposals for one revision.
+        self._turn = asyncio.Lock()
+
+    def news(self, known: dict[str, int]) -> News:
+        """Every heartbeat of the leader renews `current_at`, so this costs no message."""
+        shard, refusal = self._replica.shards[0], self._unusable() or ""
+        is_sure = self._replica.up and not refusal
+        age_s = max(time.monotonic() - shard.current_at, 0.0) if is_sure else math.inf
+        return News.of(shard.ledger.documents, known, age_s, refusal)
+
+    async def amend(self, request: Amend) -> News:
+        """The answer holds all that was committed before the request, and perhaps its document."""
+        replica = self._replica
+        async with in_time():
+            if replica.serves(0):
+                async with self._turn:
+                    await self._confirm(0)
+                    if request.document is not None:
+                        await self._commit(request.document, request.known)
+                return News.of(replica.shards[0].ledger.documents, request.known, 0.0)
+            leader = replica.leader_of(0)
+            link = None if leader is None else self._peers.mesh.outgoing.get(leader)
+            if link is None or request.is_passed_on:
+                raise unavailable("The cluster has no leader in reach.")
+            try:
+                answer = await self._peers.calls.call(link, replace(request, is_passed_on=True))
+            except Interrupted:
+                raise outcome_unknown() from None
+        return msgspec.msgpack.decode(answer, type=News)
+
+    async def majority_shares(self, name: str, digest: bytes, salt: bytes) -> bool | None:
+        """Whether a majority's files have this node's digest. None if too few nodes answer."""
+        answers = await self._peers.ask_all(DigestFile(salt))
+        digests = dict(msgspec.msgpack.decode(each, type=tuple[str, bytes]) for each in answers)
+        digests[name], membership = digest, self._replica.membership
+        heard = {n: digests[m.name] for n, m in membership.members.items() if m.name in digests}
+        if not membership.is_quorum(set(heard)):
+            return None
+        return membership.is_quorum({node for node in heard if heard[node] == digest})
+
+    async def _commit(self, document: Document, known: dict[str, int]) -> None:
+        replica, name = self._replica, document.name
+        shard, term = replica.shards[0], replica.shards[0].term
+        before = shard.ledger.documents.get(name)
+        if known.get(name) != (before and before.nonce):
+            return
+        if not replica.serves(0):
+            raise unavailable("The cluster has no leader in reach.")
+        replica.propose(asyncio.get_running_loop().time(), 0, document)
+        self._pump()
+        while shard.ledger.documents.get(name) == before:
+            if shard.term != term:
+                raise outcome_unknown()
+            await asyncio.sleep(RETRY_S)

@@ -1,0 +1,183 @@
+"""Commits what a node's file asks for: the first settings, and then each entry that changes in it.
+
+The node's folder records the file as it was last read, with no secret in it. Backups leave that
+out, and it counts only on the disk and in the cluster where it was written.
+"""
+
+import asyncio
+import logging
+import os
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from keelhaul.config.error import ConfigError
+from keelhaul.config.schema import Config
+from keelhaul.eventloop.threads import on_own_thread
+from keelhaul.eventloop.ticks import next_tick
+from keelhaul.jobs.problem import Problem
+from keelhaul.membership.data_folder import LAST_READ_FILE
+from keelhaul.membership.identity import Identity
+from keelhaul.runtime.cluster_settings import ClusterSettings
+from keelhaul.settings import changes
+from keelhaul.settings.keys import hashed_keys
+from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack
+from keelhaul.settings.secrets import declared
+from keelhaul.storage import files
+from keelhaul.storage.errors import Damaged
+
+_log = logging.getLogger(__name__)
+_AGAIN_S, _IDLE_S = 0.05, 1.0
+_SALT_BYTES = 16
+# A slow disk must not keep a node from becoming ready.
+_SAVING_S = 1.0
+_STARTING = "This node has yet to commit the changes in its file."
+_NO_FIRST_SETTINGS = (
+    "The cluster has no settings yet, because no majority of the nodes' files have the same keys, "
+    "tenants, models, workflows, trials and retention_s. Mend the files, and reload the nodes."
+)
+
+
+class _LastRead(msgspec.Struct):
+    origin: bytes
+    entries: Entries
+
+
+class FileChanges:
+    def __init__(
+        self,
+        settings: ClusterSettings,
+        data: Path,
+        identity: Identity,
+        majority_shares: Callable[[bytes, bytes], Awaitable[bool | None]],
+    ) -> None:
+        assert identity.layout is not None
+        # What the last start or reload asked for in vain.
+        self.left_out: list[str] = []
+        self._settings = settings
+        self._path = data / LAST_READ_FILE
+        self._cluster, self._disk = identity.layout.id, identity.disk_id
+        self._majority_shares = majority_shares
+        # The last file whose changes are committed, and what the folder has and should have.
+        self._handled: Config | None = None
+        self._saved: _LastRead | None = None
+        self._last: _LastRead | None = None
+        self._has_work = asyncio.Event()
+        settings.pending = _STARTING
+
+    async def run(self) -> None:
+        """Works until cancelled."""
+        self._last = self._saved = await asyncio.to_thread(_read, self._path)
+        while True:
+            self._has_work.clear()
+            if self._settings.is_in_touch:
+                with suppress(Problem):
+                    await self._commit()
+            if not self._is_done:
+                await next_tick(_AGAIN_S)
+                continue
+            saving = asyncio.wrap_future(on_own_thread(self._save)) if self._is_unsaved else None
+            if saving is not None:
+                await asyncio.wait([saving], timeout=_SAVING_S)
+            self._settings.pending = ""
+            if saving is not None:
+                await saving
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_work.wait(), _IDLE_S)
+
+    async def see_through(self, within_s: float) -> None:
+        """Call after a reload. What is not committed in time is committed once it can be."""
+        self._has_work.set()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(within_s):
+                while not self._is_done or self._is_unsaved:
+                    await asyncio.sleep(_AGAIN_S / 5)
+
+    def note_applied(self, entries: Entries) -> None:
+        """The file on disk is the cluster's, so a later start must not commit it over again."""
+        if self._is_done and self._last is not None:
+            self._last, self.left_out = _LastRead(self._last.origin, entries), []
+
+    @property
+    def _is_done(self) -> bool:
+        return self._handled is self._settings.file and self._settings.committed is not None
+
+    @property
+    def _is_unsaved(self) -> bool:
+        return self._last != self._saved
+
+    async def _commit(self) -> None:
+        settings, file = self._settings, self._settings.file
+        if settings.inherited is not None:
+            await self._take_over(file)
+        elif settings.committed is None:
+            await self._propose_first(file)
+        if settings.committed is not None and self._handled is not file:
+            await self._commit_changes(file, settings.committed.salt)
+
+    async def _propose_first(self, file: Config) -> None:
+        settings, salt = self._settings, os.urandom(_SALT_BYTES)
+        entries = declared(file, salt)
+        is_shared = await self._majority_shares(changes.digest(entries), salt)
+        if is_shared:
+            first = pack(changes.first_settings(self._cluster, salt, entries))
+            await settings.amend(
+                SETTINGS, lambda: None if SETTINGS in settings.documents else first
+            )
+        elif is_shared is not None:
+            await self._wait_for_another_file(_NO_FIRST_SETTINGS)
+
+    async def _take_over(self, file: Config) -> None:
+        def body() -> bytes | None:
+            if (old := self._settings.inherited) is None:
+                return None
+            return pack(changes.recovered(old, self._cluster, hashed_keys(file.keys, old.salt)))
+
+        try:
+            await self._settings.amend(SETTINGS, body)
+        except ConfigError as error:
+            await self._wait_for_another_file(f"Mend this node's file, and reload it: {error}.")
+
+    async def _wait_for_another_file(self, cause: str) -> None:
+        """A node that is in a minority gets the others' settings at any moment."""
+        for _ in range(round(_IDLE_S / _AGAIN_S)):
+            await asyncio.sleep(_AGAIN_S)
+            if self._settings.committed is not None:
+                return
+        self._settings.pending = cause
+
+    async def _commit_changes(self, file: Config, salt: bytes) -> None:
+        origin, read = self._cluster + self._disk + salt, declared(file, salt)
+        last = self._last.entries if self._last and self._last.origin == origin else read
+        outcome = None
+
+        def change(settings: Settings) -> Settings:
+            nonlocal outcome
+            outcome = changes.reloaded(settings, last, read, self._settings.check)
+            return outcome.settings
+
+        # A reload that changes nothing still leaves this node with the latest settings.
+        if self._handled is not None or changes.differences(last, read):
+            await self._settings.change(change)
+        self.left_out = outcome.left_out if outcome else []
+        for each in self.left_out:
+            _log.warning("this file asks for %s, so that is left out", each)
+        self._handled, self._last = file, _LastRead(origin, outcome.read if outcome else read)
+
+    def _save(self) -> None:
+        """A full disk is tried again."""
+        last = self._last
+        with suppress(OSError):
+            files.write_atomically(self._path, msgspec.json.encode(last))
+            self._saved = last
+
+
+def _read(path: Path) -> _LastRead | None:
+    try:
+        saved = files.read_checked(path)
+        return None if saved is None else msgspec.json.decode(saved, type=_LastRead)
+    except (Damaged, OSError) as error:
+        _log.error("this start commits no change of the file", extra={"cause": str(error)})
+        return None

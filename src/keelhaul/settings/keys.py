@@ -1,0 +1,38 @@
+"""Finding a token among keys that are stored only as salted hashes."""
+
+import hashlib
+from collections.abc import Iterable
+
+from keelhaul.config.schema import Key
+from keelhaul.settings.schema import HashedKey
+
+
+def hashed_keys(keys: Iterable[Key], salt: bytes) -> tuple[HashedKey, ...]:
+    return sorted_keys(HashedKey(digest_of(key.token, salt), key.tenant) for key in keys)
+
+
+def sorted_keys(keys: Iterable[HashedKey]) -> tuple[HashedKey, ...]:
+    return tuple(sorted(keys, key=lambda key: key.digest))
+
+
+def digest_of(token: str, salt: bytes) -> str:
+    content = token.encode(errors="surrogateescape")
+    return hashlib.blake2b(content, key=salt, digest_size=32).hexdigest()
+
+
+def has_operator(keys: Iterable[HashedKey]) -> bool:
+    return any(key.tenant is None for key in keys)
+
+
+class Keyring:
+    """Looks a key up by its digest, so the time taken says nothing about any token."""
+
+    def __init__(self, keys: Iterable[HashedKey], salt: bytes) -> None:
+        self._by_digest = {key.digest: key for key in keys}
+        self._salt = salt
+
+    def __bool__(self) -> bool:
+        return bool(self._by_digest)
+
+    def find(self, token: str) -> HashedKey | None:
+        return self._by_digest.get(digest_of(token, self._salt))

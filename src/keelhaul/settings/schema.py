@@ -1,0 +1,70 @@
+"""What is committed. Fields are stored by name, so a later release may add some with defaults."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from keelhaul.config.schema import Model, Section, Tenant, Workflow
+from keelhaul.jobs.compression import compress, decompress
+from keelhaul.jobs.trials import Trial
+
+# The name of their document in the first partition's log.
+SETTINGS = "settings"
+# The sections whose entries are told apart by `name`.
+NAMED_SECTIONS = ("models", "workflows", "tenants", "trials")
+
+
+class HashedKey(Section, frozen=True):
+    digest: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+    # None for an operator's.
+    tenant: str | None = None
+
+
+class Entries(Section, frozen=True):
+    """The part of a file that belongs to the cluster, with no secret in it."""
+
+    # Weakest first. The other sections are sorted, since their order means nothing.
+    models: tuple[Model, ...]
+    retention_s: float
+    keys: tuple[HashedKey, ...] = ()
+    workflows: tuple[Workflow, ...] = ()
+    tenants: tuple[Tenant, ...] = ()
+    trials: tuple[Trial, ...] = ()
+
+
+class KnownModel(Section, frozen=True):
+    """Enough of a model to know it again."""
+
+    id: int
+    name: str
+    asked_for: str
+    servers: tuple[str, ...]
+
+
+class Settings(Section, frozen=True):
+    version: int
+    # The id of the cluster that they were last committed in, which `keelhaul recover` replaces.
+    cluster: bytes
+    # For all keys, so that a request needs only one hash.
+    salt: bytes
+    entries: Entries
+    # The digests of keys that were removed, which only `keelhaul apply` brings back.
+    removed_keys: frozenset[str] = frozenset()
+    last_model_id: int = 0
+    # Newest first, so that a model which returns gets its id back.
+    former_models: tuple[KnownModel, ...] = ()
+
+
+def pack(value: object) -> bytes:
+    # JSON, since a workflow's steps are JSON everywhere else.
+    return compress(msgspec.json.encode(value))
+
+
+def unpack_settings(body: bytes) -> Settings:
+    return msgspec.json.decode(decompress(body), type=Settings)
+
+
+def is_same(first: object, second: object) -> bool:
+    """To Python's ==, true is 1 and the order of a schema's properties is nothing."""
+    return msgspec.json.encode(first) == msgspec.json.encode(second)

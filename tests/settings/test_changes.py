@@ -1,0 +1,194 @@
+"""What `apply`, a reload and a recovery make of the settings."""
+
+import pytest
+from msgspec.structs import replace
+
+from keelhaul.config.error import ConfigError
+from keelhaul.config.rules import check_rules
+from keelhaul.config.schema import Cluster, Config, Key, Model, Node, Tenant, Workflow
+from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.trials import Trial
+from keelhaul.settings import changes
+from keelhaul.settings.keys import Keyring, hashed_keys
+from keelhaul.settings.schema import pack, unpack_settings
+from keelhaul.settings.secrets import as_config, declared
+
+SALT = b"sixteen bytes..."
+OPERATOR, ACME, BOLT = Key("operator"), Key("acme-key", "acme"), Key("bolt-key", "bolt")
+
+
+def model(name, **fields):
+    return Model(name, **{"servers": (f"http://{name}/v1",), **fields})
+
+
+def file(retention_s=100, **sections):
+    cluster = Cluster(secret="s" * 16, retention_s=retention_s)
+    usual = {"models": (model("small"), model("large")), "keys": (OPERATOR, ACME)}
+    return Config((Node("a", "127.0.0.1:1", "127.0.0.1:2"),), cluster=cluster, **usual | sections)
+
+
+def first(config):
+    return changes.first_settings(b"id", SALT, declared(config, SALT))
+
+
+def apply(settings, config, shorten=False):
+    return changes.applied(settings, declared(config, SALT), shorten_retention=shorten)
+
+
+def reload(settings, last, read):
+    def check(entries):
+        check_rules(as_config(entries, read))
+
+    return changes.reloaded(settings, declared(last, SALT), declared(read, SALT), check)
+
+
+def holders(settings):
+    keyring = Keyring(settings.entries.keys, SALT)
+    return [key for key in (OPERATOR, ACME, BOLT) if keyring.find(key.token)]
+
+
+def names(settings):
+    return [each.name for each in settings.entries.models]
+
+
+CHANGES = {
+    "keys": (OPERATOR, BOLT),
+    "models": (model("small", slots=3), model("large")),
+    "workflows": (Workflow("review", (StepRequest("Review."),)),),
+    "tenants": (Tenant("acme", 3.0),),
+    "trials": (Trial("old", 0.5, {"small": 1.0}),),
+    "retention_s": 200,
+}
+
+
+@pytest.mark.parametrize("section", CHANGES)
+def test_each_section_is_committed_and_raises_the_version_once(section):
+    before, after = file(), file(**{section: CHANGES[section]})
+    for settings in apply(first(before), after), reload(first(before), before, after).settings:
+        settings = unpack_settings(pack(settings))
+        assert settings.version == 2
+        assert changes.differences(settings.entries, declared(before, SALT)) == [section]
+        assert not changes.differences(settings.entries, declared(after, SALT))
+        assert apply(settings, after) is reload(settings, before, after).settings is settings
+
+
+@pytest.mark.parametrize("applied", CHANGES)
+@pytest.mark.parametrize("edited", CHANGES)
+def test_a_stale_file_commits_only_what_was_edited_in_it(applied, edited):
+    settings = apply(first(file()), file(**{applied: CHANGES[applied]}))
+    assert reload(settings, file(), file()).settings is settings
+    settings = reload(settings, file(), file(**{edited: CHANGES[edited]})).settings
+    both = file(**{applied: CHANGES[applied], edited: CHANGES[edited]})
+    assert not changes.differences(settings.entries, declared(both, SALT))
+
+
+def test_entries_of_one_section_are_apart_too():
+    small, large = file().models
+    settings = apply(first(file()), file(models=(small, model("medium"), replace(large, slots=2))))
+    edited = file(models=(replace(small, slots=3), large, model("huge")))
+    settings = reload(settings, file(), edited).settings
+    slots = [(each.name, each.slots) for each in settings.entries.models]
+    assert slots == [("small", 3), ("medium", 16), ("large", 2), ("huge", 16)]
+
+
+def test_a_change_of_order_is_committed_and_an_unchanged_one_is_not():
+    a, b, c = map(model, "abc")
+    settings = reload(first(file(models=(a, b, c))), file(models=(a, c)), file(models=(c, a)))[0]
+    assert names(settings) == ["c", "b", "a"]
+    edited = file(models=(replace(a, slots=1), b, c))
+    assert names(reload(settings, file(models=(a, b, c)), edited).settings) == ["c", "b", "a"]
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ({"keys": (OPERATOR, ACME)}, {"keys": (ACME, OPERATOR)}),
+        ({"retention_s": 100}, {"retention_s": 100.0}),
+        *[
+            ({"models": (model("m", **{field: one}),)}, {"models": (model("m", **{field: two}),)})
+            for field, one, two in [
+                ("api_key", "old", "new"),
+                ("servers", ("http://m/v1?key=old",), ("http://m/v1?key=new",)),
+                ("servers_file", "/one", "/two"),
+                ("servers_dns", "http://one/v1", "http://two/v1"),
+            ]
+        ],
+    ],
+)
+def test_these_differences_are_a_machines_own(before, after):
+    settings, before, after = first(file(**before)), file(**before), file(**after)
+    assert reload(settings, before, after).settings is apply(settings, after) is settings
+    assert changes.digest(declared(before, SALT)) == changes.digest(declared(after, SALT))
+
+
+def test_only_apply_brings_a_removed_key_back():
+    without, both = file(keys=(OPERATOR,)), file(keys=(OPERATOR, ACME, BOLT))
+    settings = reload(first(file()), file(), without).settings
+    settings, _, left_out = reload(unpack_settings(pack(settings)), without, both)
+    assert holders(settings) == [OPERATOR, BOLT] and "keelhaul apply" in left_out[0]
+    moved = file(keys=(OPERATOR, replace(ACME, tenant=None)))
+    assert ACME not in holders(reload(settings, file(), moved).settings)
+    assert holders(apply(settings, both)) == [OPERATOR, ACME, BOLT]
+
+
+def test_only_apply_with_its_flag_lowers_the_retention():
+    shorter = file(retention_s=5, keys=(OPERATOR,))
+    settings, _, left_out = reload(first(file()), file(), shorter)
+    assert (settings.entries.retention_s, holders(settings)) == (100, [OPERATOR])
+    assert "--shorten-retention" in left_out[0]
+    with pytest.raises(ConfigError, match="--shorten-retention"):
+        apply(settings, shorter)
+    assert apply(settings, shorter, shorten=True).entries.retention_s == 5
+
+
+def test_a_stale_files_raise_does_not_lower_the_retention():
+    settings = apply(first(file()), file(retention_s=900))
+    assert reload(settings, file(), file(retention_s=200)).settings is settings
+
+
+@pytest.mark.parametrize(
+    ("keys", "kept"),
+    [
+        ((), [OPERATOR, ACME]),
+        ((BOLT,), [OPERATOR, BOLT]),
+        ((replace(OPERATOR, tenant="acme"),), [OPERATOR]),
+    ],
+)
+def test_nothing_removes_the_last_operators_key(keys, kept):
+    with pytest.raises(ConfigError, match="last operator"):
+        apply(first(file()), file(keys=keys))
+    settings, _, left_out = reload(first(file()), file(), file(keys=keys))
+    assert holders(settings) == kept and "last operator" in left_out[0]
+    assert Keyring(settings.entries.keys, SALT).find(OPERATOR.token).tenant is None
+
+
+def test_two_nodes_cannot_each_remove_one_of_two_operators():
+    other = Key("other")
+    both = file(keys=(OPERATOR, other))
+    settings = reload(first(both), both, file(keys=(OPERATOR,))).settings
+    assert reload(settings, both, file(keys=(other,))).settings is settings
+
+
+def test_a_cluster_with_only_tenants_keys_is_not_opened_to_all():
+    settings = first(file(keys=(ACME,)))
+    assert reload(settings, file(keys=(ACME,)), file(keys=())).settings is settings
+
+
+def test_a_key_is_removed_though_the_rest_clashes_and_the_rest_is_tried_again():
+    workflow = Workflow("w", (StepRequest(min_model="large"),))
+    settings = apply(first(file()), file(workflows=(workflow,)))
+    edited = file(models=(model("small"),), keys=(OPERATOR,))
+    settings, read, left_out = reload(settings, file(), edited)
+    assert (names(settings), holders(settings)) == (["small", "large"], [OPERATOR])
+    assert "min_model" in left_out[0]
+    assert changes.differences(read, declared(edited, SALT)) == ["models"]
+
+
+def test_a_recovered_cluster_keeps_its_settings_and_takes_its_keys_from_the_file():
+    settings = apply(first(file(keys=(OPERATOR, BOLT))), file(retention_s=900))
+    keys = hashed_keys([new := Key("new"), BOLT], SALT)
+    after = changes.recovered(settings, b"new id", keys)
+    assert (after.cluster, after.version, after.entries.retention_s) == (b"new id", 3, 900)
+    assert after.entries.keys == hashed_keys([new], SALT)
+    with pytest.raises(ConfigError, match="operator's key"):
+        changes.recovered(settings, b"new id", ())

@@ -1,0 +1,80 @@
+"""No secret is committed, and a machine sends its own only where its own file says."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from keelhaul.config.schema import Config, Key, Model
+from keelhaul.settings.keys import digest_of
+from keelhaul.settings.secrets import declared, in_force, models_lacking_secrets, usable
+
+A, B = "http://a/v1", "http://b/v1"
+
+
+def machine(committed, own):
+    """The model as a machine with its `own` file may use it, and whether it is named."""
+    entries = declared(Config((), (committed,)), b"")
+    config = in_force(entries, Config((), own if isinstance(own, tuple) else (own,)))
+    return usable(config.models)[0], bool(models_lacking_secrets(entries, config))
+
+
+def test_what_is_committed_holds_no_secret():
+    model = Model(
+        "m",
+        (f"{A}?key=SECRET", f"{B}?at=SECRET1", f"{B}?at=SECRET2"),
+        draining=(f"{B}?at=SECRET2",),
+        api_key="SECRET",
+        quality_url="http://scorer/?SECRET",
+        servers_dns="http://pool/v1?SECRET",
+    )
+    file = Config((), (model,), keys=(Key("SECRET"),))
+    assert b"SECRET" not in msgspec.json.encode(declared(file, b"salt"))
+    (own,) = in_force(declared(file, b"salt"), file).models
+    assert "SECRET" not in str(own.servers) and not own.locked
+    for urls, wanted in (own.servers, model.servers), (own.draining, model.draining):
+        assert tuple(map(own.address, urls)) == wanted
+    assert replace(own, servers=model.servers, draining=model.draining, queries={}) == model
+
+
+def test_a_keys_digest_depends_on_the_salt():
+    assert digest_of("token", b"one") != digest_of("token", b"two")
+
+
+def test_each_machine_uses_its_own_key_also_after_a_rename():
+    own = Model("old", (A,), model="id", api_key="mine")
+    model, is_named = machine(replace(own, name="new", api_key="theirs"), own)
+    assert (model.api_key, model.servers, is_named) == ("mine", (A,), False)
+
+
+@pytest.mark.parametrize(
+    ("committed", "own"),
+    [
+        (Model("m", (A,), api_key="k"), Model("m", (A,))),
+        (Model("m", (A,), api_key="k"), Model("other", (A,), api_key="k")),
+        (Model("m", (f"{A}?k",)), Model("m", (A,))),
+        (Model("m", (f"{A}?large",)), Model("small", (f"{A}?small",))),
+        (Model("m", (A,), quality_url=f"{B}?k"), Model("m", (A,))),
+        (Model("m", servers_file="/list", api_key="k"), Model("m", (A,), api_key="k")),
+        (Model("m", servers_dns=B, api_key="k"), Model("m", (A,), api_key="k")),
+        (Model("m", servers_dns=B, api_key="k"), Model("m", servers_dns=B)),
+        (Model("m", servers_dns=f"{B}?k"), Model("m", (A,))),
+    ],
+)
+def test_a_machine_that_lacks_a_secret_leaves_the_model_alone(committed, own):
+    model, is_named = machine(committed, own)
+    assert is_named and not (model.servers or model.servers_file or model.servers_dns)
+
+
+def test_a_key_goes_to_no_server_that_the_machines_own_file_does_not_give():
+    own = Model("m", (A,), api_key="mine")
+    model, is_named = machine(Model("m", (A, B), api_key="theirs"), own)
+    assert (model.servers, model.api_key, is_named) == ((A,), "mine", True)
+    for committed in Model("m", (A, B)), Model("m", (A,), servers_dns=B):
+        assert machine(committed, own)[0].api_key is None
+
+
+def test_where_servers_are_discovered_is_the_machines_own_business():
+    committed = Model("m", servers_file="/theirs")
+    assert machine(committed, Model("m", servers_file="/mine"))[0].servers_file == "/mine"
+    assert machine(committed, Model("other", (A,)))[0].servers_file == "/theirs"
+    assert machine(Model("m", (A,)), committed)[0].servers_file is None
