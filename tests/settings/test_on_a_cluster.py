@@ -7,6 +7,7 @@ import time
 import pytest
 from msgspec.structs import replace
 from support.machines import Machines, job
+from support.recovering import back_up, recover, restore
 from support.releases import release
 from support.waiting import within
 
@@ -303,6 +304,18 @@ def test_a_cluster_without_keys_serves_nobody_at_an_address_beyond_loopback(site
     assert site.apply().returncode == 0
     site.wait_ready("r1")
     assert site.post("r1")[0] == 202
+
+
+def test_a_recovered_backup_keeps_its_settings_but_has_only_the_starting_files_keys(site):
+    site.form(["n1"])
+    assert site.apply(workflows=workflows("applied")).returncode == 0
+    back_up(site, "n1")
+    site.kill("n1")
+    restore(site, "n1")
+    recover(site, "n1", keys=(SECOND, new := Key("new", "acme")), workflows=workflows("filed"))
+    assert [site.status_for(key, "n1") for key in (*KEYS, new)] == [401, 200, 401, 200]
+    site.token = SECOND.token
+    assert (site.workflows("n1"), site.version()) == ({"applied"}, 3)
 
 
 @pytest.mark.heavy
