@@ -9,7 +9,7 @@
 **Fix.** Heartbeats carry the value. The leader uses the least that a quorum is at or below, and a silent node counts
 as infinite.
 
-**Test.** `test_one_node_cannot_shorten_the_retention_but_two_of_three_can` in
+**Test.** `test_no_nodes_file_shortens_the_retention_but_apply_does` (the retention has since become a [committed setting](committed-settings.md)) in
 `tests/consensus/test_real_restarts.py`.
 
 **Cost.** A lower value applies only once a majority has it.

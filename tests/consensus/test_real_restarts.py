@@ -81,25 +81,25 @@ def retaining(m, retention_s, title="keelhaul"):
     )
 
 
-def test_one_node_cannot_shorten_the_retention_but_two_of_three_can(tmp_path):
+def test_no_nodes_file_shortens_the_retention_but_apply_does(tmp_path):
     with machines_in(tmp_path, 3, cluster=Cluster(workers=1, partitions=3)) as m:
         jobs = m.completed("n1", 30)
         assert m.stop("n3") == [0]
         m.start("n3", file=retaining(m, 2, "stale"))
+        retaining(m, 2)
+        m.reload("n1", "n2")
         assert within(30, lambda: m.loads("n1")["n3"].get("shards_led"))
         assert not within(12, lambda: 404 in statuses(m, "n1", jobs))
 
         m.kill("n2")
-        retaining(m, 2)
-        m.reload("n1")
+        m.shorten_retention("n1", retaining(m, 2))
         assert within(15, lambda: statuses(m, "n1", jobs) == {404})
 
 
 def test_a_lowered_retention_applies_at_once(tmp_path):
     with machines_in(tmp_path, 1, cluster=Cluster(workers=1, partitions=3)) as m:
         m.completed("n1", 20, "earlier")
-        retaining(m, 2)
-        m.reload("n1")
+        m.shorten_retention("n1", retaining(m, 2))
         jobs = m.completed("n1", 20)
         assert within(15, lambda: statuses(m, "n1", jobs) == {404})
 

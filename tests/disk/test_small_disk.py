@@ -97,8 +97,9 @@ def test_outputs_leave_room_to_delete_expire_and_restart(tmp_path):
         assert within(90, is_waiting_for_room)
         assert machines.call("n1", f"/v1/jobs/{first}", method="DELETE")[0] == 204
         machines.kill("n1")
-        machines.file(["n1"], cluster=Cluster(workers=1, retention_s=1))
         start()
+        shorter = machines.file(["n1"], cluster=Cluster(workers=1, retention_s=1))
+        machines.shorten_retention("n1", shorter)
         machines.wait_ready("n1")
         assert within(90, lambda: not unfinished(machines))
         assert "cannot write" not in machines.log("n1")
@@ -168,8 +169,8 @@ def test_a_node_recovers_from_a_crash_beside_one_whose_smaller_disk_has_filled(t
         machines.wait_ready("n2", timeout_s=30)
         assert "cannot write" not in machines.log("n1")
         # It catches up once there is less to keep.
-        machines.file(["n1", "n2", "n3"], cluster=Cluster(workers=1, retention_s=1))
-        machines.reload("n1", "n2", "n3")
+        shorter = machines.file(["n1", "n2", "n3"], cluster=Cluster(workers=1, retention_s=1))
+        machines.shorten_retention("n1", shorter)
         assert within(120, lambda: not machines.warnings("n2")), machines.warnings("n2")
         machines.wait_ready("n1")
 
@@ -191,8 +192,8 @@ def test_a_lower_retention_gives_a_full_follower_its_room_back_under_load(tmp_pa
         for _ in range(220):
             machines.post("n2", os.urandom(200_000).hex())
         assert within(150, lambda: under_load(is_behind))
-        machines.file(["n1", "n2", "n3"], cluster=Cluster(workers=1, retention_s=5))
-        machines.reload("n1", "n2", "n3")
+        shorter = machines.file(["n1", "n2", "n3"], cluster=Cluster(workers=1, retention_s=5))
+        machines.shorten_retention("n1", shorter)
         assert within(130, lambda: under_load(lambda: machines.is_ready("n1")))
 
 

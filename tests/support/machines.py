@@ -196,6 +196,12 @@ class Machines:
         for machine in machines:
             self.children[machine].signal(signal.SIGHUP)
 
+    def shorten_retention(self, machine, file):
+        done = self.run(
+            "apply", "--config", file, "--url", self.url(machine), "--shorten-retention"
+        )
+        assert done.returncode == 0, done.stderr
+
     def way(self, source, target):
         """What carries one machine's bytes to another, whichever of them dialled."""
         assert self._detour, "links need relays=True"

@@ -120,7 +120,8 @@ def _about_disks(nodes: list[NodeStatus], reports: Sequence[WorkerReport]) -> It
         others = f", the first of {len(filling)}" if len(filling) > 1 else ""
         message = (
             f"At this rate the disk of node {name} fills in {spoken(full_in_s)}{others}. "
-            "Full disks mean busy replies: add space or lower `retention_s`."
+            "Full disks mean busy replies: add space, or lower `retention_s` with "
+            "`keelhaul apply --shorten-retention`."
         )
         severity: Severity = "page" if full_in_s < _DISK_FULL_SOON_S else "ticket"
         yield Alert("disk_filling", severity, message, tuple(name for _, name in filling))
