@@ -20,7 +20,7 @@ def follow(machines, cursor="", at="n1"):
 def test_a_reader_gets_each_later_job_once(tmp_path, is_behind):
     with machines_in(tmp_path, 1) as machines:
         folder, old = machines.folder("n1"), tmp_path / "old"
-        machines.completed("n1", 5, "early")
+        early = [job["id"] for job in machines.completed("n1", 5, "early").values()]
         machines.stop("n1")
         shutil.copytree(folder, old)
         machines.start("n1")
@@ -36,7 +36,8 @@ def test_a_reader_gets_each_later_job_once(tmp_path, is_behind):
             new += [job["id"] for job in machines.completed("n1", 10, f"new-{batch}").values()]
             ids, cursor = follow(machines, cursor)
             got += ids
-        assert sorted(got) == sorted(new)
+        # The old disk never had the cursor's term, so nothing says where the two histories part.
+        assert sorted(got) == sorted(new + early * is_behind)
 
 
 @pytest.mark.heavy

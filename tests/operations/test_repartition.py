@@ -129,7 +129,7 @@ def test_a_folder_in_the_middle_of_a_change_of_nodes_is_not_split(tmp_path):
         assert m.stop("n1") == [0]
         identity = read_identity(m.folder("n1"))
         changing = identity.current.with_learners([Member("n1"), Member("n2")])
-        identity.with_membership(changing, ()).save(m.folder("n1"))
+        identity.with_membership(changing).save(m.folder("n1"))
         assert "under way" in split(m.folder("n1"), 2).stderr
         assert read_identity(m.folder("n1")).layout.partitions == 1
 

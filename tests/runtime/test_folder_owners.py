@@ -51,6 +51,8 @@ def test_root_restores_into_the_services_folder_for_the_service(m):
     os.chown(data, SERVICE, SERVICE)
     assert m.run("restore", "--from", m.root / "saved", "--data", data).returncode == 0
     assert owners(data) == {SERVICE}
+    assert m.run("recover", "--data", data, "--from", m.folder("n1")).returncode == 0
+    assert owners(data) == owners(m.folder("n1")) == {SERVICE}
 
 
 def test_a_node_that_runs_as_root_in_another_users_folder_starts_on_what_root_restored(m):

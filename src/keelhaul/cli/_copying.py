@@ -30,11 +30,14 @@ def all_or_nothing(outcome: str) -> Iterator[None]:
             signal.signal(number, handler)
 
 
-def become_owner(data: Path) -> None:
-    """The node could not read the private files that root would leave."""
-    # The node made the lock, but someone else may have made the folder.
-    made = (lock if (lock := data / LOCK_NAME).exists() else data).stat()
+def give_to_owner(data: Path, *, made_its_lock: bool) -> None:
+    """The node could not read the private files that root would leave in its folder."""
+    # The node made any earlier lock, but someone else may have made the folder.
+    made = (data if made_its_lock else data / LOCK_NAME).stat()
     if os.geteuid() == 0 and made.st_uid != 0:
-        os.setgroups([])
-        os.setgid(made.st_gid)
-        os.setuid(made.st_uid)
+        if made_its_lock:
+            # Whoever first runs the node makes it again, which shows whose the folder really is.
+            (data / LOCK_NAME).unlink()
+        for _, folders, files, parent in os.fwalk(data):
+            for name in {*folders, *files} - {"lost+found"}:
+                os.chown(name, made.st_uid, made.st_gid, dir_fd=parent, follow_symlinks=False)

@@ -2,16 +2,17 @@
 
 import os
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import click
 
-from keelhaul.cli._copying import all_or_nothing, become_owner
+from keelhaul.cli._copying import all_or_nothing, give_to_owner
 from keelhaul.disk.dating import as_of
 from keelhaul.recover.recovery import Findings, Recovery, recover
 from keelhaul.recover.survivors import read_survivor
 from keelhaul.runtime.repartition import finish_repartition
-from keelhaul.storage.files import lock_folder
+from keelhaul.storage.files import LOCK_NAME, lock_folder
 
 _FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
 _JOBS_SHOWN = 10
@@ -38,16 +39,14 @@ def command(data: Path, sources: tuple[Path, ...], force: bool) -> None:
     It takes the newest log and every ended job that the given folders hold. Jobs keep their ids and
     keys. It may be interrupted and repeated.
     """
-    with all_or_nothing("The folder has not been recovered."):
-        become_owner(data)
+    with all_or_nothing("The folder has not been recovered."), ExitStack() as held:
         # Before the lock, which would leave a file in a folder that is not a node's.
         read_survivor(data)
-        lock = lock_folder(data)
-        try:
-            finish_repartition(data, read_survivor(data).identity)
-            recovery = recover(data, sources, force=force)
-        finally:
-            os.close(lock)
+        had_lock = (data / LOCK_NAME).exists()
+        held.callback(os.close, lock_folder(data))
+        held.callback(give_to_owner, data, made_its_lock=not had_lock)
+        finish_repartition(data, read_survivor(data).identity)
+        recovery = recover(data, sources, force=force)
     click.echo("\n".join(_report(data, recovery)))
 
 

@@ -1,14 +1,14 @@
 """`keelhaul repartition`: give a stopped node's folder more partitions."""
 
+import os
 from pathlib import Path
 
 import click
 
-from keelhaul.cli._copying import become_owner
 from keelhaul.config.rules import MAX_WORKERS
 from keelhaul.runtime.repartition import repartition
 from keelhaul.storage.errors import StorageError
-from keelhaul.storage.files import lock_folder
+from keelhaul.storage.files import LOCK_NAME, lock_folder
 
 
 @click.command()
@@ -31,9 +31,19 @@ def command(data: Path, partitions: int) -> None:
     space as the folder takes, may be interrupted and repeated, and cannot be undone.
     """
     try:
-        become_owner(data)
+        _become_owner(data)
         lock_folder(data)
         repartition(data, partitions)
     except (StorageError, OSError) as error:
         raise click.ClickException(f"{error}.") from error
     click.echo(f"{data} has {partitions} partitions.")
+
+
+def _become_owner(data: Path) -> None:
+    """The node could not read the private files that root would leave."""
+    # The node made the lock, but someone else may have made the folder.
+    made = (lock if (lock := data / LOCK_NAME).exists() else data).stat()
+    if os.geteuid() == 0 and made.st_uid != 0:
+        os.setgroups([])
+        os.setgid(made.st_gid)
+        os.setuid(made.st_uid)
