@@ -89,7 +89,8 @@ def skip_to(disk: WorkerDisk, indexes: list[int], last_entries: list[Entry]) -> 
     """Leaves the log as if it had held the new jobs, and been trimmed since."""
     for shard, index, last in zip(disk.replica.shards, indexes, last_entries, strict=True):
         image = replace(shard.ledger.image(index), last_ended_s=last.time_s)
-        shard.install(Transfer(shard.number, index, last.term, last.time_s, [], image))
+        place = shard.number, index, last.term, last.time_s
+        shard.install(Transfer(*place, [], image, lineage=shard.lineage))
     disk.replica.compact()
     disk.log.roll()
     while write := disk.replica.take_write():
