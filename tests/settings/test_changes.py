@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import check_rules
 from keelhaul.config.schema import Cluster, Config, Key, Model, Node, Tenant, Workflow
+from keelhaul.jobs.compression import decompress
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.trials import Trial
 from keelhaul.settings import changes
@@ -103,6 +104,7 @@ def test_a_change_of_order_is_committed_and_an_unchanged_one_is_not():
     ("before", "after"),
     [
         ({"keys": (OPERATOR, ACME)}, {"keys": (ACME, OPERATOR)}),
+        ({}, {"models": (model("small", quality_timeout_s=float("2")), model("large"))}),
         ({"retention_s": 100}, {"retention_s": 100.0}),
         *[
             ({"models": (model("m", **{field: one}),)}, {"models": (model("m", **{field: two}),)})
@@ -119,6 +121,11 @@ def test_these_differences_are_a_machines_own(before, after):
     settings, before, after = first(file(**before)), file(**before), file(**after)
     assert reload(settings, before, after).settings is apply(settings, after) is settings
     assert changes.digest(declared(before, SALT)) == changes.digest(declared(after, SALT))
+
+
+def test_a_setting_that_is_left_at_its_default_is_not_stored():
+    stored = decompress(pack(first(file(models=(model("m", context_tokens=int("32768")),)))))
+    assert b"context_tokens" not in stored
 
 
 def test_only_apply_brings_a_removed_key_back():

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from keelhaul.cli._process import watch_option
 from keelhaul.cli._simulation import supervising
 from keelhaul.config.schema import split_address
 from keelhaul.config.throwaway import is_throwaway
@@ -35,13 +36,17 @@ from keelhaul.storage.errors import StorageError
     help="Form a new cluster, as `keelhaul init` lets. Only for the first start: "
     "a used folder refuses it.",
 )
-def command(config: Path, data: Path, new_cluster: bool) -> None:
+@watch_option
+def command(config: Path, data: Path, new_cluster: bool, watch_config: bool) -> None:
     """Run every node of a config file on this machine, until Ctrl-C.
 
     SIGHUP makes them reread the file. A node that ends is reported, and not restarted. Exits 1 if
     any node ended with an error.
     """
-    with supervising(), LocalCluster(config, data, throwaway=False) as cluster:
+    with (
+        supervising(),
+        LocalCluster(config, data, throwaway=False, watch_config=watch_config) as cluster,
+    ):
         _refuse_misplaced_data(cluster)
         # Otherwise a cluster that is already running would pass for ours.
         for node in cluster.config.nodes:

@@ -8,8 +8,10 @@ from keelhaul.jobs.bodies import StepBody, TrialBody
 from keelhaul.jobs.request import Preference
 
 
-class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    pass
+class Section(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
+    """Defaults are not committed, so the release before can read all that uses no new setting."""
 
 
 class Cluster(Section, frozen=True):

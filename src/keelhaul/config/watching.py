@@ -18,6 +18,11 @@ class FileWatch:
         self._seen = self._loaded = _stamps([str(path)])
         self._load()
 
+    @property
+    def is_changing(self) -> bool:
+        """Whether the last look found a change that `config` does not have yet."""
+        return self._seen != self._loaded
+
     def look(self) -> bool:
         """Whether it has changed, and has then lain still since the last look. This blocks.
 

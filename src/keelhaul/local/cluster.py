@@ -28,6 +28,7 @@ class LocalCluster:
         command: Sequence[str] | None = None,
         env: Mapping[str, str] | None = None,
         throwaway: bool = True,
+        watch_config: bool = False,
     ) -> None:
         """`command` replaces `keelhaul`, for example with that of another checkout."""
         self.config_path = config_path
@@ -36,6 +37,7 @@ class LocalCluster:
         self.command = command or KEELHAUL
         self.env = env
         self._own_env = {THROWAWAY: "1"} if throwaway else {}
+        self._watches = watch_config
         self._urls = {node.name: api_url(self.config, node) for node in self.config.nodes}
         self.names = list(self._urls)
         self.urls = list(self._urls.values())
@@ -69,6 +71,7 @@ class LocalCluster:
                 earlier.kill()
             argv: list[str | Path] = [*self.command, "node", "--config", self.config_path]
             argv += ["--name", name, "--data", self.folder(name), *["--vouch"] * vouch]
+            argv += ["--watch-config"] * self._watches
             self._spawn(name, argv)
 
     def start_runner(self) -> str:

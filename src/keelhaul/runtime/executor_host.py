@@ -103,6 +103,9 @@ class ExecutorHost:
         self._models |= {model.name: model for model in config.models}
         self.core.configure(self._now(), models)
         self.core.weigh(config.weights)
+        if is_committed and self._early is not None:
+            self.core.tick(self._now())
+            self._pump()
 
     def receive(self, node: str, orders: Iterable[Order]) -> None:
         if self._early is not None:
@@ -133,17 +136,18 @@ class ExecutorHost:
                     self.core.tick(now)
                     self._pump()
                     self._log_changes()
-                    if self._early is not None:
-                        self._follow_if_ready(now, self._early)
+                    self._follow_if_ready(now)
                     await next_tick(TICK_S)
         finally:
             self._is_running = False
             await self._client.aclose()
 
-    def _follow_if_ready(self, now: float, early: dict[str, Iterable[Order]]) -> None:
+    def _follow_if_ready(self, now: float) -> None:
         """A leader gives its slots to the executors that say they reach a server."""
+        if self._early is None:
+            return
         if now >= self._follows_at or self.core.assignment.reaches_servers(now):
-            self._early = None
+            early, self._early = self._early, None
             for node, orders in early.items():
                 self.receive(node, orders)
 
@@ -238,6 +242,7 @@ class ExecutorHost:
     async def _probe(self, probe: Probe) -> None:
         alive = await self._client.probe(probe.server, self._models[probe.model])
         self.core.probed(self._now(), probe, alive)
+        self._follow_if_ready(self._now())
         self._pump()
 
     def _drafted(self, attempt: Attempt, offset: int, text: str) -> None:

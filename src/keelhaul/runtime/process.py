@@ -304,12 +304,14 @@ class Process(ABC):
         settings, now = self._settings, asyncio.get_running_loop().time
         while True:
             await asyncio.sleep(_WATCH_S)
+            in_force = settings.file
             if await _on_thread(watch.look) and self._watches:
                 self._reload_wanted.set()
             if settings.committed is not None and settings.is_in_touch:
                 self._file_alerts.compare(now(), watch.config or settings.file, settings.committed)
-                if self._changes is not None and self._file_alerts.matching is not None:
-                    self._changes.note_applied(self._file_alerts.matching)
+                matching, is_still = self._file_alerts.matching, not watch.is_changing
+                if self._changes and matching and is_still and settings.file is in_force:
+                    self._changes.note_applied(matching)
             if self.service.worker is not None:
                 self.service.worker.alerts = self._alerts(now())
 

@@ -8,15 +8,17 @@ another address.
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from typing import TypeVar
+from typing import TypeVar, cast
 
-from msgspec.structs import replace
+from msgspec import Struct
+from msgspec.structs import fields, replace
 
 from keelhaul.config.schema import Config, Key, Model, Tenant, Workflow
 from keelhaul.jobs.trials import Trial
 from keelhaul.settings.keys import hashed_keys
 from keelhaul.settings.schema import Entries
 
+_T = TypeVar("_T")
 _Named = TypeVar("_Named", Workflow, Tenant, Trial)
 
 
@@ -36,7 +38,7 @@ def declared(file: Config, salt: bytes) -> Entries:
 def normalized(entries: Entries) -> Entries:
     """With no secret, and written in one way, so that entries which mean the same are equal."""
     trials = (replace(t, split=dict(sorted(t.split.items()))) for t in entries.trials)
-    return Entries(
+    written = Entries(
         tuple(map(_without_secrets, with_queries_apart(entries.models))),
         float(entries.retention_s),
         tuple(sorted(entries.keys, key=lambda key: key.digest)),
@@ -44,6 +46,7 @@ def normalized(entries: Entries) -> Entries:
         _by_name(entries.tenants),
         _by_name(trials),
     )
+    return _with_plain_defaults(written)
 
 
 def with_queries_apart(models: Sequence[Model]) -> tuple[Model, ...]:
@@ -92,6 +95,19 @@ def usable(models: Sequence[Model]) -> tuple[Model, ...]:
         else model
         for model in models
     )
+
+
+def _with_plain_defaults(value: _T) -> _T:
+    """The encoder leaves out only the default itself, and no value that merely equals it."""
+    if isinstance(value, tuple) and value and isinstance(value[0], Struct):
+        return cast(_T, tuple(map(_with_plain_defaults, value)))
+    if not isinstance(value, Struct):
+        return value
+    given = [(field, getattr(value, field.name)) for field in fields(value)]
+    plain = {
+        f.name: f.default if own == f.default else _with_plain_defaults(own) for f, own in given
+    }
+    return replace(value, **plain)
 
 
 def _by_name(entries: Iterable[_Named]) -> tuple[_Named, ...]:
