@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import tarfile
 from contextlib import closing
 from itertools import count
@@ -13,6 +14,7 @@ from click.testing import CliRunner
 from keelhaul.cli import main
 from keelhaul.config.schema import Config
 from keelhaul.disk.opening import open_worker_disk
+from keelhaul.local.processes import KEELHAUL
 from keelhaul.membership.data_folder import open_identity
 from keelhaul.membership.identity import CannotStart, read_identity, worker_folder
 from keelhaul.recover.recovery import recover
@@ -54,6 +56,20 @@ def test_a_folder_with_nothing_but_its_identity_gets_every_job_from_others(tmp_p
         shutil.rmtree(worker)
     recover(stored / "n1", [stored / "n2", stored / "backups" / "n3"], force=True)
     assert jobs_in(stored / "n1") == jobs_in(whole) and all(jobs_in(whole))
+
+
+def test_a_backup_may_be_mounted_read_only(tmp_path):
+    if subprocess.run(["unshare", "-rm", "true"], capture_output=True).returncode:
+        pytest.skip("needs a mount namespace")
+    stored = unpack(tmp_path / "é ?#")
+    shutil.rmtree(stored / "n1" / "worker-0")
+    mount = 'mount --bind "$0" "$0" && mount -o remount,ro,bind "$0" && exec "$@"'
+    words = ["recover", "--force", "--data", stored / "n1", "--from", stored / "backups" / "n2"]
+    argv = ["unshare", "-rm", "sh", "-c", mount, stored / "backups", *KEELHAUL, *words]
+    done = subprocess.run(argv, capture_output=True, text=True)
+    assert done.returncode == 0 and "gap" not in done.stdout, done.stderr
+    recover(stored / "n3", [stored / "n2"], force=True)
+    assert jobs_in(stored / "n1") == jobs_in(stored / "n3")
 
 
 def test_it_survives_an_interruption_at_any_sync(tmp_path, monkeypatch):

@@ -48,7 +48,8 @@ def read_survivor(folder: Path) -> Survivor:
 def held_still(others: Sequence[Survivor]) -> Iterator[None]:
     """Keeps nodes off these folders, and leaves a backup among them as it was."""
     with ExitStack() as stack:
-        for other in others:
+        # No node runs on a folder that it cannot write, such as a backup on a read-only mount.
+        for other in filter(lambda other: os.access(other.folder, os.W_OK), others):
             stack.callback(os.close, files.lock_folder(other.folder))
             for archive in other.folder.glob("worker-*/archive"):
                 if is_unused_backup(other.folder):

@@ -421,11 +421,19 @@ def _open(path: Path, flags: int, vfs: str = _CHECKSUM_VFS) -> apsw.Connection:
         _load_checksum_vfs()
     # Python reports its own opens like this, and a node then checks that its folder is the same.
     sys.audit("open", path, None, flags)
-    connection = apsw.Connection(str(path.absolute()), flags=flags, vfs=vfs)
+    name = str(path.absolute())
+    if flags == apsw.SQLITE_OPEN_READONLY and _is_frozen(path.parent):
+        name, flags = f"{path.absolute().as_uri()}?immutable=1", flags | apsw.SQLITE_OPEN_URI
+    connection = apsw.Connection(name, flags=flags, vfs=vfs)
     connection.set_busy_timeout(_WAIT_FOR_LOCK_MS)
     connection.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
     connection.pragma("temp_store", "MEMORY")
     return connection
+
+
+def _is_frozen(folder: Path) -> bool:
+    """As a backup on a read-only mount is, where SQLite could not make the files that it wants."""
+    return not os.access(folder, os.W_OK) and not (folder / LOG_FILE).exists()
 
 
 @contextmanager
