@@ -171,7 +171,7 @@ def test_a_sole_voter_that_knows_of_the_joint_stage_does_not_recover_alone():
     first.disk.membership = joint
     cluster.start(first)
     assert not cluster.within(5, lambda: first.up)
-    assert "2 other nodes" in cluster.replica(0).recovery.waiting_for
+    assert "2 other nodes" in cluster.replica(0).waiting_for
     cluster.start(cluster.machines[2])
     assert not cluster.within(5, cluster.is_led)
     cluster.start(cluster.machines[1])

@@ -23,7 +23,7 @@ def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
     cluster = Script(5)
     cluster.commit(0)
     cluster.wipe(1)
-    assert cluster.within(1, lambda: len(cluster.replica(1).detector.in_reach()) > 0)
+    assert cluster.within(1, lambda: len(cluster.replica(1).in_reach()) > 0)
     # Its Fetch is lost, though it goes on hearing the node that it asked.
     cluster.nodes[1].process.pause()
     cluster.wait(0.05)
@@ -61,7 +61,7 @@ def test_a_log_outlives_the_archive_that_it_counts_on():
         assert replica.has_serial
         assert replica.shards[0].log.after(1) == tail
         assert replica.shards[0].gaps == ((0, 1),)
-        payloads.append(replica.take_write().payload)
+        payloads.append(replica.ready(0.0, may_write=True).write.payload)
 
 
 def test_large_jobs_that_end_together_do_not_congest_a_node_once_they_are_archived():

@@ -63,11 +63,11 @@ def test_a_node_with_the_lost_commits_stays_apart_until_it_is_emptied(
 def test_nobody_leads_with_a_log_that_ends_before_an_archive():
     cluster = vouched_for_old_disks(0, lost=20, is_archive_current=True)
     assert not cluster.within(10, cluster.is_led)
-    assert any(process.replica.elections.cut_short for process in cluster.running())
+    assert any(process.replica.is_cut_short for process in cluster.running())
     cluster.start(cluster.nodes[2])
     assert cluster.within(15, cluster.is_led)
     cluster.wait(1)
-    assert not any(process.replica.elections.cut_short for process in cluster.running())
+    assert not any(process.replica.is_cut_short for process in cluster.running())
 
 
 def test_a_vouch_counts_for_nothing_if_a_peer_has_seen_the_disk_further_on():
@@ -78,7 +78,7 @@ def test_a_vouch_counts_for_nothing_if_a_peer_has_seen_the_disk_further_on():
     cluster.restore_disk(cluster.nodes[1], old)
     cluster.start(cluster.nodes[1], vouched=True)
     assert not cluster.within(5, lambda: cluster.nodes[1].up)
-    assert "keelhaul recover" in cluster.replica(1).recovery.waiting_for
+    assert "keelhaul recover" in cluster.replica(1).waiting_for
 
 
 def test_a_long_lineage_is_bounded_and_still_has_every_term():

@@ -99,7 +99,7 @@ def test_a_node_that_was_seen_to_stop_counts_when_another_crashes(size):
 def test_a_stopped_node_does_not_count_while_it_has_what_the_others_lack():
     cluster = Script(3, shards=1)
     # Node 2 hears everything, but takes no more entries.
-    cluster.replica(2).limits = Limits(backlog_bytes=-1)
+    cluster.replica(2)._limits = Limits(backlog_bytes=-1)
     cluster.wait(0.1)
     cluster.commit(0)
     cluster.replica(0).stop()

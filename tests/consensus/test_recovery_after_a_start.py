@@ -37,7 +37,7 @@ def test_a_bare_majority_of_an_odd_cluster_waits_until_the_operator_vouches():
     cluster.kill(cluster.nodes[2])
     cluster.restart(1)
     cluster.wait(5)
-    assert "2 other nodes with intact disks" in cluster.replica(1).recovery.waiting_for
+    assert "2 other nodes with intact disks" in cluster.replica(1).waiting_for
     cluster.restart(1, vouched=True)
     assert cluster.within(4, lambda: None not in cluster.leader_numbers())
 
@@ -76,7 +76,7 @@ def test_recovery_needs_word_that_its_first_reporter_outlived_the_last_report():
     cluster.wait(0.01)
     mend_2()
     cluster.wait(0.5)
-    assert len(cluster.replica(0).detector.in_reach()) == 2
+    assert len(cluster.replica(0).in_reach()) == 2
     assert not cluster.nodes[0].up
     mend()
     assert cluster.within(1, lambda: cluster.nodes[0].up)
@@ -103,7 +103,7 @@ def test_an_old_disk_that_a_peer_remembers_further_on_does_not_count_as_a_report
     cluster.start(cluster.nodes[0])
     cluster.wipe(1)
     cluster.wait(4)
-    assert "of which 2 are in reach" in cluster.replica(1).recovery.waiting_for
+    assert "of which 2 are in reach" in cluster.replica(1).waiting_for
 
 
 def test_a_process_resumed_from_a_snapshot_of_its_machine_recovers_again():

@@ -46,7 +46,7 @@ def test_a_partition_returns_home_only_if_there_are_others_to_balance(partitions
 
 def test_a_shard_that_another_node_wins_rejoins_the_first():
     cluster = Script(3)
-    cluster.replica(2).elections.stand(cluster.replica(2).shards[1], "a test")
+    cluster.replica(2)._elections.stand(cluster.replica(2).shards[1], "a test")
     assert cluster.within(0.1, lambda: cluster.leader_numbers()[1] == 2)
     assert cluster.within(0.2, lambda: cluster.leader() == 0)
 
@@ -66,7 +66,7 @@ def test_a_candidate_that_only_others_hear_is_not_opposed():
     for node in cluster.nodes:
         node.disk_delay_s = 0.1
     # Node 0 hears of node 1's candidacy only through the voters, whose slow disks prolong it.
-    cluster.replica(1).elections.stand(cluster.replica(1).shards[0], "a test")
+    cluster.replica(1)._elections.stand(cluster.replica(1).shards[0], "a test")
     cluster.wait(1.2)
     assert cluster.leader() == 1
     assert cluster.moves == 2

@@ -20,7 +20,7 @@ async def test_appends_go_on_while_a_compaction_waits_for_its_syncs(tmp_path, mo
 
     monkeypatch.setattr(os, "fsync", held_fsync)
     compacts = asyncio.Event()
-    replica = Mock(me=0, detector=Mock(peers={0: None}), compact=compacts.set)
+    replica = Mock(me=0, others=[], compact=compacts.set)
     replica.shards = []
     commits = GroupCommit(replica, log, Mock(), Mock(), Mock())
     commits.compact_if_due(asyncio.get_running_loop().time() + 130, short_of_space=False)

@@ -72,7 +72,7 @@ def without_room(folder, peers):
         shards=[shard_that_kept(30, Coverage(30, ((0, 30),)))],
         me=0,
         membership=Membership.founding(("a", "b", "c")),
-        detector=SimpleNamespace(up_peers=lambda: dict.fromkeys(peers)),
+        up_peers=lambda: dict.fromkeys(peers),
     )
     return Salvage(folder, replica, None, lambda: 0)
 

@@ -29,9 +29,7 @@ def backfilling_node(claims, call, own=None):
         node: SimpleNamespace(archived=[index], backfilling=index < 9)
         for node, index in claims.items()
     }
-    replica = SimpleNamespace(
-        shards=[shard], is_stranded=False, detector=SimpleNamespace(in_reach=lambda: frames)
-    )
+    replica = SimpleNamespace(shards=[shard], is_stranded=False, in_reach=lambda: frames)
     mesh = SimpleNamespace(outgoing={node: node for node in claims})
     archiver = AsyncMock(**{"find.return_value": own})
     return EndedJobs(replica, archiver, mesh, SimpleNamespace(call=call))
@@ -82,7 +80,7 @@ async def test_a_keyless_job_is_not_refused_if_the_last_whole_peer_goes_meanwhil
     monkeypatch.setattr(ended_jobs, "_LAST_TRY_S", 0.01)
 
     async def call(*_):
-        node._replica.detector.in_reach().clear()
+        node._replica.in_reach().clear()
         raise Interrupted
 
     node = backfilling_node({"whole": 9}, call)

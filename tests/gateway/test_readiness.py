@@ -21,13 +21,13 @@ def test_neither_a_congested_node_nor_the_leader_that_needs_it_is_ready():
     cluster.wait(3)
     conditions = [Condition(cluster.replica(n), {}) for n in (0, 2)]
     assert causes_over(cluster, 6, conditions) == [None, None]
-    cluster.replica(2).limits = replace(cluster.setup.limits, backlog_bytes=-1)
+    cluster.replica(2)._limits = replace(cluster.setup.limits, backlog_bytes=-1)
     cluster.wait(0.1)
     cluster.propose(0)
     leader, congested = causes_over(cluster, 6, conditions)
     assert "Nothing is being committed" in leader
     assert congested is not None
-    cluster.replica(2).limits = cluster.setup.limits
+    cluster.replica(2)._limits = cluster.setup.limits
     assert causes_over(cluster, 4, conditions) == [None, None]
 
 

@@ -184,7 +184,7 @@ def test_of_two_runners_whose_outputs_take_9_s_to_cross_one_is_waited_for(partit
         partition.stall_notices(slow)
         partition.answer(slow)
         for _ in range(90):
-            now = partition.replica.detector.waking_s
+            now = partition.replica.waking_s
             executors.hear_link(now, partition.connection(slow), is_runner=True, is_arriving=True)
             partition.run(0.1)
         partition.deliver_notices(slow)
@@ -203,7 +203,7 @@ def test_a_new_leader_waits_only_so_long_for_a_runner_that_claims_nothing(
     partition.elect()
     began_at, connection = partition.now, partition.connection(runner)
     while not node.runs and partition.now < began_at + 10:
-        at = partition.replica.detector.waking_s if is_alive else began_at - 1
+        at = partition.replica.waking_s if is_alive else began_at - 1
         partition.leader.executors.hear_link(at, connection, is_runner=True, is_arriving=False)
         partition.run(0.1)
     assert partition.now - began_at == pytest.approx(wait_s, abs=0.3)

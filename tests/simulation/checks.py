@@ -53,7 +53,7 @@ class Checks:
             self.check_copy(process, shard)
 
     def note_leader(self, process):
-        for shard, leadership in process.replica.elections.led.items():
+        for shard, leadership in process.replica._elections.led.items():
             term = leadership.shard.term
             if term not in self._leaders[shard]:
                 self._leaders[shard][term] = process

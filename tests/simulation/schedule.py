@@ -76,7 +76,7 @@ def run_schedule(size, seed, workload="records", trace=None):
 
 def _describe(process):
     replica = process.replica
-    state = replica.recovery.waiting_for if replica.recovery else "up" if replica.up else "saving"
+    state = replica.waiting_for or ("up" if replica.up else "saving")
     shards = "".join(
         f"\n  shard {s.number}: term {s.term} position {s.log.position} commit {s.commit} "
         f"archived {s.archived} leader {replica.leader_of(s.number)} "

@@ -86,7 +86,7 @@ class Script(Cluster):
         """As on SIGTERM."""
         replica = self.replica(number)
         replica.leaving = True
-        self.within(1, lambda: not replica.elections.led)
+        self.within(1, lambda: not replica.leads)
         replica.stop()
         assert self.within(1.5, lambda: replica.has_stopped)
         self.kill(self.machines[number])

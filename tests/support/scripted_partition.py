@@ -152,12 +152,14 @@ class ScriptedPartition:
             pass
 
     def _pump_leader(self):
-        replica = self.replica
-        while write := replica.take_write():
-            replica.take_heartbeat(self.now)
-            replica.synced(self.now, write)
-        replica.take_heartbeat(self.now)
-        for event in (events := replica.take_events()):
+        replica, events = self.replica, []
+        while True:
+            ready = replica.ready(self.now, may_beat=True, may_write=True)
+            events += ready.events
+            if ready.write is None:
+                break
+            replica.synced(self.now, ready.write)
+        for event in events:
             for listener in self.leader, *self.listeners:
                 listener.handle(self.now, event)
         for connection, orders in (sent := self.leader.take_orders(self.now)):

@@ -11,6 +11,8 @@ from functools import partial
 import msgspec
 
 from keelhaul.admission.load import AIM_S
+from keelhaul.consensus.outbox import Event
+from keelhaul.consensus.ready import Beat
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.writes import Write
 from keelhaul.disk.thread import DiskThread
@@ -45,7 +47,7 @@ class GroupCommit:
         counters: Counters,
         pump: Callable[[], None],
     ) -> None:
-        """`pump` follows whatever may give the replica events."""
+        """`pump` must call `advance`, handle the events, and call `schedule`."""
         self.failure = ""
         # Makes a write, and room for it if need be.
         self.with_room: Callable[[Callable[[], None]], None] = operator.call
@@ -60,19 +62,21 @@ class GroupCommit:
         self._cycle_s = self._usual_cycle_s
         self._next_cycle_at = 0.0
         self._overdue_at = 0.0
+        # What the next `Ready` may hold.
+        self._is_cycle_due = self._is_ack_due = False
         self._timer: asyncio.Handle | None = None
         self._writing_since: float | None = None
         self._compacted_at = self._loop.time()
         self._compacted_bytes = self._compacted_live_bytes = 0
         self._compacting = False
         # Every node's log grows alike, and commits would stall if a majority compacted at once.
-        nodes = list(replica.detector.peers)
+        nodes = sorted([replica.me, *replica.others])
         self._stagger = 1 - nodes.index(replica.me) / len(nodes) / 2
         self._closed = False
 
     @property
     def _usual_cycle_s(self) -> float:
-        nodes = len(self._replica.detector.peers)
+        nodes = len(self._replica.others) + 1
         return next((cycle_s for most, cycle_s in _SHORTER_CYCLES if nodes <= most), CYCLE_S)
 
     @property
@@ -88,9 +92,8 @@ class GroupCommit:
 
     def show_life(self, now: float) -> None:
         """In a long turn of the loop no timer runs, and peers would take the silence for death."""
-        if time.monotonic() > self._overdue_at and self._replica.detector.others:
-            self._replica.beat()
-            self._send_heartbeat(now)
+        if time.monotonic() > self._overdue_at and self._replica.others:
+            self._send(self._replica.keep_alive(now))
             self._mesh.pulse()
 
     def economize(self, late_s: float) -> None:
@@ -98,15 +101,26 @@ class GroupCommit:
         shortage = min(late_s / _LATE_AT_LONGEST_S, 1.0) ** 2
         self._cycle_s = self._usual_cycle_s * round(1 + shortage * (_MOST_STRETCH - 1))
 
+    def advance(self, now: float) -> list[Event]:
+        """Takes the replica's `Ready`, starts its heartbeat and its write, and returns the rest."""
+        is_cycle, may_beat = self._is_cycle_due, self._is_cycle_due or self._is_ack_due
+        self._is_cycle_due = self._is_ack_due = False
+        # The leader's heartbeats set the pace, so a follower that waited would only add delay.
+        may_write = self._writing_since is None and (is_cycle or not self._replica.leads)
+        ready = self._replica.ready(now, may_beat=may_beat, may_write=may_write)
+        self._send(ready.beat)
+        if ready.write is not None:
+            if not is_cycle:
+                self._next_cycle_at = now + self._cycle_s
+            self._writing_since = now
+            self._start(ready.write)
+        return ready.events
+
     def schedule(self, now: float) -> None:
-        """Call after whatever may have given the replica something to write or to say."""
+        """Call once the events are handled, which may have given the replica more to do."""
         replica = self._replica
         self.show_life(now)
         can_write = self._writing_since is None and replica.wants_write
-        if can_write and not replica.elections.led:
-            # The leader's heartbeats set the pace, so a follower that waited would only add delay.
-            self._next_cycle_at, can_write = now + self._cycle_s, False
-            self._begin_write(now)
         if self._timer is None and (can_write or replica.wants_heartbeat):
             self._timer = self._loop.call_at(self._next_cycle_at, self._cycle)
 
@@ -137,9 +151,7 @@ class GroupCommit:
             return
         now = self._loop.time()
         self._timer, self._next_cycle_at = None, now + until_tick_s(self._cycle_s)
-        self._send_heartbeat(now)
-        if self._writing_since is None:
-            self._begin_write(now)
+        self._is_cycle_due = True
         self._pump()
 
     def _cancel_timer(self) -> None:
@@ -147,15 +159,10 @@ class GroupCommit:
             self._timer.cancel()
             self._timer = None
 
-    def _send_heartbeat(self, now: float) -> None:
-        if (taken := self._replica.take_heartbeat(now)) is not None:
-            self._mesh.send(taken[1], _encode(taken[0]))
+    def _send(self, beat: Beat | None) -> None:
+        if beat is not None:
+            self._mesh.send(beat.nodes, _encode(beat.heartbeat))
             self._overdue_at = time.monotonic() + _OVERDUE_S
-
-    def _begin_write(self, now: float) -> None:
-        if (write := self._replica.take_write()) is not None:
-            self._writing_since = now
-            self._start(write)
 
     def _start(self, write: Write) -> None:
         if self._closed:
@@ -204,8 +211,8 @@ class GroupCommit:
             self._compacted_live_bytes = self.live_bytes
             self._janitor.run(partial(self._drop_older, self._wal.segment_number))
         self._replica.synced(now, write)
-        if not self._replica.elections.led:
+        if not self._replica.leads:
             # A follower's heartbeat waits for the fsync, to carry its ack, or else for a cycle.
             self._cancel_timer()
-            self._send_heartbeat(now)
+            self._is_ack_due = True
         self._pump()

@@ -11,8 +11,8 @@ from functools import partial
 from os.path import samestat
 from pathlib import Path
 
-from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage.archive import Archive
@@ -36,7 +36,7 @@ class Salvage:
     def __init__(
         self,
         folder: Path,
-        replica: Replica,
+        replica: ReplicaStatus,
         store: Callable[[RowRange], Awaitable[bool]],
         room_bytes: Callable[[], float],
     ) -> None:
@@ -87,7 +87,7 @@ class Salvage:
     def _can_recover(self) -> bool:
         """Putting an archive back is a start, after which a bare majority would have to wait."""
         replica = self._replica
-        peers = replica.detector.up_peers().keys()
+        peers = replica.up_peers().keys()
         return replica.membership.meets_every_quorum(peers, replica.me, intact=True)
 
     def _must_return(self, source: Path) -> bool:

@@ -4,7 +4,7 @@ import math
 
 import msgspec
 
-from keelhaul.consensus.failure_detector import FailureDetector
+from keelhaul.consensus.status import ReplicaStatus
 
 _NEWS_LASTS_S = 3.0
 
@@ -18,8 +18,8 @@ class DiskTrouble(msgspec.Struct, array_like=True, tag=30):
 
 
 class DiskTroubles:
-    def __init__(self, detector: FailureDetector) -> None:
-        self._detector = detector
+    def __init__(self, replica: ReplicaStatus) -> None:
+        self._replica = replica
         self._heard: dict[int, tuple[float, str]] = {}
         # By node: the total of outputs at which its room will be used up.
         self._output_limits: dict[int, float] = {}
@@ -29,16 +29,16 @@ class DiskTroubles:
     def are_too_many(self) -> bool:
         """Whether a node in trouble is needed for a majority, counting only those that save."""
         troubled = self.current().keys()
-        return bool(troubled) and not self._detector.membership.is_quorum(self._saving - troubled)
+        return bool(troubled) and not self._replica.membership.is_quorum(self._saving - troubled)
 
     def is_own_disk_needed(self) -> bool:
-        sound = self._saving - self.current().keys() - {self._detector.me}
-        return not self._detector.membership.is_quorum(sound)
+        sound = self._saving - self.current().keys() - {self._replica.me}
+        return not self._replica.membership.is_quorum(sound)
 
     @property
     def _saving(self) -> set[int]:
-        peers = self._detector.up_peers()
-        return {self._detector.me, *(node for node, heartbeat in peers.items() if heartbeat.saving)}
+        peers = self._replica.up_peers()
+        return {self._replica.me, *(node for node, heartbeat in peers.items() if heartbeat.saving)}
 
     def news(self, own: DiskTrouble) -> DiskTrouble | None:
         """What to tell the others now, if anything."""
@@ -47,12 +47,12 @@ class DiskTroubles:
 
     def hear(self, node: int, trouble: DiskTrouble, output_bytes: int) -> None:
         """`output_bytes` is the total that this node has proposed so far."""
-        self._heard[node] = self._detector.waking_s, trouble.cause
+        self._heard[node] = self._replica.waking_s, trouble.cause
         self._output_limits[node] = output_bytes + trouble.room_bytes
 
     def room_of_a_quorum(self, output_bytes: int) -> float:
         """How many more bytes of outputs enough of the disks can take."""
-        membership, since = self._detector.membership, self._detector.waking_s - _NEWS_LASTS_S
+        membership, since = self._replica.membership, self._replica.waking_s - _NEWS_LASTS_S
         limits = {n: self._output_limits[n] for n, (at, _) in self._heard.items() if at > since}
         if (least := min(limits.values(), default=math.inf)) == math.inf:
             return math.inf
@@ -60,5 +60,5 @@ class DiskTroubles:
         return membership.reached_by_quorum(limits, least) - output_bytes
 
     def current(self) -> dict[int, str]:
-        since = self._detector.waking_s - _NEWS_LASTS_S
+        since = self._replica.waking_s - _NEWS_LASTS_S
         return {node: cause for node, (at, cause) in self._heard.items() if cause and at > since}

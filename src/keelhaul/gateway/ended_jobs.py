@@ -7,7 +7,7 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 
-from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.disk.archiver import Archiver
 from keelhaul.gateway.condition import BACKFILLING, STRANDED
 from keelhaul.jobs.problem import Problem, unavailable
@@ -29,7 +29,9 @@ _T = TypeVar("_T")
 class EndedJobs:
     """Each read covers all the rows that the ledgers had let go of when it began."""
 
-    def __init__(self, replica: Replica, archiver: Archiver, mesh: Mesh, calls: Calls) -> None:
+    def __init__(
+        self, replica: ReplicaStatus, archiver: Archiver, mesh: Mesh, calls: Calls
+    ) -> None:
         self._replica = replica
         self._archiver = archiver
         self._mesh = mesh
@@ -44,7 +46,7 @@ class EndedJobs:
         """The end of the rows that this node lacks, if no peer in reach has them all. Else 0."""
         missing_through = self._replica.shards[number].missing_through
         if missing_through and not self._replica.is_stranded:
-            peers = self._replica.detector.in_reach().values()
+            peers = self._replica.in_reach().values()
             # One that lacks no row is about to archive these.
             if any(not p.backfilling or p.archived[number] >= missing_through for p in peers):
                 return 0
@@ -91,7 +93,7 @@ class EndedJobs:
                 raise unavailable(STRANDED)
             links = [
                 self._mesh.outgoing[node]
-                for node, heartbeat in self._replica.detector.in_reach().items()
+                for node, heartbeat in self._replica.in_reach().items()
                 if node in self._mesh.outgoing and _reaches(heartbeat.archived, read.through)
             ]
             if links:

@@ -4,7 +4,7 @@ The first hears too late that a job has ended, or never, so its callers must not
 """
 
 from keelhaul.clock import PauseAwareClock
-from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.problem import Lag
 
 # No read can succeed at a replica that is this far behind.
@@ -18,7 +18,7 @@ _DROPPING_S = 1.0
 
 
 class FallingBehind:
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: ReplicaStatus) -> None:
         # Whether no read can succeed just now, and nothing explains it that will pass.
         self.is_hopeless = False
         self._replica = replica
@@ -28,10 +28,10 @@ class FallingBehind:
 
     def cause(self, fail_over_s: float, *, is_dropping: bool) -> Lag | None:
         """Why no read should wait for this replica, if so. Call on each tick."""
-        replica, now = self._replica, self._replica.detector.stamp
+        replica, now = self._replica, self._replica.stamp
         self._clock.tick(now)
-        views = [each.following for each in replica.detector.up_peers().values()]
-        terms = [max(view) for view in zip(replica.elections.following, *views, strict=True)]
+        views = [each.following for each in replica.up_peers().values()]
+        terms = [max(view) for view in zip(replica.following, *views, strict=True)]
         is_new = any(term > known for term, known in zip(terms, self._terms, strict=True))
         is_electing = is_new or (replica.has_majority and not all(terms))
         self._terms = list(map(max, terms, self._terms))
@@ -48,11 +48,11 @@ class FallingBehind:
 
     def _is_level_with_a_quorum(self) -> bool:
         """Then it has heard of every job's end, and a wait can go on until it hears of its own."""
-        detector, shards = self._replica.detector, self._replica.shards
+        replica, shards = self._replica, self._replica.shards
         level = {
             node
-            for node, heartbeat in detector.up_peers().items()
-            if detector.peers[node].round_trip_s < _PROMPT_S
+            for node, heartbeat in replica.up_peers().items()
+            if replica.round_trip_s(node) < _PROMPT_S
             and all(heartbeat.copies[s.number].commit[1] <= s.commit for s in shards)
         }
-        return detector.membership.is_quorum({detector.me, *level})
+        return replica.membership.is_quorum({replica.me, *level})

@@ -9,7 +9,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.room import Room
 from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.leader_calls import PATIENCE_S, in_time
@@ -42,7 +42,11 @@ def room_for_lists() -> Room:
 
 
 async def list_jobs(
-    query: ListJobs, replica: Replica, archived: EndedJobs, read_barrier: ReadBarrier, room: Room
+    query: ListJobs,
+    replica: ReplicaStatus,
+    archived: EndedJobs,
+    read_barrier: ReadBarrier,
+    room: Room,
 ) -> list[JobSummary]:
     """Lists take turns in the `room`, and a long one takes another for each page that it reads."""
     until = asyncio.get_running_loop().time() + PATIENCE_S
@@ -74,7 +78,7 @@ class _Search:
             query.tenant, failed, query.before, query.limit, {}, query.tag, query.workflow
         )
 
-    async def read_memory(self, replica: Replica) -> None:
+    async def read_memory(self, replica: ReplicaStatus) -> None:
         query = self._query
         for shard in replica.shards:
             ledger = shard.ledger

@@ -4,8 +4,8 @@ import asyncio
 
 import msgspec
 
-from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.room import Room
 from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.leader_calls import in_time
@@ -44,7 +44,11 @@ class FeedPart(msgspec.Struct, array_like=True):
 
 class Results:
     def __init__(
-        self, replica: Replica, jobs: LocalJobs, archived: EndedJobs, read_barrier: ReadBarrier
+        self,
+        replica: ReplicaStatus,
+        jobs: LocalJobs,
+        archived: EndedJobs,
+        read_barrier: ReadBarrier,
     ) -> None:
         self._replica = replica
         self._jobs = jobs

@@ -5,7 +5,7 @@ import itertools
 import math
 from collections.abc import Callable
 
-from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.records import Appended, Entry, StepDone
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.executors import Attached, Executors
@@ -33,7 +33,7 @@ _UNREAD_BACKGROUND_BYTES = 1 << 20
 class Handout:
     def __init__(
         self,
-        replica: Replica,
+        replica: ReplicaStatus,
         partition: int,
         partitions: int,
         jobs: dict[bytes, LiveJob],
@@ -67,7 +67,7 @@ class Handout:
         if executor is None:
             return False
         self.take_back(job, tell=True)
-        now = self._replica.detector.waking_s
+        now = self._replica.waking_s
         job.is_unasked = executor.has_room(now)
         self._give(job, executor)
         if not job.is_unasked:

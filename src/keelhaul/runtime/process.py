@@ -247,7 +247,9 @@ class Process(ABC):
         if worker is not None:
             for partition in worker.partitions.values():
                 partition.path.end_waits()
-            needed_s = max((kept.witnessing_s for kept in worker.partitions.values()), default=0.0)
+            needed_s = max(
+                (kept.replica.witnessing_s for kept in worker.partitions.values()), default=0.0
+            )
             until -= min(needed_s, _MOST_MORE_WITNESS_S)
             await worker.finish_steps(until)
         # A slow client must not use up the witnesses' time.

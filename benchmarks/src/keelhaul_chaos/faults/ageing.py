@@ -93,7 +93,7 @@ def skip_to(disk: WorkerDisk, indexes: list[int], last_entries: list[Entry]) -> 
         shard.install(Transfer(*place, [], image, lineage=shard.lineage))
     disk.replica.compact()
     disk.log.roll()
-    while write := disk.replica.take_write():
+    while write := disk.replica.ready(0.0, may_write=True).write:
         disk.log.append(write.payload)
     disk.log.drop_older(disk.log.segment_number)
     disk.log.close()
