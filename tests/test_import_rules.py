@@ -84,6 +84,17 @@ def test_a_core_does_no_io_and_reads_no_clock(core):
             assert not effects, f"{module} reaches {reached}, which uses {effects}"
 
 
+def test_only_its_drivers_and_proposers_can_change_a_replica():
+    """Any other module takes a `ReplicaStatus`."""
+    users = {m for m, names in IMPORTS.items() if "keelhaul.consensus.replica.Replica" in names}
+    assert {"/".join(module) for module in users} <= {
+        *("disk/opening", "disk/group_commit", "disk/archiver", "disk/audit"),
+        *("runtime/partition_peers", "membership/coordinator"),
+        *("leader/leader", "leader/timekeeping"),
+        *("gateway/job_path", "gateway/leader_requests", "gateway/read_barrier"),
+    }
+
+
 def test_imports_run_one_way():
     graph = {}
     for module, names in IMPORTS.items():

@@ -1,6 +1,8 @@
 """Replicated logs, elections and recovery. No I/O and no clock.
 
-Start with `replica.py`. Beside Raft's own terms, this package uses these:
+Start with `replica.py`. It returns a `Ready`, and shows a `ReplicaStatus`.
+
+Beside Raft's own terms, this package uses these:
 
 A shard is one replicated log. A row is an ended job, as the archive keeps it.
 
