@@ -133,7 +133,8 @@ def test_a_name_that_returned_and_then_got_another_machine_can_be_removed(tmp_pa
 @pytest.mark.parametrize("founders", [2, 3])
 def test_a_replaced_machine_is_found_once_the_file_leaves_its_node_out(tmp_path, founders):
     with machines_in(tmp_path, founders) as m:
-        change_to(m, NODES, "n1", title="keelhaul")
+        if founders < 3:
+            change_to(m, NODES, "n1", title="keelhaul")
         m.stop("n3")
         file = m.file({"n1": "n1", "n2": "n2", "n3": "spare"})
         m.reload("n1", "n2")

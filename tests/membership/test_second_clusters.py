@@ -7,6 +7,7 @@ import time
 import pytest
 from support.machines import Machines, machines_in
 from support.reconfiguring import change_to, reconfigure, statuses, why_unready
+from support.recovering import recover
 from support.waiting import repeating, within
 
 from keelhaul.config.schema import Cluster
@@ -141,6 +142,36 @@ def test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth(
         assert not within(10, lambda: m.is_ready("n1"))
         m.start(*members[1:])
         m.wait_ready(*members)
+        assert statuses(m, "n1", jobs) == {200}
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("was_recovered", [False, True])
+def test_no_later_partition_leads_alone_after_a_growth_that_it_lacks(tmp_path, was_recovered):
+    with machines_in(tmp_path, 1, cluster=Cluster(workers=1, partitions=2)) as m:
+        if was_recovered:
+            m.stop("n1")
+            recover(m, "n1")
+        m.completed("n1", 4)
+        m.pause("n1")
+        shutil.copytree(m.folder("n1"), tmp_path / "older")
+        m.resume("n1")
+        grown = change_to(m, NODES, "n1")
+        jobs = m.completed("n2", 20, "later")
+        lose_disk(m, "n1")
+        m.kill("n2", "n3")
+        (tmp_path / "older").rename(m.folder("n1"))
+        seen = len(m.log("n1"))
+        m.start("n1", file=grown)
+        assert within(20, lambda: "to say who votes" in m.log("n1")[seen:])
+        # Only the first partition's membership is asked for, so that is all that n2 tells.
+        m.start("n2")
+        assert within(20, lambda: "membership changed" in m.log("n1")[seen:])
+        m.kill("n2")
+        assert not within(4, lambda: "took over" in m.log("n1")[seen:])
+        assert statuses(m, "n1", jobs) == {503}
+        m.start("n2", "n3")
+        m.wait_ready(*NODES)
         assert statuses(m, "n1", jobs) == {200}
 
 
