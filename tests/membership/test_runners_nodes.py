@@ -14,7 +14,7 @@ async def test_a_runner_looks_for_the_nodes_of_its_file_but_asks_no_removed_one(
     guest = Guest(Profile("r", 0, is_runner=True), 0, has_executor=False, layout=None)
     uplink = Uplink(guest, lambda: Config(nodes, ()), None, AsyncMock())
     uplink.mesh.outgoing = {number: Mock() for number in uplink._addresses()}
-    shrunk = Members(AddressBook((0, 4), {"c": "c:7500"}), is_leaving=False)
+    shrunk = Members(AddressBook(4, {"c": "c:7500"}), is_leaving=False)
     uplink.hear("c", shrunk)
     assert len(uplink._addresses()) == 3
     for name in "ab":

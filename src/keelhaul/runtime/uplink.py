@@ -56,7 +56,7 @@ class Uplink:
         self._newest = AddressBook()
         # Each node's latest invitation or its end, until this process's own node has had a leader.
         self._held: dict[str, list[Order]] | None = None if guest.profile.is_runner else {}
-        # The nodes that it may ask. It dials the rest of its file too, in case of a restore.
+        # The nodes that it may ask. It dials the rest of its file too, which may be newer.
         self._members: set[str] = set()
         # A node's place here is its number in the mesh.
         self._names: list[str] = []
@@ -212,11 +212,7 @@ class Uplink:
             # The file may be newer than anything that this process has heard.
             if 2 * len(newest.peers.keys() & self._told.keys()) <= len(newest.peers):
                 nodes |= listed
-            # The newest ever heard may be of a history that the operator has since given up.
-            in_reach = max(
-                (m.book for m in self._told.values()), key=lambda b: b.version, default=None
-            )
-            nodes |= (in_reach or newest).addresses(config) | newest.addresses(config)
+            nodes |= newest.addresses(config)
         nodes.pop(self._machine, None)
         if not self._guest.profile.is_runner and not self._is_kept_here:
             nodes[self._machine] = listed[self._machine]
