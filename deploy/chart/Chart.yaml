@@ -1,0 +1,5 @@
+apiVersion: v2
+name: keelhaul
+description: A distributed scheduler that routes multi-step AI jobs across unequal model servers
+version: 0.1.0
+kubeVersion: ">=1.26.0-0"

@@ -1,0 +1,78 @@
+{{/* A pod's name adds up to 11 characters to this, and its revision's label as many. */}}
+{{- define "keelhaul.name" -}}
+{{- if gt (len .Release.Name) 40 }}{{ fail "The release's name may have 40 characters at most." }}{{ end -}}
+{{ .Release.Name }}
+{{- end }}
+
+{{- define "keelhaul.labels" -}}
+app.kubernetes.io/name: keelhaul
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{/* The parts of a pod that nodes and runners share. It takes the chart's context and the role's values. */}}
+{{- define "keelhaul.pod" -}}
+{{- $values := .root.Values -}}
+automountServiceAccountToken: false
+# Otherwise a Service named keelhaul would set variables that begin as the program's own do.
+enableServiceLinks: false
+terminationGracePeriodSeconds: {{ add $values.drainSeconds 10 }}
+imagePullSecrets: {{ toJson $values.imagePullSecrets }}
+nodeSelector: {{ toJson .role.nodeSelector }}
+tolerations: {{ toJson .role.tolerations }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 10001
+  runAsGroup: 10001
+  fsGroup: 10001
+  # Otherwise every start would open the jobs' files to the group.
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+volumes:
+  - name: tmp
+    emptyDir: {}
+  - name: config
+    configMap:
+      name: {{ include "keelhaul.name" .root }}
+  - name: secrets
+    secret:
+      secretName: {{ required "Set secretName to a Secret with cluster-secret and operator-token." $values.secretName | quote }}
+      defaultMode: 0440
+  {{- with $values.tlsSecretName }}
+  - name: tls
+    secret:
+      secretName: {{ quote . }}
+      defaultMode: 0440
+  {{- end }}
+{{- end }}
+
+{{/* It ends with the list of mounts, so that a node can add its disk. */}}
+{{- define "keelhaul.container" -}}
+{{- $values := .root.Values -}}
+{{- $scheme := ternary "HTTP" "HTTPS" (empty $values.tlsSecretName) -}}
+name: keelhaul
+image: {{ required "Set image to one that was built from deploy/Dockerfile." $values.image | quote }}
+resources: {{ toJson .role.resources }}
+ports:
+  - {name: api, containerPort: 7400}
+readinessProbe:
+  httpGet: {path: /readyz, port: api, scheme: {{ $scheme }}}
+  periodSeconds: 1
+  timeoutSeconds: 6
+  failureThreshold: 2
+# A node that waits for its peers is alive, and a restart would not help it.
+livenessProbe:
+  httpGet: {path: /healthz, port: api, scheme: {{ $scheme }}}
+  timeoutSeconds: 10
+  failureThreshold: 12
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+volumeMounts:
+  - {name: tmp, mountPath: /tmp}
+  - {name: config, mountPath: /etc/keelhaul, readOnly: true}
+  - {name: secrets, mountPath: /run/secrets/keelhaul, readOnly: true}
+  {{- if $values.tlsSecretName }}
+  - {name: tls, mountPath: /run/secrets/tls, readOnly: true}
+  {{- end }}
+{{- end }}

@@ -1,0 +1,49 @@
+# docs/kubernetes.md shows how to install this chart.
+
+# Required. Built from deploy/Dockerfile.
+image: ""
+imagePullSecrets: []
+
+# Required. A Secret with `cluster-secret` and `operator-token`. Each of its entries is a file in
+# /run/secrets/keelhaul, so `settings` may name more of them, as in token = "file:/run/secrets/keelhaul/acme".
+secretName: ""
+
+# One of these two is required. The first names a Secret with tls.crt, tls.key and ca.crt. Set the
+# second only if something else, such as a service mesh, encrypts the API.
+tlsSecretName: ""
+plaintext: false
+
+# Required. The TOML for [[models]], and any workflows, tenants, trials and further keys.
+settings: ""
+
+# Further entries of the file's [cluster], such as retention_s.
+cluster: {}
+# How long a pod that is told to stop lets its steps and chats finish. It exits as soon as they have.
+drainSeconds: 600
+clusterDomain: cluster.local
+
+nodes:
+  # After the first install, a change also needs `keelhaul reconfigure`.
+  replicas: 3
+  storage: 100Gi
+  storageClassName: ""
+  # There is no CPU limit, since a throttled node looks paused to its peers.
+  resources:
+    requests: {cpu: "2", memory: 4Gi}
+  nodeSelector: {}
+  tolerations: []
+
+runners:
+  replicas: 0
+  resources:
+    requests: {cpu: "1", memory: 1Gi}
+  nodeSelector: {}
+  tolerations: []
+  # It is off because nodes run the jobs themselves until they are short of CPU. It needs a metrics
+  # server, and replaces `replicas`.
+  autoscaling:
+    enabled: false
+    minReplicas: 2
+    maxReplicas: 20
+    # A leader adds an executor once those in use average 80% of a core, so a runner must be ready by then.
+    cpuPercent: 60
