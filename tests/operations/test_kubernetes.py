@@ -116,8 +116,9 @@ def test_a_cluster_forms_restarts_grows_and_takes_new_settings(tmp_path):
                 kubelet.mount(pod)
             kubelet.start(pods["kh-3"])
             assert within(60, lambda: probe("kh-3", "livenessProbe") == 200)
+            trust = "--ca", "/run/secrets/tls/ca.crt"
             words = ["reconfigure", "--config", "/etc/keelhaul/keelhaul.toml", "--key", "operator"]
-            grown = kubelet.execute(pods["kh-0"], [*words, "--url", url("kh-0")])
+            grown = kubelet.execute(pods["kh-0"], [*words, "--url", url("kh-0"), *trust])
             assert grown.returncode == 0, grown.stderr
 
         def knows_acme():
