@@ -15,9 +15,10 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from random import SystemRandom
 
-from keelhaul.local.processes import KEELHAUL
 from support.certificates import self_signed
 from support.waiting import within
+
+from keelhaul.local.processes import KEELHAUL
 
 # The folder with etcd, kube-apiserver, kube-controller-manager, kubectl and helm.
 PROGRAMS = os.environ.get("KEELHAUL_KUBERNETES")

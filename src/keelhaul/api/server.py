@@ -1,6 +1,7 @@
 """Starting and stopping the HTTP API."""
 
 import asyncio
+import math
 import resource
 import socket
 import ssl
@@ -22,10 +23,12 @@ from keelhaul.jobs.problem import Problem, unavailable
 
 _KEY_CHECK_S = 0.5
 # How long a stopping node at least goes on listening, for load balancers to see /readyz fail.
-_NOTICE_S = 1.0
+NOTICE_S = 1.0
 _DRAIN_POLL_S = 0.05
 _ARRIVAL_S = 0.5
 _GRACE_S = 3.0
+# A caller's `?wait=` loses nothing by going on at another node, so it holds no stop up for longer.
+_POLLS_S = 22.0
 
 
 async def start_api(
@@ -70,14 +73,19 @@ class ApiServer:
         """
         self.shared.stopping = True
         now = asyncio.get_running_loop().time
-        deadline = now() + timeout_s
-        await asyncio.sleep(_NOTICE_S)
+        deadline, polls_end = now() + timeout_s, now() + _POLLS_S
+        await asyncio.sleep(NOTICE_S)
         # Later uploads are not waited for, or steady traffic would hold every stop to the end.
         uploads = set(self.shared.uploading)
         while (self.shared.waiting or uploads & self.shared.uploading) and now() < deadline:
+            if now() > polls_end:
+                polls_end = math.inf
+                for call in self.shared.waiting:
+                    if "wait" in call.http.query:
+                        call.interrupt(unavailable("This node is stopping."))
             await asyncio.sleep(_DRAIN_POLL_S)
 
-    async def stop(self) -> None:
+    async def stop(self, within_s: float = math.inf) -> None:
         """Stop listening, end the waiters, and give other requests a few seconds to finish."""
         self.shared.stopping = True
         self._listener.close()
@@ -89,8 +97,9 @@ class ApiServer:
         await self._end_arrivals()
         self._server.pre_shutdown()
         # aiohttp waits this long twice: before it cancels a handler, and after.
-        timer = asyncio.get_running_loop().call_later(1.5 * _GRACE_S, self._end_requests)
-        await self._server.shutdown(_GRACE_S)
+        grace_s = min(_GRACE_S, max(within_s / 2 - _ARRIVAL_S / 2, _DRAIN_POLL_S))
+        timer = asyncio.get_running_loop().call_later(1.5 * grace_s, self._end_requests)
+        await self._server.shutdown(grace_s)
         timer.cancel()
 
     def _end_requests(self) -> None:

@@ -16,6 +16,7 @@ from keelhaul.jobs.steps import first_objection
 
 MIN_SECRET_CHARS = 16
 MAX_WORKERS = 16
+MAX_DRAIN_S = 86_400
 MAX_SLOTS = 1_000_000_000
 MAX_WEIGHT = 1_000_000
 
@@ -92,6 +93,8 @@ def _require_label(value: str, key: str) -> None:
 def _check_cluster(config: Config) -> None:
     cluster = config.cluster
     _require(0 < cluster.retention_s < math.inf, "cluster.retention_s", "must be above 0")
+    holds = 0 <= cluster.drain_s <= MAX_DRAIN_S
+    _require(holds, "cluster.drain_s", f"must be from 0 to {MAX_DRAIN_S}")
     for name, count in ("workers", cluster.workers), ("partitions", cluster.partitions):
         holds = count is None or 1 <= count <= MAX_WORKERS
         _require(holds, f"cluster.{name}", f"must be from 1 to {MAX_WORKERS}")

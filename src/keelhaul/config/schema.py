@@ -29,6 +29,9 @@ class Cluster(Section, frozen=True):
     # on the way. Turn it on where the network, a sidecar or a proxy beside each node encrypts
     # them. See journal/bug-S70-plain-api-by-default.md.
     plaintext: bool = False
+    # How long a machine that is told to stop lets its steps, chats and streams finish. With this
+    # default it exits within the 30 s that Kubernetes allows unless told otherwise.
+    drain_s: float = 26.0
 
     @property
     def secrets(self) -> tuple[str, ...]:

@@ -14,7 +14,7 @@ from keelhaul.config.schema import Node
 from keelhaul.config.throwaway import THROWAWAY
 from keelhaul.local.fetch import fetch
 from keelhaul.local.ports import free_ports
-from keelhaul.local.processes import KEELHAUL, STOP_S, Child, kill_all, stop_all
+from keelhaul.local.processes import EXIT_S, KEELHAUL, Child, kill_all, stop_all
 
 
 class LocalCluster:
@@ -100,9 +100,9 @@ class LocalCluster:
     def kill(self, *names: str) -> None:
         kill_all(self._started(names))
 
-    def stop(self, *names: str, timeout_s: float = STOP_S) -> list[int]:
+    def stop(self, *names: str, timeout_s: float | None = None) -> list[int]:
         """SIGTERM. Returns the exit codes."""
-        return stop_all(self._started(names), timeout_s)
+        return stop_all(self._started(names), timeout_s or self.config.cluster.drain_s + EXIT_S)
 
     def restart(self, *names: str) -> None:
         """Kill and start again. For a planned restart, `stop` first."""

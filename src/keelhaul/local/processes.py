@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
+from keelhaul.config.schema import Cluster
 from keelhaul.local import guardian
 
 # With -P, a queue.py in the working directory cannot stand in for the real one.
@@ -21,8 +22,9 @@ KEELHAUL = (*PYTHON_MODULE, "keelhaul")
 # The child reports itself to the guardian, so there is no moment at which it runs unguarded.
 _REPORT_AND_RUN = 'echo "+$$" >&0; exec "$@" </dev/null'
 _MOST_OPEN_FILES = 1 << 20
-# A node may take 30 s to let its running steps finish.
-STOP_S = 32.0
+# What a node may take to exit after its `cluster.drain_s`, with some slack.
+EXIT_S = 6.0
+STOP_S = Cluster().drain_s + EXIT_S
 
 
 class StartError(Exception):

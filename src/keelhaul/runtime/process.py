@@ -39,6 +39,7 @@ from keelhaul.runtime.file_alerts import FileAlerts
 from keelhaul.runtime.file_changes import FileChanges
 from keelhaul.runtime.reloading import take_reloadable
 from keelhaul.runtime.siblings import Siblings, follow_parent, stop_parent
+from keelhaul.runtime.stopping import longest_stop_s, stop_working
 from keelhaul.runtime.worker import Worker
 from keelhaul.settings.secrets import with_queries_apart
 from keelhaul.telemetry.alerts import Alert
@@ -46,15 +47,6 @@ from keelhaul.telemetry.logs import configure_logging
 
 _log = logging.getLogger(__name__)
 
-# A process exits within 30 s of SIGTERM. Callers, and then steps, may go on for this long.
-_DRAIN_S = 22.0
-_FINISH_S = 26.0
-# What is left after that for peers to witness the stop.
-_WITNESS_S = 2.0
-# With slow disks or links it takes this much from the steps, as the stop might need an operator.
-_MOST_MORE_WITNESS_S = 3.0
-# Whatever hangs, be it a disk or another worker, the process ends after this long.
-_EXIT_S = 29.0
 _DISCOVER_S = 2.0
 _WATCH_S = 1.0
 # A reload waits this long for its commit, before the next may begin.
@@ -94,6 +86,8 @@ class Process(ABC):
         self._siblings = Siblings(first=profile.worker == 0)
         self._stop = asyncio.Event()
         self._starts_again = False
+        # As it was when the stop began.
+        self._drain_s = 0.0
         # Why the last reload was refused, if it was.
         self._refusal = ""
         self._reload_wanted = asyncio.Event()
@@ -148,8 +142,9 @@ class Process(ABC):
         """Stops the process as SIGTERM would."""
         if not self._stop.is_set():
             self._starts_again = and_start_again
+            self._drain_s = self.service.config.cluster.drain_s
             self._stop.set()
-            last_resort = threading.Timer(_EXIT_S, self._end_now)
+            last_resort = threading.Timer(longest_stop_s(self._drain_s), self._end_now)
             last_resort.daemon = True
             last_resort.start()
 
@@ -200,7 +195,7 @@ class Process(ABC):
                 )
                 running = [tasks.create_task(each) for each in (*loops, collecting)]
                 await self._stop.wait()
-                await self._stop_working(api)
+                await stop_working(api, self.service.worker, self._siblings, self._drain_s)
                 for task in running:
                     task.cancel()
         except* (OSError, CannotStart) as errors:
@@ -231,34 +226,6 @@ class Process(ABC):
         )
         service.worker = worker
         await self.work(worker)
-
-    async def _stop_working(self, api: ApiServer) -> None:
-        """Let callers and then steps finish. Either may need another worker, so all wait."""
-        worker, siblings, now = self.service.worker, self._siblings, asyncio.get_running_loop().time
-        until = now() + _FINISH_S
-        siblings.stop()
-        draining = asyncio.create_task(api.drain(_DRAIN_S))
-        if worker is not None:
-            await worker.hand_over()
-        await draining
-        await siblings.meet(until - _WITNESS_S)
-        closing = asyncio.create_task(api.stop())
-        last = until + _WITNESS_S
-        if worker is not None:
-            for partition in worker.partitions.values():
-                partition.path.end_waits()
-            needed_s = max(
-                (kept.replica.witnessing_s for kept in worker.partitions.values()), default=0.0
-            )
-            until -= min(needed_s, _MOST_MORE_WITNESS_S)
-            await worker.finish_steps(until)
-        # A slow client must not use up the witnesses' time.
-        await asyncio.wait([closing], timeout=until - now())
-        await siblings.meet(until + _WITNESS_S / 4)
-        if worker is not None:
-            await asyncio.gather(*(kept.stop_writing(last) for kept in worker.partitions.values()))
-        await closing
-        await siblings.wait(last + _WITNESS_S / 4)
 
     async def _reload_on_signal(self) -> None:
         while await self._reload_wanted.wait():
