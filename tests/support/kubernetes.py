@@ -86,7 +86,7 @@ def control_plane(folder):
             "tls-private-key-file": key,
             "token-auth-file": folder / "tokens",
             "service-account-issuer": "test",
-            "service-account-key-file": key,
+            "service-account-key-file": certificate,
             "service-account-signing-key-file": key,
         }
         manager = {

@@ -43,7 +43,7 @@ class RiggedCluster(LocalCluster):
             self.config_path, self.env = self._config_paths[name], self.machines[name].environment
             super().start(name, vouch=vouch)
 
-    def stop(self, *names: str, timeout_s: float = EXIT_S) -> list[int]:
+    def stop(self, *names: str, timeout_s: float | None = EXIT_S) -> list[int]:
         return super().stop(*names, timeout_s=timeout_s)
 
     def reconfigure(self, names: list[str], at: str) -> None:
