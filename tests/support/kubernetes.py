@@ -49,6 +49,11 @@ class ControlPlane:
         assert not (check and ended.returncode), ended.stderr
         return ended
 
+    def create(self, kind, name, **fields):
+        made = {"apiVersion": "v1", "kind": kind, "metadata": {"name": name}, **fields}
+        (file := Path(self._env["HOME"]) / "object.json").write_text(json.dumps(made))
+        self.run("kubectl", "create", "-f", file)
+
     def get(self, *words):
         return json.loads(self.run("kubectl", "get", *words, "-o", "json").stdout)
 
@@ -111,9 +116,10 @@ class Kubelet:
         self.plane, self.folder, self.processes = plane, folder, {}
         random = SystemRandom()
         self._network = f"127.{random.randrange(64, 128)}.{random.randrange(256)}"
-        self._hosts = {}
+        self._hosts, self._bound = {}, set()
 
     def __enter__(self):
+        self.plane.create("Node", "machine")
         return self
 
     def __exit__(self, *_):
@@ -133,6 +139,9 @@ class Kubelet:
 
     def start(self, pod):
         name, (container,) = pod["metadata"]["name"], pod["spec"]["containers"]
+        if name not in self._bound:
+            self._bound.add(name)
+            self.plane.create("Binding", name, target={"kind": "Node", "name": "machine"})
         self.mount(pod)
         fields = {"metadata.name": name, "status.podIP": self.address(name)}
         env = {
