@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
-from statistics import fmean
+from statistics import fmean, median
 
 from keelhaul.sim.world import WORLDS
 from keelhaul.sim.world.random_worlds import with_caches
@@ -75,9 +75,6 @@ class Draw:
     def pool(self) -> Pool:
         return Pool(self.source.ground(self.number), self.size.scale, self.size.cells)
 
-    def overloaded_pool(self) -> Pool:
-        return Pool(self.source.ground(self.number), self.size.overload_scale)
-
     def steady(self, pool: Pool, load: float, jobs: float | None = None) -> Case:
         seconds = (jobs or self.size.jobs) / (load * pool.capacity)
         burstiness = self.rng.choice((1, 1, 3))
@@ -108,12 +105,19 @@ def _short_overload(draw: Draw) -> tuple[Pool, Case]:
     seconds, extra = draw.rng.uniform(20, 60), draw.rng.uniform(1.3, 2.8)
     surges = (Surge(0, seconds, extra),)
     case = Case(lead_in_s=40, measured_s=seconds + 50, lead_out_s=60, surges=surges)
-    return draw.overloaded_pool(), case
+    return Pool(draw.source.ground(draw.number), draw.size.overload_scale), case
 
 
 def _lasting_overload(draw: Draw) -> tuple[Pool, Case]:
+    """A world with long deadlines is sped up, or its jobs could outwait the overload."""
+    ground = draw.source.ground(draw.number)
+    jobs = ground.jobs(0)
+    usual_s = median(jobs.next_job().request.deadline_s or 0.0 for _ in range(200))
+    times = max(usual_s / 60, 1.0)
+    ground.world = ground.world.faster(times)
+    pool = Pool(ground, draw.size.overload_scale / min(times, 2.5))
     surges = (Surge(0, 300, draw.rng.uniform(1.0, 2.5)),)
-    return draw.overloaded_pool(), Case(lead_in_s=30, measured_s=240, lead_out_s=60, surges=surges)
+    return pool, Case(lead_in_s=30, measured_s=240, lead_out_s=60, surges=surges)
 
 
 def _no_scores(draw: Draw) -> tuple[Pool, Case]:
@@ -156,6 +160,9 @@ class Row:
     worlds: int
     # Those that its targets name. Ratios are to the first.
     rivals: tuple[str, ...]
+    # Runs are kept under this. Raise it with any change that alters the row's results, whether to
+    # its plan, the engine or the simulated worlds.
+    edition: int = 1
 
     def trial(self, source: Source, number: int, size: Size, seed: int = 1) -> Trial:
         rng = Random(f"{self.name} {source.family} {number}")
@@ -168,7 +175,7 @@ ROWS = {
     for row in (
         Row("scored", _scored, 20, ("0.3.0", "0.5.0")),
         Row("surge", _short_overload, 15, ("0.3.0", "0.5.0", "shortest-first", "slack-40")),
-        Row("overload", _lasting_overload, 10, ("0.5.0", "0.3.0", "shortest-first")),
+        Row("overload", _lasting_overload, 10, ("0.5.0", "0.3.0", "shortest-first"), edition=2),
         Row("no-scores", _no_scores, 10, ("0.5.0", *BLIND_RULES)),
         Row("text", _text, 30, ("0.5.0", *BLIND_RULES)),
         Row("labels", _labels, 5, (OURS + UNLABELLED,)),

@@ -21,9 +21,6 @@ from keelhaul_bench.routing.rows import FAMILIES, ROWS, SIZES, Source
 from keelhaul_bench.routing.summary import Summary
 from keelhaul_bench.routing.trial import OURS, UNLABELLED, is_from_git
 
-# Raise this with any change to the rows, the engine or the simulated worlds that changes results.
-EDITION = 1
-
 
 @dataclass(frozen=True)
 class Run:
@@ -43,7 +40,9 @@ class Run:
         ]
         place = self.row, self.number, self.size, self.seed, _family(source.family), logs
         router = _code(name.removesuffix(UNLABELLED)), name.endswith(UNLABELLED), changes
-        return hashlib.sha256(repr((EDITION, place, router)).encode()).hexdigest()[:32]
+        return hashlib.sha256(repr((ROWS[self.row].edition, place, router)).encode()).hexdigest()[
+            :32
+        ]
 
     def measure(self) -> Summary:
         """Changes the router's modules, so it needs a process of its own."""

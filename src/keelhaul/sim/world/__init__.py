@@ -17,10 +17,11 @@ TUNING = (*REGULAR, *IRREGULAR, *LONG_PROMPTS)
 
 class _Worlds(dict[str, World]):
     def __missing__(self, name: str) -> World:
-        """`random-7` is drawn when it is asked for."""
-        if not re.fullmatch(r"random-\d+", name):
+        """`random-7` is drawn when it is asked for, and `random-7-unscored` has no scores."""
+        if not (parts := re.fullmatch(r"random-(\d+)(-unscored)?", name)):
             raise KeyError(name)
-        return random_world(int(name.removeprefix("random-")))
+        world = random_world(int(parts[1]))
+        return world.scored_at(None) if parts[2] else world
 
 
 WORLDS = _Worlds({world.name: world for world in (*TUNING, *HELD_OUT)})
