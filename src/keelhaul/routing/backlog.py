@@ -155,11 +155,11 @@ class Backlog:
         round_s = DETOUR_MARGIN * job_steps * self.shortest_queue_s(models, priority)
         return min(drain_s * (jobs + 1 - slots) / jobs, round_s)
 
-    def queued_tokens(self, priority: float) -> float:
-        """The tokens of the jobs that wait ahead of this priority and cannot use another model."""
-        if not (tokens := sum([queue.tokens_ahead(priority) for queue in self._queues()])):
+    def queued_tokens(self, due_by: float) -> float:
+        """The tokens of the waiting jobs that are due by then and cannot use another model."""
+        if not (tokens := sum([queue.tokens_due_by(due_by) for queue in self._queues()])):
             return 0.0
-        return min(tokens, DETOUR_MARGIN * self.wait_s(priority) * self.tokens_per_s)
+        return min(tokens, DETOUR_MARGIN * self.wait_s() * self.tokens_per_s)
 
     def shortest_queue_s(self, models: Sequence[ModelState], priority: float) -> float:
         """The wait for one step on the best of these models, with jobs that are yet to start."""

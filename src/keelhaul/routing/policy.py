@@ -3,7 +3,6 @@
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import NamedTuple
 
 from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.pool.model import ModelState
@@ -14,13 +13,6 @@ from keelhaul.routing.state import RouterState
 
 # How long a job without a deadline may be expected to queue before it is refused.
 DEFAULT_PATIENCE_S = 30.0
-
-
-class Overload(NamedTuple):
-    """How long an overload has lasted, and how long a usual one would take to get as far."""
-
-    age_s: float = 0.0
-    depth_s: float = 0.0
 
 
 class Policy(ABC):
@@ -81,11 +73,11 @@ class Policy(ABC):
         """The model's present price, to be shown to the operator."""
         return 0.0
 
-    def overload(self) -> Overload:
+    def overload_age_s(self) -> float:
         """For the other routers, which pass it to `adopt_overload`."""
-        return Overload()
+        return 0.0
 
-    def adopt_overload(self, overload: Overload) -> None:  # noqa: B027
+    def adopt_overload(self, age_s: float) -> None:  # noqa: B027
         """Told how long another router has been overloaded."""
 
     def price_levels(self) -> dict[str, tuple[float, float, float]]:

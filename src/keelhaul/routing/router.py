@@ -26,7 +26,7 @@ from keelhaul.routing.interface import (
     Task,
 )
 from keelhaul.routing.model_ids import ModelIds
-from keelhaul.routing.policy import Overload, Policy
+from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.crashes import Loss
 from keelhaul.routing.pool.model import ModelState
@@ -49,7 +49,7 @@ class _Shared(msgspec.Struct, array_like=True):
     learned: bytes | None
     levels: Levels
     speeds: dict[str, Speed]
-    overload: Overload
+    overload_age_s: float
     resting: rests.RestNews = {}
 
 
@@ -292,7 +292,7 @@ class PolicyRouter:
         speeds = {model.name: model.speed for model in self.state.models if model.slots}
         levels = self.policy.price_levels() if speeds else {}
         return msgspec.msgpack.encode(
-            _Shared(learned, levels, speeds, self.policy.overload(), resting)
+            _Shared(learned, levels, speeds, self.policy.overload_age_s(), resting)
         )
 
     def absorb(self, now: float, shared: bytes) -> None:

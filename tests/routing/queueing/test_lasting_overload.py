@@ -107,7 +107,7 @@ def test_many_light_tenants_keep_their_long_jobs_after_a_floods_queue_has_draine
         light.append(pool.submit(steps=12, tenant=f"light {len(light) % 12}", deadline_s=60))
 
     offer(pool, 240, each_second=submit_light, tenant="hog", deadline_s=60)
-    assert len(pool.router.state.backlog.jobs) < 80
+    assert sum(job.due_at > pool.now for job in pool.router.state.backlog.jobs.values()) < 80
     assert all(light)
 
 
@@ -177,3 +177,59 @@ def test_a_job_with_no_deadline_gets_in_at_last_however_long_it_is():
         pool.run(0.1, 30, steps=3)
     assert any(admitted)
     assert was_shed(pool)[-1].accepted_at > pool.now - 1
+
+
+def hide_lengths(pool):
+    """Nothing in a job shows that one in five is ten times as long as the rest."""
+
+    def is_long(task):
+        return int(task.id.removeprefix("job_")) % 5 == 0
+
+    pool.length = lambda attempt: 400 if is_long(attempt.task) else 40
+    pool.run(60, 3, steps=4)
+    return is_long
+
+
+def flood(pool, seconds, **job):
+    """Twice what the pool can do."""
+    offered = []
+    for _ in range(seconds):
+        offered += [pool.submit(steps=4, **job) for _ in range(13)]
+        pool.run(1)
+    return offered
+
+
+def is_on_time(pool, task):
+    return task in pool.ended_at and pool.ended_at[task] - task.accepted_at < 30
+
+
+def test_jobs_that_prove_long_fall_behind_and_run_once_the_overload_ends():
+    pool = ScriptedPool(models(2, 8))
+    is_long = hide_lengths(pool)
+    offered = flood(pool, 120, deadline_s=30)
+    # Choosing at admission could serve only half of the jobs.
+    assert mean(is_on_time(pool, task) for task in offered[-780:-260]) > 0.7
+    fresh = []
+    for _ in range(150):
+        fresh += [pool.submit(steps=4, deadline_s=30) for _ in range(2)]
+        pool.run(1)
+    assert all(fresh) and all(is_on_time(pool, task) for task in fresh[:-60] if not is_long(task))
+    pool.run(150)
+    assert {task for task in offered if task} <= set(pool.completed)
+
+
+def test_jobs_with_no_deadline_are_not_left_behind_however_long_they_prove():
+    pool = ScriptedPool(models(2, 8))
+    hide_lengths(pool)
+    early = [task for task in flood(pool, 100) if task]
+    flood(pool, 200)
+    assert set(early) <= set(pool.completed)
+
+
+def test_some_jobs_that_prove_long_are_finished_while_the_overload_goes_on():
+    pool = ScriptedPool(models(2, 8))
+    is_long = hide_lengths(pool)
+    pool.run(90, 20, steps=4, deadline_s=30)
+    pool.completed.clear()
+    pool.run(100, 60, steps=4, deadline_s=30)
+    assert any(is_long(task) and pool.ended_at[task] > pool.now - 60 for task in pool.completed)

@@ -27,6 +27,7 @@ MAX_ATTEMPTS_TO_IMPROVE = 8
 REMOVED_MODEL_S = 300.0
 REROUTED_PER_TICK = 200
 REROUTED_PER_EVENT = 8
+RESORTED_PER_TICK = 20
 QUEUE_LOOKAHEAD = 8
 # Steps that shun a model's free slots stand aside for this long, if they hide those from others.
 STANDING_ASIDE_S = 1.0
@@ -350,12 +351,21 @@ class Dispatcher:
             elif model.waiting:
                 for step in list(itertools.islice(model.waiting, REROUTED_PER_TICK)):
                     self._reroute(now, step)
+        self._resort_shared_queue(now)
         self._serve_shared_queue(now, REROUTED_PER_TICK)
         for step in dict.fromkeys(self.canaries.next_up.values()):
             self._reroute(now, step)
         self._retry_some(now, self._state.stranded)
         # Their models may have changed, or have only servers that need a test.
         self._retry_some(now, self._state.background_steps.steps)
+
+    def _resort_shared_queue(self, now: float) -> None:
+        """Turns change as an overload ages and deadlines pass, so the stalest are given again."""
+        queue = self._state.shared_queue
+        most = min(RESORTED_PER_TICK + len(queue.places) // 50, REROUTED_PER_TICK)
+        for step in list(itertools.islice(queue.places, most)):
+            step.priority = self._policy.priority(now, step)
+            queue.move(step, step.priority)
 
     def _retry_some(self, now: float, stranded: Mapping[Step, object]) -> None:
         misses = 0

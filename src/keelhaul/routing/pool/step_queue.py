@@ -9,6 +9,7 @@ from keelhaul.routing.pool.tenants import Tenants
 from keelhaul.routing.pool.work import Step
 
 SAMPLED_STEPS = 500
+MOST_ABSENT = 100
 # A step competes with the first in the queue unless it can wait this much longer than that one's
 # whole deadline. So a batch that is due tomorrow takes no share from jobs that are due now.
 COMPETING_S = 120.0
@@ -28,7 +29,7 @@ class StepQueue:
         self.places: dict[Step, _Place] = {}
         self._sorted: list[_Place] = []
         self._arrivals = itertools.count()
-        # A tenant whose steps have all left stays in these until its turn comes.
+        # A tenant whose steps have all left stays in these until its turn comes, or many have.
         self._by_tenant: dict[str, list[_Place]] = {}
         self._finishes: list[tuple[float, str]] = []
         self._newcomers: list[str] = []
@@ -58,6 +59,20 @@ class StepQueue:
         elif self._offered is not None and self._offered[0] is step:
             self._end_turn(self._offered[1])
         self._turns_due = min(self._turns_due + self._by_share, 2.0)
+        if len(self._by_tenant) > 2 * len(self.places) + MOST_ABSENT and self._offered is None:
+            self._forget_absent()
+
+    def move(self, step: Step, priority: float) -> None:
+        """Gives a waiting step another priority, and makes it the last of `places`."""
+        old = self.places.pop(step)
+        self.places[step] = place = (priority, *old[1:])
+        if priority != old[0]:
+            for places in self._sorted, self._by_tenant[step.job.tenant]:
+                del places[bisect.bisect_left(places, old)]
+                bisect.insort(places, place)
+
+    def priority_at(self, place: int) -> float:
+        return self._sorted[place][0] if place < len(self._sorted) else math.inf
 
     def front(self, count: int) -> list[Step]:
         return [place[3] for place in self._sorted[:count]]
@@ -68,7 +83,7 @@ class StepQueue:
         if len(self._by_tenant) > 1 and self._turns_due >= 1:
             place = self._next_by_share(tenants)
             step, charge = place[3], tenants.charge(place[3].job.tenant)
-            if place[0] < self._sorted[0][0] + steps[0].job.deadline_s + COMPETING_S:
+            if step.job.due_at < steps[0].job.due_at + steps[0].job.deadline_s + COMPETING_S:
                 self._offered = step, charge
                 return [step, *[other for other in steps if other is not step]]
             self._end_turn(charge)
@@ -95,6 +110,12 @@ class StepQueue:
         places = self._sorted if tenant is None else self._by_tenant.get(tenant, [])
         return _tokens(places, 0, bisect.bisect_left(places, (priority, math.inf)))
 
+    def tokens_due_by(self, when: float) -> float:
+        """About what the jobs that are due by then hold."""
+        sample = self._sorted[:: len(self._sorted) // SAMPLED_STEPS + 1]
+        tokens = sum([place[2] for place in sample if place[3].job.due_at < when])
+        return tokens * len(self._sorted) / max(len(sample), 1)
+
     def _next_by_share(self, tenants: Tenants) -> _Place:
         while self._newcomers:
             tenant = self._newcomers.pop()
@@ -102,6 +123,11 @@ class StepQueue:
         while not (own := self._by_tenant[self._finishes[0][1]]):
             del self._by_tenant[heapq.heappop(self._finishes)[1]]
         return own[0]
+
+    def _forget_absent(self) -> None:
+        self._by_tenant = kept = {tenant: own for tenant, own in self._by_tenant.items() if own}
+        self._finishes = sorted([finish for finish in self._finishes if finish[1] in kept])
+        self._newcomers = [tenant for tenant in self._newcomers if tenant in kept]
 
     def _end_turn(self, charge: float) -> None:
         self._virtual_s, tenant = self._finishes[0]

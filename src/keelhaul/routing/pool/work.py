@@ -56,9 +56,10 @@ class RoutedJob:
     deadline_s: float = field(init=False)
     due_at: float = field(init=False)
     last_chance_at: float = field(init=False)
-    # What its success counts for, and the part of its deadline by which it takes its turn.
+    # What its success counts for.
     weight: float = 1.0
-    pace: float = 1.0
+    # Whether it keeps its turn in an overload, however long it is.
+    is_spared: bool = False
     # None until the job is committed, and while a step's output is being committed.
     step: Step | None = None
     step_id: StepId = NO_STEP

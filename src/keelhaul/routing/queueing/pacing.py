@@ -1,14 +1,14 @@
 """The half of the policy that looks after the pool: who is admitted, who waits, and the prices.
 
 A full pool serves jobs in the order of their deadlines, and admits one that can still be on time
-behind the work that is due sooner. As the queue grows, the longest jobs are the first that cannot.
-The longer an overload lasts, the more `shedding` prefers short jobs, and the sooner they are run.
+behind the work that comes before it. The longer an overload lasts, the further `shedding` puts a
+job back for the work that it has left.
 """
 
 import math
 
 from keelhaul.admission.refusal import Refusal
-from keelhaul.routing.policy import Overload, Policy
+from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import RoutedJob, Step
 from keelhaul.routing.queueing import preferences
@@ -33,10 +33,6 @@ HEAD_START = 0.6
 HOPELESS = 0.55
 LATE_DEADLINES = 2.0
 MOST_YIELD_S = 60.0
-# In an overload that lasts, a job of the mean length takes its turn after this many times the
-# queue, and another by this power of its length.
-TURN_QUEUES = 3.0
-TURN_POWER = 2.0
 SHED = "The pool has been overloaded for some time, and takes shorter jobs first."
 SHED_RETRY_S = 5.0
 # The mean step is taken over about this many.
@@ -50,7 +46,7 @@ class Pacing(Policy):
     def __init__(self, state: RouterState) -> None:
         super().__init__(state)
         self.prices = Prices()
-        self._shedding = Shedding(state.backlog)
+        self._shedding = Shedding(state.backlog, state.shared_queue)
         self._ticked_at = self._counted_at = -math.inf
         # The mean step's predicted length.
         self._step_tokens = 100.0
@@ -64,34 +60,29 @@ class Pacing(Policy):
         backlog, shedding = self.state.backlog, self._shedding
         shedding.note_offer(job)
         job.weight = backlog.tenants.worth(job.tenant)
-        if is_full := backlog.is_nearly_full:
-            job.pace = self._pace(job)
-        turn, wait_s = now + TURN * job.pace * job.deadline_s, restricted_s
+        turn, wait_s = self._turn(job) + shedding.delay_s(job), restricted_s
         if backlog.is_crowded:
             wait_s = max(wait_s, backlog.wait_s(turn) * backlog.drafts_per_step)
         refusal = self.refusal_to_queue(job, wait_s, turn)
-        if is_full and refusal is None and not shedding.lets_in(job):
-            refusal = Refusal(SHED, SHED_RETRY_S)
-        if is_full and refusal is not None:
-            shedding.note_refusal(job)
+        if backlog.is_nearly_full:
+            if refusal is None and not shedding.lets_in(job):
+                refusal = Refusal(SHED, SHED_RETRY_S)
+            if refusal is not None:
+                shedding.note_refusal(job)
         return refusal
 
-    def _pace(self, job: RoutedJob) -> float:
-        """With no calm coming in which to run a job, nothing is gained by keeping it waiting."""
-        backlog, shedding = self.state.backlog, self._shedding
-        queue_s = TURN_QUEUES * shedding.queued * backlog.token_s / backlog.slots
-        turn_s = queue_s * math.pow(job.remaining_tokens / shedding.mean_tokens, TURN_POWER)
-        pace = (turn_s + HEAD_START * backlog.run_s(job)) / (TURN * job.deadline_s)
-        return 1 - shedding.lasting(job.deadline_s) * max(1 - pace, 0.0)
+    def _turn(self, job: RoutedJob) -> float:
+        return job.began_at + TURN * job.deadline_s
 
     def priority(self, now: float, step: Step) -> float:
         job = step.job
         run_s = self.state.backlog.run_s(job)
         if job.due_at - now < HOPELESS * run_s:
             yield_s = min(LATE_DEADLINES * job.deadline_s, MOST_YIELD_S)
-            return min(job.due_at + yield_s, job.last_chance_at - run_s)
+            turn = min(job.due_at + yield_s, job.last_chance_at - run_s)
+            return self._shedding.late_turn(now, job, turn)
         lead_s = HEAD_START * run_s * job.most_remaining_tokens / job.remaining_tokens
-        return job.began_at + TURN * job.pace * job.deadline_s - lead_s
+        return self._turn(job) - lead_s + self._shedding.delay_s(job)
 
     def patience_s(self, job: RoutedJob, service_s: float) -> float:
         padded_s = (1 + PADDING * self.state.predictor.lengths.spread(job.forecast)) * service_s
@@ -110,11 +101,11 @@ class Pacing(Policy):
     def price(self, model: ModelState) -> float:
         return self.prices.quote(model) if model.slots else 0.0
 
-    def overload(self) -> Overload:
-        return self._shedding.overload()
+    def overload_age_s(self) -> float:
+        return self._shedding.overload_age_s()
 
-    def adopt_overload(self, overload: Overload) -> None:
-        self._shedding.adopt(overload)
+    def adopt_overload(self, age_s: float) -> None:
+        self._shedding.adopt(age_s)
 
     def price_levels(self) -> Levels:
         return self.prices.levels()
