@@ -48,6 +48,16 @@ Forks in checkpoints become spans of the lineage, so old cursors move back as th
 - A cluster that is upgraded with jobs missing waits for a node that has them, or for `recover`.
 - By reading: jobs that were abandoned with no vouch since their last holder left share its epoch, so that holder would be let in. It takes two lost archives in a cluster that was vouched for earlier.
 
+## Measured
+
+Twelve clusters of three nodes and two partitions ran 0.5.0 under load with deletions, and were killed. Two folders of each were kept, at random as backups, intact,
+with a flipped bit in each log, or without archives. One copy of the pair was vouched for under 0.5.0, and another recovered. Of 4,555 acknowledged jobs, both served the same 4,012.
+
+With 200,000 ended jobs of 1.5 KB on three shared cores, `recover` took 2.4 s alone and 2.3 s beside an equal folder, as long as a backup. Copying all of them from another folder took 7.3 s.
+One run each. It stayed under 140 MB, and ended whole after three kills. After the change, 3,300 simulated schedules passed, 750 of them recoveries.
+
+Replacing the epochs took about 640 lines out of the source, and `recover` with the dating of backups put as many in. We had expected to save more, but the salvage of a lone node's archive is still needed.
+
 ## Cost
 
 Going on after a lost majority takes a `reconfigure` and a restart of runners and feed readers. A vouched majority no longer comes up with a gap that only an absent node can fill: it waits.
