@@ -221,13 +221,15 @@ def test_a_machine_that_wakes_from_a_pause_honours_no_removed_key_and_refuses_no
 
 def test_jobs_outlast_a_reload_that_drops_their_model_and_is_undone(site):
     site.form()
-    steps = [{"instruction": "Take 0.5 s.", "min_model": "large"}] * 3
+    steps = [{"instruction": "Take 1 s.", "min_model": "large"}] * 3
     ids = [site.call("n1", "/v1/jobs", job() | {"steps": steps})[1]["id"] for _ in range(6)]
-    site.edit("n2", models=site.models[:1])
+    loads = site.loads("n1")
+    busiest = max(NODES, key=lambda node: loads[node]["jobs_in_flight"])
+    site.edit(busiest, models=site.models[:1])
     time.sleep(2)
+    assert [site.call("n3", f"/v1/jobs/{id}")[1]["error"] for id in ids] == [None] * 6
     assert site.call("n3", "/v1/jobs", job() | {"steps": steps})[0] == 422
-    assert {site.call("n3", f"/v1/jobs/{id}")[1]["error"] for id in ids} == {None}
-    site.edit("n2")
+    site.edit(busiest)
     ended = [site.call("n3", f"/v1/jobs/{id}?wait=12")[1] for id in ids]
     assert {step.get("model") for each in ended for step in each["steps"]} == {"large"}
 
