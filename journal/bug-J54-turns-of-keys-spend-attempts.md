@@ -16,5 +16,17 @@ The test after it shows that a job which every key is denied still fails. With a
 
 **Options.** Longer turns were not tried: a lone job would spend its attempts within one, and a key that has begun to work would wait longer.
 
-**Limits.** After those 30 s each move spends attempts again. In an outage of 40 s, jobs still fail with different keys that complete with one key.
-That case of `test_jobs_outlast_an_outage_of_40_s_whatever_the_keys` is expected to fail. Excusing every move would keep a job that no key can run until its time-out.
+**What that left.** After those 30 s each move spent attempts again, so in an outage of 40 s jobs failed with different keys that completed with one key.
+That case of `test_jobs_outlast_an_outage_of_40_s_whatever_the_keys` was an expected failure of 0.5.0. [Committed settings](committed-settings.md) do not end it, since an `api_key` stays on its machine.
+
+**The final fix.** A breaker that has tripped for denials now moves with the slots, as a server's rests do. The next holder sends one canary at once, since its key may work.
+
+Seconds until jobs fail while every request is denied, on a virtual clock, in runs of 240 s:
+
+| jobs | one key | two keys, before | the breaker moves | and the 30 s of grace do not begin again |
+| --- | --- | --- | --- | --- |
+| 1 | 7 | 30 | 30 | 30 |
+| 3 | 53 to 59 | 38 to 41 | none failed | 41 to 47 |
+| 10 | 83 to 139 | 50 to 95 | none failed | six at 47 to 50 |
+
+The third was chosen. Its cost is that jobs which enough others share an outage with wait for their time-out, whose message names the denial, while keys differ and all are denied.

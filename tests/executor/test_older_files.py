@@ -150,18 +150,19 @@ def test_a_job_that_every_key_is_denied_fails_in_the_end():
     assert partition.state(job).error.code == "server_denied"
 
 
-@pytest.mark.parametrize(
-    "key",
-    [
-        "new",
-        pytest.param(
-            "its own", marks=pytest.mark.xfail(strict=True, reason="J54: moves spend attempts")
-        ),
-    ],
-)
+@pytest.mark.parametrize("key", ["new", "its own"])
 def test_jobs_outlast_an_outage_of_40_s_whatever_the_keys(key):
     partition, _, _ = node_and_runner(api_key=key)
     submitted = [partition.submit() for _ in range(3)]
     deny_all(partition, 40)
     partition.run(10, answering=True)
     assert [partition.state(job).status for job in submitted] == ["completed"] * 3
+
+
+def test_jobs_that_every_key_is_denied_time_out_with_that_cause():
+    partition, _, _ = node_and_runner(api_key="its own")
+    submitted = [partition.submit(timeout_s=150) for _ in range(10)]
+    deny_all(partition, 140)
+    assert not any(partition.state(job).ended for job in submitted)
+    deny_all(partition, 12)
+    assert all("denied" in partition.state(job).error.message for job in submitted)

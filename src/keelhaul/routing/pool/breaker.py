@@ -69,6 +69,20 @@ class Breaker:
             self.canary_at = now + self.canary_gap_s * rng.uniform(0.7, 1.3)
             self.canary_gap_s = min(2 * self.canary_gap_s, LONGEST_CANARY_S)
 
+    def inherit(self, now: float, failed_jobs: dict[str, int], failure: Failure) -> None:
+        """Trips it on another router's word. Keys may differ, so a canary goes at once."""
+        self.strikes = {tenant: set(range(count)) for tenant, count in failed_jobs.items()}
+        self.tripped, self.failure, self.struck_at = True, failure, now
+        self.canary_at = self.clearable_at = now
+        self.canary_gap_s = LONGEST_CANARY_S
+
+    @property
+    def denied_jobs(self) -> dict[str, int]:
+        """By tenant, if it has tripped for those."""
+        if not self.tripped or self.failure is None or self.failure.fault is not Fault.DENIED:
+            return {}
+        return {tenant: len(jobs) for tenant, jobs in self.strikes.items()}
+
     def forgive(self, tenant: str, job: object) -> None:
         """Takes back a job's failure here, because the job has failed on a working server too."""
         if job in (jobs := self.strikes.get(tenant, set())):

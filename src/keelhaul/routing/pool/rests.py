@@ -8,9 +8,11 @@ from keelhaul.routing.pool.server import Refused, Server
 # A holder repeats its news every second, and its slots move within a few of its last word.
 _BELIEVED_S = 15.0
 _THROTTLED = Failure(Fault.OVERLOADED, "it sent Retry-After")
+_DENIED = Failure(Fault.DENIED, "it denied the requests of its last holder")
 
 # For how much longer a server is throttled, and for which requests, and how much longer degraded.
-_Rest = tuple[float, Refused, float]
+# Then the failed jobs of each tenant, if it is out of service for denying them.
+_Rest = tuple[float, Refused, float, dict[str, int]]
 RestNews = dict[str, _Rest]
 
 
@@ -20,9 +22,10 @@ def news(now: float, servers: Iterable[Server]) -> RestNews:
             (server.throttled_until or now) - now,
             server.refused,
             (server.degraded_until or now) - now,
+            server.breaker.denied_jobs,
         )
         for server in servers
-        if server.is_resting
+        if server.is_resting or server.breaker.denied_jobs
     }
 
 
@@ -39,8 +42,10 @@ class Rests:
         """The router has just been given slots on the server."""
         if (heard := self._heard.pop(server.url, None)) is None or now - heard[0] >= _BELIEVED_S:
             return
-        at, (throttled_s, refused, degraded_s) = heard
+        at, (throttled_s, refused, degraded_s, denied_jobs) = heard
         if at + throttled_s > now:
             server.throttle(now, at + throttled_s, _THROTTLED, refused)
         if at + degraded_s > now:
             server.degrade(at + degraded_s)
+        if denied_jobs:
+            server.breaker.inherit(now, denied_jobs, _DENIED)
