@@ -138,3 +138,16 @@ async def test_a_read_that_outlasts_the_stop_gets_a_503(api, monkeypatch):
     await until(lambda: never._waiters)
     await api.server.stop()
     assert (await asking).status == 503
+
+
+@pytest.mark.parametrize("path", ["?wait=20", "/events"])
+async def test_a_caller_that_waits_gets_no_text_once_the_keys_are_in_doubt(api, path, monkeypatch):
+    monkeypatch.setattr("keelhaul.api.events._PATIENCE_S", 0.0)
+    job_id = (await api.ask("POST", "/v1/jobs", json=JOB)).data["id"]
+    waiting = asyncio.create_task(api.ask("GET", f"/v1/jobs/{job_id}{path}"))
+    await until(lambda: api.service.waiters)
+    api.service.settings.is_current = False
+    for _ in JOB["steps"]:
+        api.service.commit_step(job_id)
+    reply = await waiting
+    assert reply.status == (200 if path == "/events" else 503) and "step 0" not in str(reply.data)

@@ -10,7 +10,6 @@ from support.archive_rows import all_rows, deletion_row, job_row
 from support.disk_faults import PAGE, flip_bit, overwrite
 
 from keelhaul.consensus.membership import Membership
-from keelhaul.consensus.messages import Means
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.last_resort import keep_what_is_left
@@ -135,7 +134,7 @@ async def look_for_leftovers(
 ):
     """As a start does whose archive holds these rows."""
     shard = shard_that_kept(kept)
-    replica = SimpleNamespace(up=up, backfilling=False, means=Means(100), shards=[shard])
+    replica = SimpleNamespace(up=up, backfilling=False, retention_s=100, shards=[shard])
     thread = DiskThread("test")
     replica.backfilling = replica.can_spare_archive = is_short
     with closing(Archive(folder)) as archive:

@@ -24,7 +24,7 @@ def test_a_file_for_loopback_cannot_take_the_keys_off_a_public_port():
 
 def test_a_reload_never_removes_the_last_key():
     running = replace(RUNNING, nodes=LOOPBACK)
-    with pytest.raises(ConfigError, match="only a restart removes the last"):
+    with pytest.raises(ConfigError, match="the last one cannot be removed"):
         take_reloadable(running, replace(running, keys=()), LOOPBACK[0])
 
 

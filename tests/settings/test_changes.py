@@ -120,7 +120,7 @@ def test_a_change_of_order_is_committed_and_an_unchanged_one_is_not():
 def test_these_differences_are_a_machines_own(before, after):
     settings, before, after = first(file(**before)), file(**before), file(**after)
     assert reload(settings, before, after).settings is apply(settings, after) is settings
-    assert changes.digest(declared(before, SALT)) == changes.digest(declared(after, SALT))
+    assert changes.digests(declared(before, SALT)) == changes.digests(declared(after, SALT))
 
 
 def test_a_setting_that_is_left_at_its_default_is_not_stored():

@@ -103,7 +103,8 @@ def test_the_first_settings_are_a_majoritys_and_nodes_wait_for_one(site):
     for node in NODES:
         site.launch(node, workflows=workflows(node))
     assert within(30, lambda: all("no majority of the nodes' files" in site.log(n) for n in NODES))
-    assert "Mend the files" in site.call("n1", "/readyz")[1]["detail"]
+    named = "from n2's in workflows; n3's in workflows. Mend the files"
+    assert within(10, lambda: named in site.call("n1", "/readyz")[1]["detail"])
     assert (site.post("n1")[0], site.version()) == (503, 0)
     site.edit("n3", workflows=workflows("n2"))
     site.wait_ready(*NODES)

@@ -12,7 +12,6 @@ import msgspec
 
 from keelhaul.admission.controller import Controller
 from keelhaul.config.schema import Model
-from keelhaul.consensus.messages import Means
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
 from keelhaul.gateway.condition import Condition
@@ -49,7 +48,7 @@ class Worker:
         self.process, self.loop = process, EventLoop(process)
         self._cluster, replica = process.cluster, process.replica
         self._random = self._cluster.random
-        self._promises, replica.means = promises, Means(retention_s)
+        self._promises, replica.retention_s = promises, retention_s
         self._name = str(process.me)
         self._will_start = self._will_send = False
         # By node. Requests and an executor's notices go out on a connection, and orders come back.
@@ -111,7 +110,7 @@ class Worker:
     def tick(self):
         now = self.process.now
         self.path.tick()
-        self.leader.tick(now, self.process.replica.agreed_retention_s)
+        self.leader.tick(now, self.process.replica.retention_s)
         if self.process.replica.leaving:
             self.executor.drain(now)
         self.executor.tick(now)

@@ -64,7 +64,7 @@ class Leftovers:
                 is_due = is_in_the_way and self._is_uncut(path) and not await self._holds_more(path)
             elif is_doubtful or self._is_marked(path) or await self._holds_more(path):
                 # The operator may want what it holds, but no longer than those jobs would be kept.
-                has_expired = time.time() - set_aside_at > replica.means.retention_s
+                has_expired = time.time() - set_aside_at > replica.retention_s
                 is_due = has_expired or is_tainted or (path / _DELETION_FILE).exists()
             else:
                 is_due = True
@@ -92,7 +92,7 @@ class Leftovers:
                 return True
             ledger, gaps = replica.shards[number].ledger, replica.shards[number].gaps
             # Another cluster's clock says nothing here, so the wall's must agree.
-            is_old = time.time() - job.created_at > replica.means.retention_s
+            is_old = time.time() - job.created_at > replica.retention_s
             if (
                 (is_old and job.ended_s <= ledger.expired_through_s)
                 or job.key_hash in ledger.newest_row

@@ -17,6 +17,9 @@ from keelhaul.peers.requests import Amend, DigestFile
 from keelhaul.runtime.partition_peers import PartitionPeers
 from keelhaul.settings.copy import News
 
+# By node: the sections in which its file differs from this node's.
+Odd = dict[str, list[str]]
+
 
 class DocumentLog:
     def __init__(
@@ -64,15 +67,18 @@ class DocumentLog:
                 raise outcome_unknown() from None
         return msgspec.msgpack.decode(answer, type=News)
 
-    async def majority_shares(self, name: str, digest: bytes, salt: bytes) -> bool | None:
-        """Whether a majority's files have this node's digest. None if too few nodes answer."""
+    async def compare_files(self, name: str, own: dict[str, bytes], salt: bytes) -> Odd | None:
+        """Empty if a majority's files have these digests, and None if too few nodes answer."""
         answers = await self._peers.ask_all(DigestFile(salt))
-        digests = dict(msgspec.msgpack.decode(each, type=tuple[str, bytes]) for each in answers)
-        digests[name], membership = digest, self._replica.membership
-        heard = {n: digests[m.name] for n, m in membership.members.items() if m.name in digests}
+        files = dict(msgspec.msgpack.decode(a, type=tuple[str, dict[str, bytes]]) for a in answers)
+        files[name], membership = own, self._replica.membership
+        heard = {node: m.name for node, m in membership.members.items() if m.name in files}
         if not membership.is_quorum(set(heard)):
             return None
-        return membership.is_quorum({node for node in heard if heard[node] == digest})
+        odd = {each: [s for s in own if files[each].get(s) != own[s]] for each in heard.values()}
+        if membership.is_quorum({node for node, each in heard.items() if not odd[each]}):
+            return {}
+        return {each: sections for each, sections in odd.items() if sections}
 
     async def _commit(self, document: Document, known: dict[str, int]) -> None:
         replica, name = self._replica, document.name

@@ -21,6 +21,7 @@ from keelhaul.jobs.problem import Problem
 from keelhaul.membership.data_folder import LAST_READ_FILE
 from keelhaul.membership.identity import Identity
 from keelhaul.runtime.cluster_settings import ClusterSettings
+from keelhaul.runtime.document_log import Odd
 from keelhaul.settings import changes
 from keelhaul.settings.keys import hashed_keys
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack
@@ -34,10 +35,6 @@ _SALT_BYTES = 16
 # A slow disk must not keep a node from becoming ready.
 _SAVING_S = 1.0
 _STARTING = "This node has yet to commit the changes in its file."
-_NO_FIRST_SETTINGS = (
-    "The cluster has no settings yet, because no majority of the nodes' files have the same keys, "
-    "tenants, models, workflows, trials and retention_s. Mend the files, and reload the nodes."
-)
 
 
 class _LastRead(msgspec.Struct):
@@ -51,7 +48,7 @@ class FileChanges:
         settings: ClusterSettings,
         data: Path,
         identity: Identity,
-        majority_shares: Callable[[bytes, bytes], Awaitable[bool | None]],
+        compare_files: Callable[[dict[str, bytes], bytes], Awaitable[Odd | None]],
     ) -> None:
         assert identity.layout is not None
         # What the last start or reload asked for in vain.
@@ -59,7 +56,7 @@ class FileChanges:
         self._settings = settings
         self._path = data / LAST_READ_FILE
         self._cluster, self._disk = identity.layout.id, identity.disk_id
-        self._majority_shares = majority_shares
+        self._compare_files = compare_files
         # The last file whose changes are committed, and what the folder has and should have.
         self._handled: Config | None = None
         self._saved: _LastRead | None = None
@@ -120,14 +117,14 @@ class FileChanges:
     async def _propose_first(self, file: Config) -> None:
         settings, salt = self._settings, os.urandom(_SALT_BYTES)
         entries = declared(file, salt)
-        is_shared = await self._majority_shares(changes.digest(entries), salt)
-        if is_shared:
+        odd = await self._compare_files(changes.digests(entries), salt)
+        if odd:
+            await self._wait_for_another_file(_no_first_settings(odd))
+        elif odd is not None:
             first = pack(changes.first_settings(self._cluster, salt, entries))
             await settings.amend(
                 SETTINGS, lambda: None if SETTINGS in settings.documents else first
             )
-        elif is_shared is not None:
-            await self._wait_for_another_file(_NO_FIRST_SETTINGS)
 
     async def _take_over(self, file: Config) -> None:
         def body() -> bytes | None:
@@ -172,6 +169,14 @@ class FileChanges:
         with suppress(OSError):
             files.write_atomically(self._path, msgspec.json.encode(last))
             self._saved = last
+
+
+def _no_first_settings(odd: Odd) -> str:
+    others = "; ".join(f"{name}'s in {', '.join(sections)}" for name, sections in odd.items())
+    return (
+        "The cluster has no settings yet, because no majority of the nodes' files have the same. "
+        f"This one differs from {others}. Mend the files, and reload the nodes."
+    )
 
 
 def _read(path: Path) -> _LastRead | None:

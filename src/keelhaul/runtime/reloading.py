@@ -23,7 +23,9 @@ def take_reloadable(running: Config, read: Config, own: Node) -> Config:
     if not read.keys and not is_loopback(split_address(own.api)[0]):
         raise ConfigError(f"keys: at least one is required while this node listens on {own.api}")
     if running.keys and not read.keys:
-        raise ConfigError("keys: only a restart removes the last one, which lets in every caller")
+        raise ConfigError(
+            "keys: the last one cannot be removed, since that would let in every caller"
+        )
     if read.cluster.secret is None and not is_loopback(split_address(own.peer)[0]):
         raise ConfigError(f"cluster.secret: is required while this node listens on {own.peer}")
     changed = {

@@ -38,6 +38,7 @@ from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.peers.requests import ForLeader, Health, LearnMembership, Read, Request, Stop
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.cluster_settings import ClusterSettings
+from keelhaul.runtime.document_log import Odd
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.partition import Partition
@@ -204,10 +205,10 @@ class Worker:
     async def ask_other_nodes(self, request: Request) -> News:
         return await _pass_on(self.uplinks[0].to_others, request, News, 0.0)
 
-    async def majority_shares(self, digest: bytes, salt: bytes) -> bool | None:
+    async def compare_files(self, digests: dict[str, bytes], salt: bytes) -> Odd | None:
         if (first := self.partitions.get(0)) is None:
             return None
-        return await first.documents.majority_shares(self._profile.machine, digest, salt)
+        return await first.documents.compare_files(self._profile.machine, digests, salt)
 
     async def hand_over(self) -> None:
         """Give up leadership, slots and waiting jobs, as far as others can take them."""

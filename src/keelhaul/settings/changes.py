@@ -81,21 +81,15 @@ def recovered(settings: Settings, cluster: bytes, keys: tuple[HashedKey, ...]) -
 
 def differences(first: Entries, second: Entries) -> list[str]:
     """The sections in which they differ."""
-    first, second = comparable(first), comparable(second)
-    return [
-        section
-        for section in Entries.__struct_fields__
-        if not is_same(getattr(first, section), getattr(second, section))
-    ]
+    theirs = digests(second)
+    return [section for section, digest in digests(first).items() if digest != theirs[section]]
 
 
-def digest(entries: Entries) -> bytes:
-    """The same for all entries that have no `differences`."""
-    return hashlib.blake2b(msgspec.json.encode(comparable(entries))).digest()
-
-
-def comparable(entries: Entries) -> Entries:
-    return replace(entries, models=tuple(map(_comparable, entries.models)))
+def digests(entries: Entries) -> dict[str, bytes]:
+    """By section, for comparing files without sending them."""
+    entries = replace(entries, models=tuple(map(_comparable, entries.models)))
+    sections = msgspec.structs.asdict(entries).items()
+    return {name: hashlib.blake2b(msgspec.json.encode(each)).digest() for name, each in sections}
 
 
 def _comparable(entry: Any) -> Any:
