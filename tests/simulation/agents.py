@@ -11,7 +11,7 @@ from keelhaul.gateway import naming
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.jobs.packing import unpack_result, unpack_steps
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.records import Appended, StepDone
+from keelhaul.jobs.records import Appended
 from keelhaul.jobs.request import AllowedAppend, SkipIf, StepRequest
 from keelhaul.jobs.result import SKIPPED
 from keelhaul.peers.requests import Read
@@ -57,11 +57,10 @@ class AgentPromises(Promises):
             if record.last:
                 job.ended_at, job.ended_s = self._cluster.timeline.now, entry.time_s
             return
-        if isinstance(record, StepDone) and job is not None:
-            require(record.step < len(self.steps(job)), "only a job's own steps run", job.id)
         super()._changed(entry, stamped_at)
 
     def check_output(self, job, record):
+        require(record.step < len(self.steps(job)), "only a job's own steps run", job.id)
         step, result = self.steps(job)[record.step], unpack_result(record.body)
         if step.skip_if is not None and "1" in job.outputs[0]:
             require(result.finish_reason == SKIPPED, "a step whose test holds is skipped", job.id)
@@ -102,7 +101,7 @@ class AgentWorkload(JobWorkload):
         was_committed = append in promises.appends.get(job.id, ())
         least_version, began_at = job.version, self._cluster.timeline.now
         try:
-            rendered = await front.append(_read_of(job), append)
+            rendered = await front.append(read_of(job), append)
         except Problem as problem:
             is_committed = append in promises.appends.get(job.id, ())
             if problem.code == "conflict":
@@ -118,7 +117,7 @@ class AgentWorkload(JobWorkload):
 
     async def _watch(self, front, wait_s):
         job = self._promises.jobs[self._acknowledged[-1]]
-        watcher = DraftFeed(front.ask_leader, Turns(LoadSignal())).watch(_read_of(job))
+        watcher = DraftFeed(front.ask_leader, Turns(LoadSignal())).watch(read_of(job))
         with contextlib.closing(watcher), contextlib.suppress(TimeoutError):
             async with asyncio.timeout(2):
                 draft = await watcher.next()
@@ -127,5 +126,5 @@ class AgentWorkload(JobWorkload):
             self._cluster.counters["drafts read"] += 1
 
 
-def _read_of(job):
+def read_of(job):
     return Read(naming.key_hash_of_id(job.id), job.id, job.request.tenant)

@@ -252,8 +252,10 @@ def _outcome(entries):
             live.setdefault(record.key_hash, [entry])
         elif type(record) in (StepDone, RetrySpent, Failed, Appended) and record.key_hash in live:
             history = live[record.key_hash]
-            if type(record) is StepDone and record.step != sum(
-                type(earlier.record) is StepDone for earlier in history
+            done = [each.record.step for each in history if type(each.record) is StepDone]
+            # A record of disk format 1 has no nonce, and counts only in its turn.
+            if type(record) is StepDone and (
+                record.step in done if record.nonce else record.step != len(done)
             ):
                 continue
             history.append(entry)

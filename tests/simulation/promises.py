@@ -60,7 +60,7 @@ class Promises:
 
     def step_requested(self, task):
         """Returns the output that the server will give."""
-        shown, job = [result.output for result in task.results], self.jobs.get(task.id)
+        shown, job = [result.output for result in task.inputs.earlier], self.jobs.get(task.id)
         holds = job is not None and shown == job.outputs[: len(shown)]
         require(holds, "a step sees only committed outputs", task.id)
         output = f"output {next(self._numbers)}"
@@ -93,10 +93,13 @@ class Promises:
         shown, job = msgspec.json.decode(rendered.json), self.jobs.get(rendered.id)
         require(job is not None, "an acknowledged job is committed", rendered.id)
         require(shown["version"] >= least_version, "status never moves backward", job.id)
-        outputs = [step["output"] for step in shown["steps"] if step["status"] != "pending"]
-        holds = shown["version"] <= job.version and outputs == job.outputs[: len(outputs)]
-        require(holds, "a read shows committed state only", job.id)
+        require(shown["version"] <= job.version, "a read shows committed state only", job.id)
+        self.check_outputs_shown(job, shown)
         require(began_at < job.gone_at + _ERASED_WITHIN_S, "an erased job is not served", job.id)
+
+    def check_outputs_shown(self, job, shown):
+        outputs = [step["output"] for step in shown["steps"] if step["status"] != "pending"]
+        require(outputs == job.outputs[: len(outputs)], "a read shows committed state only", job.id)
 
     def is_at_rest(self, job):
         return job.ended
@@ -107,6 +110,13 @@ class Promises:
     def check_output(self, job, record):
         holds = self.shown[unpack_result(record.body).output] == (job.id, job.outputs)
         require(holds, "a step sees only committed outputs", job.id)
+
+    def note_output(self, job, record):
+        require(record.step == len(job.outputs), "each step is committed once", job.id)
+        self.check_output(job, record)
+        # The log holds no text for a skipped step. These always use the first output.
+        result = unpack_result(record.body)
+        job.outputs.append(job.outputs[0] if result.finish_reason == SKIPPED else result.output)
 
     def _accepted(self, shard, record, stamped_at):
         require(self.holder(record.key_hash) is None, "one job a key", record.job_id)
@@ -127,11 +137,7 @@ class Promises:
         job = self.holder(record.key_hash)
         require(job is not None and not job.ended, "an ended job never changes", record)
         if isinstance(record, StepDone):
-            require(record.step == len(job.outputs), "each step is committed once", job.id)
-            self.check_output(job, record)
-            # The log holds no text for a skipped step. These always use the first output.
-            result = unpack_result(record.body)
-            job.outputs.append(job.outputs[0] if result.finish_reason == SKIPPED else result.output)
+            self.note_output(job, record)
             require(record.last == self.is_whole(job), "jobs run whole")
             self._cluster.counters["steps committed"] += 1
         elif isinstance(record, Failed):

@@ -6,6 +6,7 @@ from simulation import endings
 from simulation.agents import AgentWorkload
 from simulation.clients import JobWorkload, LateWorkload
 from simulation.cluster import Cluster
+from simulation.graphs import GraphWorkload
 from simulation.production import ProductionWorkload
 from simulation.reconfiguring import Operator
 from simulation.records import RecordWorkload
@@ -21,6 +22,7 @@ WORKLOADS = {
     "jobs": JobWorkload,
     "late": LateWorkload,
     "agents": AgentWorkload,
+    "graphs": GraphWorkload,
     "production": ProductionWorkload,
 }
 _ENDINGS = {

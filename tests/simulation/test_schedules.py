@@ -33,6 +33,8 @@ from simulation.schedule import run_schedule
         ("jobs", 5, 11),
         ("agents", 1, 11),
         ("agents", 3, 33),
+        ("graphs", 1, 6),
+        ("graphs", 3, 20),
         ("production", 1, 6),
         ("production", 3, 28),
     ],
@@ -43,7 +45,8 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
         print(f"python -m simulation replay {size} {seed} --workload {workload}")
         counters.update(run_schedule(size, seed, workload).counters)
     assert counters["commits"] > 10 * count
-    assert workload != "agents" or counters["drafts read"] > count
+    assert workload not in ("agents", "graphs") or counters["drafts read"] > count
+    assert workload != "graphs" or counters["steps committed out of order"] > count
 
 
 @pytest.mark.parametrize("workload", ["records", "jobs"])
@@ -70,6 +73,8 @@ def test_a_seed_replays_exactly_in_another_process(workload):
         ("one copy of an ended job is enough", "ended jobs are on enough disks"),
         ("a recovery keeps jobs that have ended", "a job ends once"),
         ("a late request ignores a deletion", "a late request brings no erased job back"),
+        ("an item sees the items before it", "a step sees only committed outputs"),
+        ("the last outputs do not wait for one another", "jobs run whole"),
         ("ack before fsync", "commits are on a majority"),
         ("a clock outlives its term", "the shard clock is never early"),
         ("a half-connected node stays", "a half-connected node holds no shard"),

@@ -44,7 +44,8 @@ def likeness(request: JobRequest) -> Hashable:
         default=request.input_chars,
     )
     chars += sum(len(step.output or "") for step in request.steps)
-    sizes = timeout_s, deadline_s, chars >> 10, most_tokens, len(request.steps)
+    items = sum(len(step.for_each.items or ()) for step in request.steps if step.for_each)
+    sizes = timeout_s, deadline_s, chars >> 10, most_tokens, len(request.steps) + items
     has_deadline = request.deadline_s is not None
     has_format = any(step.response_format is not None for step in request.steps)
     return (

@@ -143,7 +143,7 @@ def _earlier_jobs(call: Call, forms: list[Fields]) -> Iterator[tuple[ChatRequest
             dropped = chat if chat.tools else replace(chat, parallel_tool_calls=None)
             # Without tools `tool_choice` is dropped, which must not make two bodies alike now.
             current = chat_workflows(call.service.config).get(chat.model)
-            needs_tools = chat.demands_a_call or bool(current and current.steps[-1].tools)
+            needs_tools = chat.demands_a_call or bool(current and current.output_step.tools)
             for asked, has_tools in (chat, True), (dropped, True), (chat, needs_tools):
                 workflow = placeholder(chat.model, has_tools=has_tools)
                 request = to_earlier_job(asked, sampling, workflow, tenant)

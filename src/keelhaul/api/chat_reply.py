@@ -12,7 +12,7 @@ from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.prompt_size import PromptSize, estimate_tokens
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.steps import stand_ins
-from keelhaul.jobs.view import CompletedStep, Job, SkippedStep
+from keelhaul.jobs.view import CompletedStep, Job, SkippedStep, parts_of
 
 
 class ModelCard(msgspec.Struct):
@@ -100,7 +100,7 @@ class Outcome:
 
     @classmethod
     def of(cls, job: Job, prompts: Sequence[PromptSize]) -> "Outcome":
-        """If the last step was skipped, its stand-in's calls are found only with `job.request`."""
+        """The calls of a skipped step's stand-in are found only with `job.request`."""
         answer, usage = _answering_step(job), _usage(job, prompts)
         calls = (answer and answer.tool_calls) or ()
         is_cut = answer is not None and answer.finish_reason == "length"
@@ -109,13 +109,13 @@ class Outcome:
 
 
 def may_answer_with_earlier_calls(job: Job) -> bool:
-    return isinstance(job.steps[-1], SkippedStep) and any(
+    return isinstance(job.steps[job.output_index], SkippedStep) and any(
         isinstance(step, CompletedStep) and step.tool_calls for step in job.steps
     )
 
 
 def _answering_step(job: Job) -> CompletedStep | None:
-    last = len(job.steps) - 1
+    last = job.output_index
     places = [last]
     if job.request is not msgspec.UNSET:
         places += stand_ins(msgspec.convert(job.request["steps"], list[StepRequest]), last)
@@ -127,7 +127,8 @@ def _usage(job: Job, prompts: Sequence[PromptSize]) -> Usage:
     read = written = cached = reasoned = 0
     named = {step.name or "": len(getattr(step, "output", "")) for step in job.steps}
     # A repeat may get a job with more steps than the workflow has now.
-    for step, prompt in zip(job.steps, chain(prompts, repeat(prompts[-1])), strict=False):
+    sized = zip(job.steps, chain(prompts, repeat(prompts[-1])), strict=False)
+    for step, prompt in [(part, size) for whole, size in sized for part in parts_of(whole)]:
         if not isinstance(step, CompletedStep) or step.model is None:
             continue
         if step.prompt_tokens:

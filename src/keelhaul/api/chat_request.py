@@ -21,9 +21,10 @@ from keelhaul.jobs.request import (
     Seconds,
     StepRequest,
     Tokens,
+    output_index,
 )
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
-from keelhaul.jobs.steps import stand_ins
+from keelhaul.jobs.steps import runs_once, stand_ins
 from keelhaul.jobs.tool_choice import ToolChoice
 
 _TYPED_OPTIONS = ("temperature", "top_p", "stop", "seed", "presence_penalty", "frequency_penalty")
@@ -89,6 +90,10 @@ class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
     prediction: Ignored = None
 
     @property
+    def has_format(self) -> bool:
+        return bool((self.response_format or {}).get("type", "text") != "text")
+
+    @property
     def demands_a_call(self) -> bool:
         return ToolChoice.of(self.tool_choice).mode == "required"
 
@@ -116,16 +121,20 @@ def to_job(
 ) -> JobRequest:
     sampling = _given(chat, _TYPED_OPTIONS) | more_sampling
     step_fields = _step_fields(chat, workflow)
-    *steps, last = list[StepRequest](workflow.steps)
-    for index in stand_ins(workflow.steps, len(steps)):
+    steps, last = list[StepRequest](workflow.steps), workflow.output_step
+    place = output_index(steps, workflow.output_from)
+    for index in stand_ins(workflow.steps, place):
         steps[index] = _as_stand_in(steps[index], last, chat, step_fields, sampling)
+    _check_array(last, chat)
+    steps[place] = _with_options(last, step_fields, sampling)
     fields = job_fields(workflow) | _given(chat, _JOB_FIELDS)
-    fields["steps"] = (*steps, _with_options(last, step_fields, sampling))
+    fields["steps"] = tuple(steps)
+    is_live = bool(chat.stream) and (workflow.live if chat.live is None else chat.live)
     return JobRequest(
         **fields,
         messages=chat.messages,
         tenant=tenant,
-        live=bool(chat.stream) and (workflow.live if chat.live is None else chat.live),
+        live=is_live and runs_once(steps, place),
         metadata=chat.metadata or {},
         prompt_cache_key=(chat.prompt_cache_key or chat.user or "")[:MAX_LABEL_CHARS] or None,
     )
@@ -152,7 +161,7 @@ def _step_fields(chat: ChatRequest, workflow: Workflow) -> dict[str, Any]:
     fields = {name: value for name, value in options.items() if value}
     if chat.tools:
         fields |= _given(chat, ("tools", *_TOOL_OPTIONS))
-    elif workflow.steps[-1].tools:
+    elif workflow.output_step.tools:
         fields |= _given(chat, _TOOL_OPTIONS)
     elif chat.demands_a_call:
         raise invalid("`tool_choice` needs `tools`.")
@@ -167,7 +176,8 @@ def _as_stand_in(
     sampling: dict[str, Any],
 ) -> StepRequest:
     """The step's output may be the chat's answer, so it must be what the caller asked for."""
-    has_format = (chat.response_format or {}).get("type", "text") != "text"
+    _check_array(step, chat)
+    has_format = chat.has_format
     if step.output is not None:
         if has_format or chat.demands_a_call:
             field = "response_format" if has_format else "tool_choice"
@@ -185,6 +195,14 @@ def _as_stand_in(
     elif not (chat.tools or step.tools):
         fields = {name: value for name, value in fields.items() if name not in _TOOL_OPTIONS}
     return _with_options(step, fields, sampling)
+
+
+def _check_array(step: StepRequest, chat: ChatRequest) -> None:
+    """The step's output may be the chat's answer."""
+    if step.for_each is not None and (chat.has_format or chat.tools or chat.demands_a_call):
+        field = "response_format" if chat.has_format else "tools" if chat.tools else "tool_choice"
+        cause = "the answer may be the array of a step with `for_each`"
+        raise invalid(f"`{field}` cannot be given for this workflow, since {cause}.")
 
 
 def _with_options(

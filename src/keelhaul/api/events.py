@@ -15,6 +15,7 @@ from keelhaul.api.parsing import decode_query
 from keelhaul.api.service import DraftWatcher
 from keelhaul.api.shapes import EventsQuery
 from keelhaul.jobs.problem import Lag, Problem
+from keelhaul.jobs.step_ids import index_of, item_of, round_of
 from keelhaul.jobs.view import Rendered
 
 HEARTBEAT = b": waiting\n\n"
@@ -110,7 +111,8 @@ async def _send_drafts(call: Call, response: web.StreamResponse, writing: asynci
         while True:
             draft = await watcher.next()
             await call.confirm_key()
-            draft.source = 0
+            draft.source, draft.item, draft.round = 0, item_of(draft.step), round_of(draft.step)
+            draft.step = index_of(draft.step)
             data = msgspec.json.encode(draft)
             async with writing:
                 await response.write(b"event: draft\ndata: %b\n\n" % data)

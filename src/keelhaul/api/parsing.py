@@ -15,7 +15,7 @@ from keelhaul.api import limits
 from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import JobFields
 from keelhaul.jobs.sizes import without_strings
-from keelhaul.jobs.steps import Objection, first_objection, first_repeating
+from keelhaul.jobs.steps import Objection, first_objection, first_repeating, output_objection
 
 T = TypeVar("T")
 
@@ -69,6 +69,8 @@ def check_steps(request: JobFields) -> None:
         request.steps, request.input_text
     ):
         raise step_refusal(*found)
+    if objection := output_objection(request.output_from, request.steps):
+        raise invalid(f"`{objection.field}` {objection.cause}.")
     # Only a step that goes to a server can make a tool call.
     for index, step in enumerate(takewhile(lambda step: step.output is not None, request.steps)):
         if step.tool_call_id is not None and step.skip_if is None:
@@ -134,9 +136,11 @@ def _fields_at(shape: type, path: str) -> list[str]:
     info: Any = msgspec.inspect.type_info(shape)
     # A field's name is the client's text, so what looks like a path may lead nowhere.
     for part in re.findall(r"\w+", path):
-        inner = {field.name: field.type for field in getattr(info, "fields", ())}
+        inner = {field.encode_name: field.type for field in getattr(info, "fields", ())}
         info = getattr(info, "item_type", None) or inner.get(part)
-    return [field.name for field in getattr(info, "fields", ())]
+        # An optional object is a union with null.
+        info = next((kind for kind in getattr(info, "types", ()) if hasattr(kind, "fields")), info)
+    return [field.encode_name for field in getattr(info, "fields", ())]
 
 
 def _is_too_deep(value: Any) -> bool:

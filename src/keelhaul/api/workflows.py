@@ -37,6 +37,7 @@ def job_fields(workflow: Workflow) -> dict[str, Any]:
         "deadline_s": workflow.deadline_s,
         "timeout_s": workflow.timeout_s,
         "prefer": workflow.prefer,
+        "output_from": workflow.output_from,
     }
     return {name: value for name, value in fields.items() if value is not None}
 

@@ -153,7 +153,7 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
             texts = []
         elif result.finish_reason != SKIPPED and index not in placed:
             texts.append(result.output)
-    _add_user_text(messages, [*texts, prompt.step.instruction])
+    _add_user_text(messages, [*texts, prompt.step.instruction, prompt.inputs.item or ""])
     return messages
 
 

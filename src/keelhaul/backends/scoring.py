@@ -25,6 +25,7 @@ def scoring_body(prompt: Prompt, model_name: str, completion: Completion) -> byt
             "messages": request.messages,
             "earlier_outputs": [result.output for result in prompt.earlier],
             "instruction": prompt.step.instruction,
+            **({} if (item := prompt.inputs.item) is None else {"item": item}),
             "output": completion.text,
             "tool_calls": completion.tool_calls,
         }

@@ -105,7 +105,7 @@ def headline(job: Job) -> str:
     line = f"{job.id} {job.status}, {done} of {len(job.steps)} steps"
     if job.duration_s is not None:
         line += f", {job.duration_s:.1f} s" + (" (late)" if isinstance(job.late_s, float) else "")
-    if calls := job.steps and getattr(job.steps[-1], "tool_calls", None):
+    if calls := job.steps and getattr(job.steps[job.output_index], "tool_calls", None):
         line += f", calling {', '.join(call.function.name for call in calls)}"
     if job.waiting:
         line += ", waiting for more"

@@ -7,6 +7,7 @@ import click
 from keelhaul.cli._remote import headline, one_line, print_json, print_table, remote
 from keelhaul.client import AsyncClient, CompletedStep
 from keelhaul.jobs.result import Decision
+from keelhaul.jobs.view import Step
 
 _SHOWN_CHARS = 200
 _WITHOUT_A_SERVER = {
@@ -34,21 +35,39 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
     )
     for number, (step, fields) in enumerate(zip(job.steps, asked_steps, strict=False), 1):
         title = f"\nStep {number}, {one_line(step.name or step.kind)}"
-        if isinstance(step, CompletedStep) and step.model is not None:
-            click.secho(f"{title}: {step.output_tokens} tokens from {step.model}", bold=True)
-        else:
-            click.echo(f"{title}: {_WITHOUT_A_SERVER[step.status]}")
-        if asked := fields.get("prompt") or fields.get("instruction"):
-            click.echo(f"Asked: {_start_of(asked)}")
-        if isinstance(step, CompletedStep):
-            if step.model is None:
-                click.echo(f"Text: {_start_of(step.output)}")
-            for call in step.tool_calls or ():
-                click.echo(
-                    f"Called: {_start_of(f'{call.function.name} {call.function.arguments}')}"
-                )
-            for decision in step.routing:
-                _print_decision(decision)
+        if (parts := step.rounds if step.items is None else step.items) is None:
+            _print_step(title, step, fields)
+            continue
+        word = "round" if step.items is None else "item"
+        done = sum(part.status != "pending" for part in parts)
+        state = f"{done} of {len(parts)} items" if word == "item" else f"{done} rounds"
+        state += ", and none met its test" if step.exhausted else ""
+        click.secho(f"{title}: {step.status}, {state}", bold=True)
+        _print_asked(fields)
+        for place, part in enumerate(parts, 1):
+            _print_step(f"{title}, {word} {place}", part, {})
+
+
+def _print_step(title: str, step: Step, fields: dict[str, Any]) -> None:
+    if isinstance(step, CompletedStep) and step.model is not None:
+        click.secho(f"{title}: {step.output_tokens} tokens from {step.model}", bold=True)
+    else:
+        click.echo(f"{title}: {_WITHOUT_A_SERVER[step.status]}")
+    _print_asked(fields)
+    if isinstance(step, CompletedStep):
+        if step.model is None:
+            click.echo(f"Text: {_start_of(step.output)}")
+        for call in step.tool_calls or ():
+            click.echo(f"Called: {_start_of(f'{call.function.name} {call.function.arguments}')}")
+        for decision in step.routing:
+            _print_decision(decision)
+
+
+def _print_asked(fields: dict[str, Any]) -> None:
+    if "needs" in fields:
+        click.echo(f"Needs: {_start_of(', '.join(fields['needs']) or 'no other step')}")
+    if asked := fields.get("prompt") or fields.get("instruction"):
+        click.echo(f"Asked: {_start_of(asked)}")
 
 
 def _start_of(text: object) -> str:

@@ -14,9 +14,12 @@ from keelhaul.client._errors import (
     Unavailable,
     WaitTimeout,
 )
+from keelhaul.jobs.bodies import ForEachBody as ForEach
 from keelhaul.jobs.bodies import MessageBody as Message
+from keelhaul.jobs.bodies import RepeatBody as Repeat
 from keelhaul.jobs.bodies import SkipIfBody as SkipIf
 from keelhaul.jobs.bodies import StepBody as Step
+from keelhaul.jobs.bodies import UntilBody as Until
 from keelhaul.jobs.view import CompletedStep, Draft, Job, PendingStep, SkippedStep
 
 __all__ = [
@@ -27,6 +30,7 @@ __all__ = [
     "CompletedStep",
     "Denied",
     "Draft",
+    "ForEach",
     "InvalidRequest",
     "Job",
     "JobFailed",
@@ -35,9 +39,11 @@ __all__ = [
     "NotFound",
     "OutcomeUnknown",
     "PendingStep",
+    "Repeat",
     "SkipIf",
     "SkippedStep",
     "Step",
     "Unavailable",
+    "Until",
     "WaitTimeout",
 ]

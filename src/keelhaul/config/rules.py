@@ -12,7 +12,7 @@ from keelhaul.config.schema import Config, Model, Workflow, split_address
 from keelhaul.config.throwaway import is_throwaway
 from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_STEPS, MAX_TIMEOUT_S
 from keelhaul.jobs.sampling import RESERVED_OPTIONS
-from keelhaul.jobs.steps import first_objection
+from keelhaul.jobs.steps import first_objection, output_objection
 
 MIN_SECRET_CHARS = 16
 MAX_WORKERS = 16
@@ -263,6 +263,8 @@ def _check_workflow(workflow: Workflow, key: str, models: tuple[Model, ...]) -> 
         _require(holds, f"{key}.{name}", f"must be above 0 and at most {MAX_TIMEOUT_S}")
     if found := first_objection(workflow.steps):
         raise ConfigError(f"{key}.steps[{found[0]}].{found[1].field}: {found[1].cause}")
+    if objection := output_objection(workflow.output_from, workflow.steps):
+        raise ConfigError(f"{key}.{objection.field}: {objection.cause}")
     for index, step in enumerate(workflow.steps):
         if objection := step_objection(step, models):
             raise ConfigError(f"{key}.steps[{index}].{objection.field}: {objection.cause}")

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from keelhaul.jobs.bodies import StepBody, TrialBody
-from keelhaul.jobs.request import Preference
+from keelhaul.jobs.request import Preference, output_index
 
 
 class Section(
@@ -106,6 +106,11 @@ class Workflow(Section, frozen=True):
     # off because a step that has streamed cannot be tried again. Turn it on where a person watches
     # the answer being written. See journal/draft-feed.md.
     live: bool = False
+    output_from: str | None = None
+
+    @property
+    def output_step(self) -> StepBody:
+        return self.steps[output_index(self.steps, self.output_from)]
 
 
 class Tenant(Section, frozen=True):

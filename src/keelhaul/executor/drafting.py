@@ -40,6 +40,8 @@ class DraftSender:
         draft, run = self._followed.get(attempt), branch.run
         if draft is None or not run.is_watched or draft.step != branch.step:
             return None
+        if branch is not run.spotlight:
+            return None
         if branch.is_live:
             if branch.streaming not in (None, attempt):
                 return None

@@ -49,7 +49,7 @@ class Requests:
         self._running[attempt.server] += 1
         branch.requests += 1
         self.waiting.append(send)
-        if branch.run.is_watched:
+        if branch.run.is_watched and branch is branch.run.spotlight:
             self._follow_text(attempt, branch.sent)
 
     def close(self, attempt: Attempt) -> Branch | None:
@@ -68,7 +68,7 @@ class Requests:
 
     def watch(self, run: RunningJob, *, is_watched: bool) -> None:
         run.is_watched = is_watched
-        for branch in run.branches.values() if is_watched else ():
+        if is_watched and (branch := run.spotlight) is not None:
             # A watcher usually comes just after the step has begun, so this starts at the newest.
             own = (attempt for attempt in reversed(self.attempts) if attempt.task is branch)
             for attempt in reversed(list(itertools.islice(own, branch.requests))):

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.jobs.facts import untimed_facts
-from keelhaul.jobs.history import JobState, with_append
+from keelhaul.jobs.history import JobState, unpacked_bytes, with_append
 from keelhaul.jobs.ledger import acceptance, setbacks
 from keelhaul.jobs.packing import pack_result, repack_history
 from keelhaul.jobs.progress import JobProgress
@@ -17,12 +17,14 @@ from keelhaul.jobs.records import Appended, Entry, RetrySpent, StepDone, Summary
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sizes import MAX_SHOWN_BYTES, shown_bytes
-from keelhaul.jobs.step_ids import NO_STEP, StepId
+from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of, item_of
 from keelhaul.leader.protocol import Claim, Output, fingerprints
 from keelhaul.routing.interface import Task
 
 # A step that has a draft would lose it in a move, so the router gets this long to commit it.
 _DRAFT_KEPT_S = 2.0
+# Each request has a copy of its job's text, so a large job runs fewer steps at once.
+_MOST_BRANCHES, _BRANCHES_BYTES = 512, 256 << 20
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -78,7 +80,8 @@ class RunningJob:
     strikes: int = 0
     # Whether somebody watches its text.
     is_watched: bool = False
-    # Of the results that are committed or chosen.
+    # Of its acceptance and appends, and of the results that are committed or chosen.
+    request_bytes: int = 0
     shown_bytes: int = 0
 
     @classmethod
@@ -91,13 +94,17 @@ class RunningJob:
             progress.request = replace(progress.request, metadata=raw)
         names = record.job_id, record.key_hash, record.nonce, record.tenant
         run = cls(*names, accepted_at, history, progress, job.request.is_background)
+        run.request_bytes = unpacked_bytes(record)
         if len(history) > 1:
             for entry in history:
                 if isinstance(entry.record, Appended):
                     run.appends[entry.record.after] = entry.time_s - job.accepted_s
+                    run.request_bytes += unpacked_bytes(entry.record)
             progress.request = _due_later(progress.request, job.appended_after_s)
             run.inherited = setbacks(history)
-            run.shown_bytes = sum(map(shown_bytes, progress.outputs.values()))
+            run.shown_bytes = sum(
+                map(run._shown_bytes, progress.outputs, progress.outputs.values())
+            )
         run.unstarted += progress.ready()
         return run
 
@@ -122,6 +129,12 @@ class RunningJob:
         return set[str]().union(*[branch.failed_on for branch in self.branches.values()])
 
     @property
+    def spotlight(self) -> Branch | None:
+        """The one whose text watchers get: that of a live step, or else the oldest."""
+        live = self.branches.get(self.request.output_index) if self.request.live else None
+        return live or next(iter(self.branches.values()), None)
+
+    @property
     def is_idle(self) -> bool:
         return not any(each.requests or each.result for each in self.branches.values())
 
@@ -129,9 +142,12 @@ class RunningJob:
         """For a router to learn from."""
         return Task(self.id, self.request, self.accepted_at, self.progress)
 
-    def branch_out(self, most: float = math.inf) -> list[Branch]:
+    def branch_out(self, most: int = _MOST_BRANCHES) -> list[Branch]:
         """Give branches to the ready steps that have none, and return those."""
         branches = list[Branch]()
+        if len(self.branches) + len(self.unstarted) > 1:
+            size = self.request_bytes + self.shown_bytes
+            most = min(most, max(_BRANCHES_BYTES // max(size, 1), 1))
         while self.unstarted and len(self.branches) < most:
             step = self.unstarted.popleft()
             self.branches[step] = branch = Branch(
@@ -157,7 +173,7 @@ class RunningJob:
     def choose(self, branch: Branch, result: StepResult) -> bool:
         """Settle on the branch's result. False if the job has no room for it."""
         branch.result = result
-        self.shown_bytes += shown_bytes(result)
+        self.shown_bytes += self._shown_bytes(branch.step, result)
         return self.shown_bytes <= MAX_SHOWN_BYTES
 
     def must_hold_back(self) -> bool:
@@ -216,6 +232,7 @@ class RunningJob:
         """The append was committed, this long after the job's acceptance."""
         if record.after == len(self.request.steps) and self.request.open:
             self.history.append(Entry(0, 0.0, record))
+            self.request_bytes += unpacked_bytes(record)
             request = _due_later(with_append(self.request, record), after_s - self.appended_after_s)
             self.appends = self.appends | {record.after: after_s}
             self.unstarted += self.progress.extend(request)
@@ -232,6 +249,11 @@ class RunningJob:
         """Returns its branches, which refer to it and would otherwise keep its text."""
         branches, self.branches, self.pending = self.branches, {}, {}
         return branches.values()
+
+    def _shown_bytes(self, step: StepId, result: StepResult) -> int:
+        """An item or a round may be shown again, as its step's output."""
+        is_part = item_of(step) is not None or index_of(step) in self.progress.graph.loops
+        return shown_bytes(result) * (1 + is_part)
 
 
 def _due_later(request: JobRequest, by_s: float) -> JobRequest:

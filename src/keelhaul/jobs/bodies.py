@@ -12,19 +12,24 @@ from msgspec.structs import force_setattr
 
 from keelhaul.jobs.messages import FunctionCall, Message, TextPart, ToolCall
 from keelhaul.jobs.request import (
+    MAX_ITEMS,
     MAX_LABEL_CHARS,
     MAX_MESSAGES,
+    MAX_ROUNDS,
     MAX_STEPS,
     MAX_STEPS_IN_ALL,
     MAX_TAGS,
     Append,
+    ForEach,
     JobFields,
     Label,
+    Repeat,
     Seconds,
     SkipIf,
     StepRequest,
     Tag,
     Tokens,
+    Until,
 )
 from keelhaul.jobs.trials import Trial
 
@@ -99,9 +104,41 @@ class SkipIfBody(SkipIf, frozen=True, forbid_unknown_fields=True):
     use: Label
 
     def __post_init__(self) -> None:
-        tests = [self.starts_with, self.contains, self.field]
-        if tests.count(None) != 2 or (self.field is None) != (self.equals is UNSET):
-            raise ValueError("Give one of `starts_with`, `contains`, or `field` with `equals`")
+        _check_test(self)
+
+
+class UntilBody(Until, frozen=True, forbid_unknown_fields=True):
+    """A test of the step's own output, as in `skip_if`."""
+
+    def __post_init__(self) -> None:
+        _check_test(self)
+
+
+def _check_test(test: SkipIf | Until) -> None:
+    kinds = [test.starts_with, test.contains, test.field]
+    if kinds.count(None) != 2 or (test.field is None) != (test.equals is UNSET):
+        raise ValueError("Give one of `starts_with`, `contains`, or `field` with `equals`")
+
+
+class RepeatBody(Repeat, frozen=True, forbid_unknown_fields=True):
+    """Runs the steps from `from` to this one until `until` holds, at most `max` times."""
+
+    start: Label = msgspec.field(name="from")
+    until: UntilBody
+    max: Annotated[int, Meta(ge=1, le=MAX_ROUNDS)]
+
+
+class ForEachBody(ForEach, frozen=True, forbid_unknown_fields=True):
+    """Runs the step for each of `items`, or of an array in the JSON output of `step`."""
+
+    items: Annotated[tuple[Any, ...], Meta(max_length=MAX_ITEMS)] | None = None
+    step: Label | None = None
+
+    def __post_init__(self) -> None:
+        if (self.items is None) == (self.step is None) or (
+            self.step is None and self.field is not None
+        ):
+            raise ValueError("Give either `items`, or `step` with an optional `field`")
 
 
 class StepBody(StepRequest, frozen=True, forbid_unknown_fields=True):
@@ -114,6 +151,9 @@ class StepBody(StepRequest, frozen=True, forbid_unknown_fields=True):
     name: Annotated[str, Meta(min_length=1, max_length=MAX_LABEL_CHARS)] | None = None
     skip_if: SkipIfBody | None = None
     tool_call_id: Label | None = None
+    needs: Annotated[tuple[Label, ...], Meta(max_length=MAX_STEPS_IN_ALL)] | None = None
+    for_each: ForEachBody | None = None
+    repeat: RepeatBody | None = None
 
     def __post_init__(self) -> None:
         if not self.tools and self.tool_choice not in (None, "auto", "none"):
@@ -129,6 +169,7 @@ class JobBody(JobFields, frozen=True, forbid_unknown_fields=True):
     messages: Messages | None = None
     prompt_cache_key: Label | None = None
     tags: Annotated[tuple[Tag, ...], Meta(max_length=MAX_TAGS)] = ()
+    output_from: Label | None = None
 
 
 class TrialBody(Trial, frozen=True, forbid_unknown_fields=True):

@@ -18,18 +18,15 @@ from keelhaul.jobs.packing import (
 from keelhaul.jobs.problem import unreadable
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, StepDone
-from keelhaul.jobs.request import JobFields, JobRequest, StepRequest
-from keelhaul.jobs.result import SKIPPED, StepResult
+from keelhaul.jobs.request import JobFields, JobRequest
+from keelhaul.jobs.result import SKIPPED
 from keelhaul.jobs.row import LOST, Row
+from keelhaul.jobs.shown_steps import shown_steps
 from keelhaul.jobs.view import (
-    CompletedStep,
     Job,
     JobError,
-    PendingStep,
     Rendered,
-    SkippedStep,
     Status,
-    Step,
 )
 
 _to_json = msgspec.json.Encoder().encode
@@ -124,30 +121,31 @@ class JobState:
         return 1 + len(self.progress.outputs) + self.appends + (self.error is not None)
 
     def render(self, *, with_request: bool = False) -> Rendered:
-        request, results, status = self.request, self.progress.results, self.status
+        request, progress, status = self.request, self.progress, self.status
         ended = self.ended
-        steps = list(map(_shown_step, request.steps, results))
-        steps += [PendingStep(step.kind, step.name) for step in request.steps[len(results) :]]
         job = Job(
             id=self.accepted.job_id,
             status=status,
             version=self.version,
             tenant=self.accepted.tenant,
             workflow=request.workflow,
-            steps=steps,
-            output=results[-1].output if status == "completed" else None,
+            steps=shown_steps(progress),
+            output=progress.finished[request.output_index].output
+            if status == "completed"
+            else None,
             error=self.error,
             metadata=request.metadata or {},
             created_at=self.accepted.created_at,
             deadline_s=request.deadline_s,
             duration_s=round(self.changed_s - self.accepted_s, 3) if ended else None,
-            truncated=any(result.finish_reason == "length" for result in results),
+            truncated=any(result.finish_reason == "length" for result in progress.outputs.values()),
             waiting=self.waiting,
             tags=request.tags,
             priority=request.priority,
             trial=request.trial.name if request.trial else None,
             correct=self.correct,
             late_s=math.ceil(1000 * self.late_s) / 1000 or msgspec.UNSET,
+            output_from=request.output_from or msgspec.UNSET,
         )
         if with_request:
             fields = msgspec.to_builtins(replace(self.submitted, steps=request.steps))
@@ -155,11 +153,3 @@ class JobState:
                 name: fields[name] for name in JobFields.__struct_fields__ if name in fields
             }
         return Rendered(job.id, job.version, ended, _to_json(job), request.live)
-
-
-def _shown_step(step: StepRequest, result: StepResult) -> Step:
-    if result.finish_reason == SKIPPED:
-        return SkippedStep(step.kind, result.output, step.name)
-    shown = CompletedStep(step.kind, *msgspec.structs.astuple(result))
-    shown.model, shown.name = result.model or None, step.name
-    return shown

@@ -6,12 +6,11 @@ import msgspec
 
 from keelhaul.jobs import repeats, template
 from keelhaul.jobs.conditions import holds
+from keelhaul.jobs.items import Items
 from keelhaul.jobs.prompt_size import PromptSize
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
-from keelhaul.jobs.step_ids import StepId, index_of
-
-_NO_NAMES: Mapping[str, str] = {}
+from keelhaul.jobs.step_ids import StepId, item_of
 
 
 class StepRejectedError(Exception):
@@ -29,38 +28,38 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
     earlier_steps: Sequence[StepRequest]
     # The outputs that it may name. Empty if it has no field that could.
     named: Mapping[str, str]
+    # With `for_each`.
+    items: Items | None = None
 
-    @classmethod
-    def of(
-        cls,
-        request: JobRequest,
-        step_id: StepId,
-        earlier_steps: Sequence[StepRequest],
-        earlier: Sequence[StepResult],
-    ) -> "Inputs":
-        step, named = request.steps[index_of(step_id)], _NO_NAMES
-        if step.prompt is not None or step.skip_if is not None:
-            named = {
-                s.name: r.output for s, r in zip(earlier_steps, earlier, strict=True) if s.name
-            }
-        return cls(request, step_id, step, earlier, earlier_steps, named)
+    @property
+    def item(self) -> str | None:
+        number = item_of(self.id)
+        return None if self.items is None or number is None else self.items.texts[number]
 
     def texts(self) -> dict[str, str]:
         """What each name in its `prompt` stands for."""
-        return {**self.named, template.INPUT: self.request.input_text}
+        return self._outputs_and_item() | {template.INPUT: self.request.input_text}
 
     def prompt_chars(self) -> int:
         """About the size of its prompt."""
         size = PromptSize.of(self.request, self.step)
         if size.quotes is None:
-            return size.own_chars + sum([result.chars for result in self.earlier])
-        return size.chars(0, {name: len(text) for name, text in self.named.items()})
+            return (
+                size.own_chars
+                + len(self.item or "")
+                + sum([result.chars for result in self.earlier])
+            )
+        return size.chars(0, {name: len(text) for name, text in self._outputs_and_item().items()})
 
     def local_result(self) -> StepResult | None:
         """None if it needs a server. Raises StepRejectedError."""
         step = self.step
-        if (test := step.skip_if) and holds(test, self._text(test.step)):
+        if self.item is None and self.is_skipped():
             return self.skipped_result()
+        if self.item is None and self.items is not None:
+            if self.items.objection:
+                raise StepRejectedError(f"Its `for_each` {self.items.objection}.")
+            return StepResult("[]", "", None, 0, "stop", 0)
         if step.prompt and repeats.repeats_too_much(step.prompt, self.texts()):
             raise StepRejectedError(f"Its `prompt` {repeats.CAUSE}.")
         if step.output is None:
@@ -69,9 +68,18 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
             raise StepRejectedError(f"No earlier step made the tool call {step.tool_call_id!r}.")
         return StepResult(step.output, "", None, 0, "stop", 0)
 
+    def is_skipped(self) -> bool:
+        test = self.step.skip_if
+        return test is not None and holds(test, self._text(test.step))
+
     def skipped_result(self) -> StepResult:
         assert self.step.skip_if is not None
         return StepResult(self._text(self.step.skip_if.use), "", None, 0, SKIPPED, 0)
+
+    def _outputs_and_item(self) -> dict[str, str]:
+        return (
+            {**self.named} if (item := self.item) is None else {**self.named, template.ITEM: item}
+        )
 
     def _text(self, name: str) -> str:
         """An input of many parts is joined anew each time, so it is left alone unless named."""

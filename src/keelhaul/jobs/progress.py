@@ -2,55 +2,242 @@
 
 from collections.abc import Iterable, Sequence
 
+import msgspec
+
+from keelhaul.jobs.conditions import holds
+from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.inputs import Inputs
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.items import Items, items_of
+from keelhaul.jobs.request import MAX_PARTS, JobRequest
 from keelhaul.jobs.result import StepResult
-from keelhaul.jobs.step_ids import StepId
+from keelhaul.jobs.step_ids import StepId, index_of, item_id, round_id, round_of
 
 
 class JobProgress:
-    """All of it follows from the request and the committed outputs, in whatever process."""
+    """All of it follows from the request and the order of the commits, in whatever process.
 
-    __slots__ = ("_results", "outputs", "request")
+    A step is finished once it, or all its items, or its loop's last round, is committed.
+    """
+
+    __slots__ = (
+        "_done",
+        "_items",
+        "_items_left",
+        "_parts",
+        "_ready",
+        "finished",
+        "graph",
+        "outputs",
+        "request",
+    )
 
     def __init__(self, request: JobRequest, outputs: Iterable[StepResult] = ()) -> None:
         """Each of `outputs` is committed for the first step that is ready by then."""
-        self.request = request
-        # In the order of their commits.
+        self.graph = Graph()
+        # What is committed, in that order.
         self.outputs: dict[StepId, StepResult] = {}
-        self._results: list[StepResult] = []
+        # By index: each finished step's result as a whole. `_done` is the set of those steps.
+        self.finished: dict[int, StepResult] = {}
+        self._done = 0
+        # What is ready, apart from items.
+        self._ready: dict[StepId, None] = {}
+        # By index, for steps with `for_each`: their items, and how many are yet to be committed.
+        self._items: dict[int, Items] = {}
+        self._items_left: dict[int, int] = {}
+        # The items and rounds that the job is known to have, or may have.
+        self._parts = 0
+        self.extend(request)
         for output in outputs:
             self.commit(self.ready()[0], output)
 
     @property
     def results(self) -> Sequence[StepResult]:
         """Those of the finished steps, in the job's order."""
-        return tuple(self._results)
+        return tuple([self.finished[index] for index in sorted(self.finished)])
 
     @property
     def is_complete(self) -> bool:
         """Whether every step is finished. An open job may get more."""
-        return len(self._results) == len(self.request.steps)
+        return len(self.finished) == len(self.request.steps)
 
     def ready(self) -> list[StepId]:
         """What is not committed, though all that it needs is."""
-        return [] if self.is_complete else [len(self._results)]
+        items = (
+            item
+            for index, left in self._items_left.items()
+            if left
+            for item in self._parts_of(index)
+        )
+        return [*self._ready, *(item for item in items if item not in self.outputs)]
+
+    def ready_counts(self) -> dict[StepId, int]:
+        """As `ready`, but a step's index stands for all of its items."""
+        items = {index: left for index, left in self._items_left.items() if left}
+        return dict.fromkeys(self._ready, 1) | items
+
+    def items(self, index: int) -> Sequence[str] | None:
+        """Those of a step with `for_each`, if they are known and it can have them."""
+        items = self._find_items(index)
+        return None if items is None or items.objection else items.texts
+
+    def items_left(self, index: int) -> int:
+        """Those that are ready."""
+        return self._items_left.get(index, 0)
+
+    def rounds(self, index: int) -> list[StepResult]:
+        """The committed ones, of a step in a loop."""
+        rounds: list[StepResult] = []
+        while (result := self.outputs.get(round_id(index, len(rounds)))) is not None:
+            rounds.append(result)
+        return rounds
+
+    def is_exhausted(self, index: int) -> bool:
+        """Whether this step's `repeat` has ended with no round that met its test."""
+        repeat, result = self.request.steps[index].repeat, self.finished.get(index)
+        return repeat is not None and result is not None and not holds(repeat.until, result.output)
 
     def inputs(self, step: StepId) -> Inputs:
-        steps, earlier = self.request.steps, self._results[:step]
-        return Inputs.of(self.request, step, steps[:step], earlier)
+        steps, index = self.request.steps, index_of(step)
+        asked, named = steps[index], dict[str, str]()
+        if asked.prompt is not None or asked.skip_if is not None:
+            named = self._named(step)
+        if self.graph.is_chain:
+            earlier = list(self.finished.values())[:index]
+            return Inputs(self.request, step, asked, earlier, steps[:index], named)
+        seen = self._seen(step)
+        earlier, earlier_steps = [self.outputs[s] for s in seen], [steps[index_of(s)] for s in seen]
+        items = self._items[index] if asked.for_each is not None else None
+        return Inputs(self.request, step, asked, earlier, earlier_steps, named, items)
 
     def finished_with(self, step: StepId, result: StepResult) -> int:
         """How many steps from the first on are sure to be finished once this is committed."""
-        return step + 1
+        if self.graph.is_chain:
+            return step + 1
+        count = len(self.request.steps)
+        return count if len(self.finished) + len(self._finishes(step, result)) == count else 0
 
     def commit(self, step: StepId, result: StepResult) -> list[StepId]:
         """Returns what has become ready."""
+        index = index_of(step)
+        finishes = (index,) if self.graph.is_chain else self._finishes(step, result)
         self.outputs[step] = result
-        self._results.append(result)
-        return self.ready()
+        self._ready.pop(step, None)
+        if index in self._items_left:
+            self._items_left[index] -= 1
+        if finishes:
+            for each in finishes:
+                self.finished[each] = result if step == each == finishes[0] else self._whole(each)
+                self._done |= 1 << each
+            return self._start(self.graph.followers[index])
+        if (loop := self.graph.loops.get(index)) is None:
+            return []
+        turn = round_of(step)
+        then = round_id(index + 1, turn) if index + 1 in loop else round_id(loop[0], turn + 1)
+        self._ready[then] = None
+        return [then]
 
     def extend(self, request: JobRequest) -> list[StepId]:
         """Take the request as an append has left it. Returns what has become ready."""
-        was_complete, self.request = self.is_complete, request
-        return self.ready() if was_complete else []
+        self.request, graph = request, self.graph
+        added = range(len(graph.sees), len(request.steps))
+        for index in added:
+            graph.add(request.steps[index])
+        if not graph.is_chain:
+            self._parts += sum([graph.most_parts(request.steps[index], index) for index in added])
+        return self._start(added)
+
+    def _start(self, candidates: Iterable[int]) -> list[StepId]:
+        ready: list[StepId] = []
+        for index in candidates:
+            if not self.graph.waits_for[index] & ~self._done:
+                is_plain = self.request.steps[index].for_each is None
+                if is_plain or not self._starts_items(index):
+                    self._ready[index] = None
+                    ready.append(index)
+                else:
+                    ready += self._parts_of(index)
+        return ready
+
+    def _starts_items(self, index: int) -> bool:
+        """False if it has none to run, and is to be settled as a whole, without a server."""
+        step, items = self.request.steps[index], self._find_items(index)
+        assert step.for_each is not None and items is not None
+        if not items.texts or (step.skip_if and self.inputs(index).is_skipped()):
+            return False
+        if step.for_each.items is None:
+            self._parts += len(items.texts)
+            if self._parts > MAX_PARTS:
+                cause = f"would pass the job's limit of {MAX_PARTS} items and rounds"
+                self._items[index] = Items((), cause)
+                return False
+        self._items_left[index] = len(items.texts)
+        return True
+
+    def _find_items(self, index: int) -> Items | None:
+        if index not in self._items and (asked := self.request.steps[index].for_each) is not None:
+            if asked.step is None:
+                self._items[index] = items_of(asked, "")
+            elif (source := self.finished.get(self.graph.places[asked.step])) is not None:
+                self._items[index] = items_of(asked, source.output)
+        return self._items.get(index)
+
+    def _finishes(self, step: StepId, result: StepResult) -> Sequence[int]:
+        """The steps that this commit would finish."""
+        index = index_of(step)
+        if (loop := self.graph.loops.get(index)) is None:
+            return (index,) if self._items_left.get(index, 1) == 1 else ()
+        repeat = self.request.steps[index].repeat
+        ends = repeat and (round_of(step) + 1 >= repeat.max or holds(repeat.until, result.output))
+        return loop if ends else ()
+
+    def _whole(self, index: int) -> StepResult:
+        if index in self.graph.loops:
+            return self.rounds(index)[-1]
+        items = [self.outputs[item] for item in self._parts_of(index)]
+        return StepResult(
+            msgspec.json.encode([item.output for item in items]).decode(),
+            "",
+            None,
+            sum([item.output_tokens for item in items]),
+            "length" if any(item.finish_reason == "length" for item in items) else "stop",
+            sum([item.attempts for item in items]),
+        )
+
+    def _parts_of(self, index: int) -> list[StepId]:
+        """What runs of a step that has started, and is in no loop."""
+        if index in self._items_left:
+            return [item_id(index, item) for item in range(len(self._items[index].texts))]
+        return [] if self.request.steps[index].for_each is not None else [index]
+
+    def _seen(self, step: StepId) -> list[StepId]:
+        """What its default prompt holds: loops round by round, and the rest in the job's order."""
+        graph, index = self.graph, index_of(step)
+        own_loop, seen = graph.loops.get(index, range(index, index)), list[StepId]()
+        earlier = graph.seen_by(own_loop.start)
+        for each in earlier:
+            if (loop := graph.loops.get(each)) is None:
+                seen += self._parts_of(each)
+            elif each == loop.start:
+                members = [member for member in loop if member in earlier]
+                seen += _rounds(members, len(self.rounds(each)))
+        if own_loop:
+            unrolled = _rounds(own_loop, round_of(step) + 1)
+            seen += unrolled[: unrolled.index(step)]
+        return seen
+
+    def _named(self, step: StepId) -> dict[str, str]:
+        steps, index, turn = self.request.steps, index_of(step), round_of(step)
+        own_loop = self.graph.loops.get(index, range(index, index))
+        latest = {each: self.finished.get(each) for each in self.graph.seen_by(own_loop.start)}
+        for each in own_loop:
+            last_turn = turn if each < index else turn - 1
+            latest[each] = self.outputs[round_id(each, last_turn)] if last_turn >= 0 else None
+        return {
+            name: result.output if result else ""
+            for each, result in latest.items()
+            if (name := steps[each].name)
+        }
+
+
+def _rounds(members: Sequence[int], count: int) -> list[StepId]:
+    return [round_id(member, turn) for turn in range(count) for member in members]

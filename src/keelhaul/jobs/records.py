@@ -35,6 +35,8 @@ class Accepted(_Record, frozen=True, tag=1):
     workflow: str | None = None
     # See `sizes.object_bytes`. 0 before format 3.
     object_bytes: int = 0
+    # Whether it may fill more than one slot at a time.
+    may_be_wide: bool = False
 
     @property
     def nonce(self) -> str:

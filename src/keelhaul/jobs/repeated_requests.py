@@ -14,7 +14,7 @@ _DIGEST_BYTES = 16
 # These say how a job is asked for and watched, and not what it is.
 _WAYS_TO_WATCH = ("stream", "stream_options", "live")
 _INCIDENTAL = ("body_digest", "overrides_digest", "traceparent", "live", "trial", "model_lists")
-_FROM_A_WORKFLOW = ("steps", "deadline_s", "timeout_s", "prefer")
+_FROM_A_WORKFLOW = ("steps", "deadline_s", "timeout_s", "prefer", "output_from")
 
 
 def digest_body(protocol: str, body: dict[str, Any]) -> bytes:

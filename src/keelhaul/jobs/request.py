@@ -1,7 +1,8 @@
 """A job as it is stored and run. `bodies` has the rules for a new one."""
 
+from collections.abc import Sequence
 from functools import cached_property
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, Protocol
 
 import msgspec
 from msgspec import UNSET, Meta
@@ -13,6 +14,8 @@ from keelhaul.jobs.trials import Trial
 MAX_STEPS = 32
 # With those that are appended to an open job.
 MAX_STEPS_IN_ALL = 256
+# Of one step, of one loop, and of both kinds in one job.
+MAX_ITEMS, MAX_ROUNDS, MAX_PARTS = 256, 16, 4096
 MAX_MESSAGES = 10_000
 MAX_LABEL_CHARS = 256
 MAX_TAGS = 4
@@ -43,6 +46,25 @@ class SkipIf(msgspec.Struct, frozen=True, omit_defaults=True):
     equals: Any = UNSET
 
 
+class Until(msgspec.Struct, frozen=True, omit_defaults=True):
+    starts_with: str | None = None
+    contains: str | None = None
+    field: str | None = None
+    equals: Any = UNSET
+
+
+class Repeat(msgspec.Struct, frozen=True, omit_defaults=True):
+    start: str = msgspec.field(name="from")
+    until: Until
+    max: int
+
+
+class ForEach(msgspec.Struct, frozen=True, omit_defaults=True):
+    items: tuple[Any, ...] | None = None
+    step: str | None = None
+    field: str | None = None
+
+
 class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     instruction: str = ""
     kind: str = "step"
@@ -65,11 +87,20 @@ class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     # The client's own text, and the tool call that it answers, if any.
     output: str | None = None
     tool_call_id: str | None = None
+    # Names of earlier steps. By default it needs the one before.
+    needs: tuple[str, ...] | None = None
+    for_each: ForEach | None = None
+    repeat: Repeat | None = None
 
     @property
     def may_be_local(self) -> bool:
         """Whether the step may be done without a model server."""
-        return self.skip_if is not None or self.output is not None
+        return self.skip_if is not None or self.output is not None or self.for_each is not None
+
+    @property
+    def shapes_a_graph(self) -> bool:
+        """Whether it may run other than once, after the step before it."""
+        return self.needs is not None or self.for_each is not None or self.repeat is not None
 
     @property
     def is_bounded(self) -> bool:
@@ -79,6 +110,17 @@ class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     def is_restricted(self) -> bool:
         """Whether the step may rule some models out."""
         return self.is_bounded or bool(self.sampling and extra_options(self.sampling))
+
+
+class _Named(Protocol):
+    @property
+    def name(self) -> str | None: ...
+
+
+def output_index(steps: Sequence[_Named], output_from: str | None) -> int:
+    if output_from is None:
+        return len(steps) - 1
+    return [step.name for step in steps].index(output_from)
 
 
 class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
@@ -102,6 +144,12 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     tags: tuple[str, ...] = ()
     # A background job runs on the capacity that normal ones leave.
     priority: Priority = "normal"
+    # The name of the step whose text is the job's output. By default that is the last.
+    output_from: str | None = None
+
+    @property
+    def output_index(self) -> int:
+        return output_index(self.steps, self.output_from)
 
     @property
     def is_background(self) -> bool:
@@ -157,7 +205,7 @@ class JobRequest(JobFields, frozen=True):
     format_1_digest: bytes | None = None
     # The caller's W3C trace context, which model servers get as a header.
     traceparent: str | None = None
-    # Whether a client is sent the last step's text as it comes, which cannot be taken back.
+    # Whether a client is sent the output's text as it comes, which cannot be taken back.
     live: bool = False
     trial: Trial | None = None
     # For the submit and each append that names a model: the index of its first step, and the models

@@ -47,6 +47,8 @@ def object_bytes(steps: Iterable[StepRequest]) -> int:
             step.tools,
             step.tool_choice,
             step.skip_if and step.skip_if.equals,
+            step.repeat and step.repeat.until.equals,
+            step.for_each and step.for_each.items,
         )
         if value
     ]

@@ -1,22 +1,31 @@
 """The number by which records and orders name one thing that is run and committed by itself.
 
-That is a step, or one of its parts, which are its items or its rounds. A plain step's id is its
-index in the job, as in every disk format.
+That is a step, or one of its items or rounds. A plain step's id is its index in the job, as in
+every disk format, and so is that of a first round.
 """
 
 StepId = int
 NO_STEP: StepId = -1
 
-_INDEX_BITS = 16
+# From the lowest bits up, an id holds the index, the round, and the item counted from 1.
+_ROUND_AT, _ITEM_AT = 16, 21
 
 
-def step_id(index: int, part: int = 0) -> StepId:
-    return part << _INDEX_BITS | index
+def round_id(index: int, turn: int) -> StepId:
+    return turn << _ROUND_AT | index
+
+
+def item_id(index: int, item: int) -> StepId:
+    return item + 1 << _ITEM_AT | index
 
 
 def index_of(step: StepId) -> int:
-    return step & (1 << _INDEX_BITS) - 1
+    return step & (1 << _ROUND_AT) - 1
 
 
-def part_of(step: StepId) -> int:
-    return step >> _INDEX_BITS
+def round_of(step: StepId) -> int:
+    return (step & (1 << _ITEM_AT) - 1) >> _ROUND_AT
+
+
+def item_of(step: StepId) -> int | None:
+    return (step >> _ITEM_AT) - 1 if step >> _ITEM_AT else None

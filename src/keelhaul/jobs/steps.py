@@ -1,11 +1,15 @@
 """The rules for how a job's steps may refer to one another."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import NamedTuple
 
 from keelhaul.jobs import repeats, template
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.graph import Graph
+from keelhaul.jobs.request import MAX_PARTS, StepRequest
 from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
+
+_WITH_OUTPUT = ("name", "kind", "needs", "skip_if", "output", "tool_call_id")
+_BARE = StepRequest()
 
 
 class Objection(NamedTuple):
@@ -17,15 +21,23 @@ def first_objection(
     steps: Sequence[StepRequest], earlier: Sequence[StepRequest] = ()
 ) -> tuple[int, Objection] | None:
     """The first of `steps` that cannot follow those before it, and why."""
-    names = {step.name for step in earlier}
-    marks = 0
+    graph, marks, parts = Graph(), 0, 0
+    whole = [*earlier, *steps]
+    for index, step in enumerate(whole):
+        if index >= len(earlier):
+            if (marks := marks + (step.prompt or "").count("{{")) > template.MAX_MARKS:
+                cause = f"passes the limit of {template.MAX_MARKS} `{{{{` in one request's prompts"
+                return index - len(earlier), Objection("prompt", cause)
+            if objection := _to_fields(step) or _to_place(step, whole, len(earlier), graph):
+                return index - len(earlier), objection
+        graph.add(step)
+        if (parts := parts + graph.most_parts(step, index)) > MAX_PARTS:
+            cause = f"passes the limit of {MAX_PARTS} items and rounds in a job"
+            return index - len(earlier), Objection("repeat" if step.repeat else "for_each", cause)
+    # What a step may name depends on its loop, which only a later step says.
     for index, step in enumerate(steps):
-        if (marks := marks + (step.prompt or "").count("{{")) > template.MAX_MARKS:
-            cause = f"passes the limit of {template.MAX_MARKS} `{{{{` in one request's prompts"
-            return index, Objection("prompt", cause)
-        if objection := _objection(step, names):
+        if objection := _to_names(step, len(earlier) + index, graph):
             return index, objection
-        names.add(step.name)
     return None
 
 
@@ -37,37 +49,106 @@ def first_repeating(steps: Sequence[StepRequest], input_text: str) -> tuple[int,
     return None
 
 
-def _objection(step: StepRequest, names: set[str | None]) -> Objection | None:
-    if step.name is not None and (step.name in names or step.name == template.INPUT):
-        return Objection("name", f"is {step.name!r}, which is taken")
+def output_objection(output_from: str | None, steps: Sequence[StepRequest]) -> Objection | None:
+    if output_from is None or any(step.name == output_from for step in steps):
+        return None
+    return Objection("output_from", f"names {output_from[:80]!r}, which is not one of the steps")
+
+
+def runs_once(steps: Sequence[StepRequest], index: int) -> bool:
+    """Whether the step has neither items nor rounds."""
+    graph = Graph()
+    for step in steps:
+        graph.add(step)
+    return steps[index].for_each is None and index not in graph.loops
+
+
+def stand_ins(steps: Sequence[StepRequest], index: int) -> Iterator[int]:
+    """The step whose output is used if this one is skipped, then that one's, and so on."""
+    places, met = {step.name: place for place, step in enumerate(steps)}, {index}
+    while (test := steps[index].skip_if) and (index := places.get(test.use, index)) not in met:
+        met.add(index)
+        yield index
+
+
+def _to_fields(step: StepRequest) -> Objection | None:
     if step.output is not None:
         if len(step.output.encode(errors="replace")) > MAX_OUTPUT_BYTES:
             return Objection("output", f"passes the size limit of {MAX_OUTPUT_BYTES >> 20} MiB")
-        bare = StepRequest()
         for field in step.__struct_fields__:
-            is_allowed = field in ("name", "kind", "skip_if", "output", "tool_call_id")
-            if not is_allowed and getattr(step, field) != getattr(bare, field):
+            if field not in _WITH_OUTPUT and getattr(step, field) != getattr(_BARE, field):
                 return Objection(field, "cannot go with `output`, since no server is called")
     elif step.tool_call_id is not None:
         return Objection("tool_call_id", "needs `output`")
     elif step.prompt is not None and step.instruction:
         return Objection("prompt", "takes the place of `instruction`, so give only one")
-    for text in template.unexpanded_in(step.prompt or ""):
-        if text in names:
-            cause = f"names {text[:80]!r}, but only a name of letters, digits and `_` is replaced"
-            return Objection("prompt", f"{cause}. Rename that step")
-    named = [("prompt", n) for n in template.names_in(step.prompt or "") if n != template.INPUT]
-    if step.skip_if is not None:
-        named += [("skip_if.step", step.skip_if.step), ("skip_if.use", step.skip_if.use)]
-    for field, name in named:
-        if name not in names:
-            return Objection(field, f"names {name[:80]!r}, which is not an earlier step")
     return None
 
 
-def stand_ins(steps: Sequence[StepRequest], index: int) -> Iterator[int]:
-    """The step whose output is used if this one is skipped, then that one's, and so on."""
-    places = {step.name: place for place, step in enumerate(steps)}
-    while (test := steps[index].skip_if) is not None and places.get(test.use, index) < index:
-        index = places[test.use]
-        yield index
+def _to_place(
+    step: StepRequest, steps: Sequence[StepRequest], first_new: int, graph: Graph
+) -> Objection | None:
+    """`graph` holds the steps before it."""
+    if step.name is not None and (step.name in graph.places or step.name == template.INPUT):
+        return Objection("name", f"is {step.name!r}, which is taken")
+    for name in step.needs or ():
+        if name not in graph.places:
+            return Objection("needs", _not_earlier(name))
+    if step.repeat is None:
+        return None
+    index, start = len(graph.sees), step.repeat.start
+    if (first := index if start == step.name else graph.places.get(start)) is None:
+        return Objection("repeat.from", _not_earlier(start))
+    if first < first_new:
+        return Objection("repeat.from", f"names {start[:80]!r}, which an earlier request gave")
+    for place in range(first, index + 1):
+        member, cause = steps[place], ""
+        if member.for_each is not None or member.output is not None:
+            cause = "has `output`" if member.for_each is None else "has `for_each`"
+        elif place in graph.loops:
+            cause = "is in the loop of another `repeat`"
+        elif (
+            place > first
+            and member.needs is not None
+            and {*member.needs} != {steps[place - 1].name}
+        ):
+            cause = "has other `needs` than the step before it"
+        if cause:
+            return Objection(
+                "repeat", f"would run `steps[{place - first_new}]` again, which {cause}"
+            )
+    return None
+
+
+def _to_names(step: StepRequest, index: int, graph: Graph) -> Objection | None:
+    named: list[tuple[str, str]] = []
+    if step.prompt is not None:
+        if text := _first_in(template.unexpanded_in(step.prompt), graph, index):
+            cause = f"names {text[:80]!r}, but only a name of letters, digits and `_` is replaced"
+            return Objection("prompt", f"{cause}. Rename that step")
+        given = (template.INPUT, template.ITEM) if step.for_each else (template.INPUT,)
+        named += [("prompt", name) for name in template.names_in(step.prompt) if name not in given]
+    if step.skip_if is not None:
+        named += [("skip_if.step", step.skip_if.step), ("skip_if.use", step.skip_if.use)]
+    if step.for_each is not None and step.for_each.step is not None:
+        named.append(("for_each.step", step.for_each.step))
+    loop: Container[int] = graph.loops.get(index, ())
+    for field, name in named:
+        place = graph.places.get(name)
+        if place is None or (place >= index and place not in loop):
+            return Objection(field, _not_earlier(name))
+        if place not in loop and not graph.sees[index] >> place & 1:
+            return Objection(
+                field, f"names {name[:80]!r}, which is not among its `needs` or theirs"
+            )
+    return None
+
+
+def _first_in(texts: list[str], graph: Graph, index: int) -> str | None:
+    """The first that is the name of an earlier step, or of one in this step's loop."""
+    end = graph.loops[index].stop if index in graph.loops else index
+    return next((text for text in texts if graph.places.get(text, end) < end), None)
+
+
+def _not_earlier(name: str) -> str:
+    return f"names {name[:80]!r}, which is not an earlier step"

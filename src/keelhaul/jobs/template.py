@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Mapping
 
 INPUT = "input"
+# Only in a step with `for_each`.
+ITEM = "item"
 # Each costs time whenever its prompt is checked, measured or sent.
 MAX_MARKS = 20_000
 

@@ -5,7 +5,7 @@ from typing import Any, ClassVar, Literal
 import msgspec
 
 from keelhaul.jobs.messages import ToolCall
-from keelhaul.jobs.request import Priority
+from keelhaul.jobs.request import Priority, output_index
 from keelhaul.jobs.result import Decision
 
 Status = Literal["accepted", "in_progress", "completed", "failed"]
@@ -15,6 +15,12 @@ ListedStatus = Literal[Status, "unfinished"]
 class PendingStep(msgspec.Struct, tag_field="status", tag="pending", omit_defaults=True):
     kind: str
     name: str | None = None
+    # With `for_each`, once its array is known.
+    items: "list[Step] | None" = None
+    # In a loop: those that are committed.
+    rounds: "list[Step] | None" = None
+    # With `repeat`: no round met its test.
+    exhausted: bool = False
 
     status: ClassVar[Literal["pending"]] = "pending"
 
@@ -22,7 +28,7 @@ class PendingStep(msgspec.Struct, tag_field="status", tag="pending", omit_defaul
 class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_defaults=True):
     kind: str
     output: str
-    # None for the client's own text.
+    # None for the client's own text, and for a step with `for_each`.
     model: str | None
     quality_score: float | None
     output_tokens: int
@@ -36,6 +42,9 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_de
     # Only beside `tool_calls`.
     reasoning: str | None = None
     name: str | None = None
+    items: "list[Step] | None" = None
+    rounds: "list[Step] | None" = None
+    exhausted: bool = False
 
     status: ClassVar[Literal["completed"]] = "completed"
 
@@ -45,11 +54,21 @@ class SkippedStep(msgspec.Struct, tag_field="status", tag="skipped", omit_defaul
     # The output of the step that its `skip_if` says to use.
     output: str
     name: str | None = None
+    items: "list[Step] | None" = None
+    rounds: "list[Step] | None" = None
+    exhausted: bool = False
 
     status: ClassVar[Literal["skipped"]] = "skipped"
 
 
 Step = PendingStep | CompletedStep | SkippedStep
+
+
+def parts_of(step: Step) -> list[Step]:
+    """What was run and committed by itself: its items, its rounds, or else the step."""
+    return (
+        step.items if step.items is not None else step.rounds if step.rounds is not None else [step]
+    )
 
 
 class Draft(msgspec.Struct, omit_defaults=True):
@@ -62,6 +81,9 @@ class Draft(msgspec.Struct, omit_defaults=True):
     # Drawn at random for each attempt, since after a fail-over two may have the same number.
     # Clients are not sent it.
     source: int = 0
+    # Of a step with `for_each`, and of one in a loop. Both count from 0.
+    item: int | None = None
+    round: int = 0
 
 
 class JobError(msgspec.Struct, frozen=True):
@@ -97,6 +119,15 @@ class Job(msgspec.Struct):
     late_s: float | msgspec.UnsetType = msgspec.UNSET
     # Only if asked for: the job as it was submitted, with the steps that were appended.
     request: dict[str, Any] | msgspec.UnsetType = msgspec.UNSET
+    # Only if it was given.
+    output_from: str | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def output_index(self) -> int:
+        """The place of the step whose text is the job's `output`."""
+        return output_index(
+            self.steps, self.output_from if isinstance(self.output_from, str) else None
+        )
 
 
 class JobSummary(msgspec.Struct, frozen=True):
@@ -114,5 +145,5 @@ class Rendered(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int
     ended: bool
     json: bytes
-    # Whether its last step keeps to its first text, so that this may be streamed.
+    # Whether the step that gives its output keeps to its first text, so that this may be streamed.
     live: bool = False

@@ -59,7 +59,7 @@ class Handout:
     def offer(self, job: LiveJob) -> bool:
         """Choose an executor for a new job, in place of any that was asked before.
 
-        Asking costs the client a round trip, so one that has room is not asked.
+        Asking costs the client a round trip, so one that has room for a chain is not asked.
         """
         executor = self.executors.next_in_turn(job.affinity)
         if executor is None and job.executor is None:
@@ -68,7 +68,7 @@ class Handout:
             return False
         self.take_back(job, tell=True)
         now = self._replica.waking_s
-        job.is_unasked = executor.has_room(now)
+        job.is_unasked = not job.record.may_be_wide and executor.has_room(now)
         self._give(job, executor)
         if not job.is_unasked:
             self.offers[job] = now

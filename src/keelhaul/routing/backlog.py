@@ -52,12 +52,13 @@ class Backlog:
         self._add(job, 1)
         self.tenants.enter(job)
 
-    def revise(self, job: RoutedJob, step_tokens: list[float]) -> None:
-        tokens = sum(step_tokens)
+    def revise(self, job: RoutedJob, step_tokens: list[float], breadth: float = 1.0) -> None:
         if not job.is_parked:
-            self._tokens += tokens - job.remaining_tokens
-            self._steps += len(step_tokens) - len(job.step_tokens)
-        job.step_tokens, job.remaining_tokens = step_tokens, tokens
+            self._add(job, -1)
+        job.step_tokens, job.breadth, job.path_tokens = step_tokens, breadth, sum(step_tokens)
+        job.remaining_tokens = tokens = breadth * job.path_tokens
+        if not job.is_parked:
+            self._add(job, 1)
         if tokens > job.most_remaining_tokens:
             job.most_remaining_tokens = tokens
 
@@ -130,7 +131,7 @@ class Backlog:
 
     def run_s(self, job: RoutedJob) -> float:
         """The time that the rest of the job takes on the pool's usual mix of models."""
-        return job.remaining_tokens * self.token_s
+        return job.path_tokens * self.token_s
 
     def wait_s(self, priority: float = math.inf) -> float:
         """How long a new job that may use any model would queue in all, over its steps.
@@ -188,6 +189,8 @@ class Backlog:
         return max(model.speed.least_step_s, min(others, default=0.0) / UNMEASURED_SPEED)
 
     def _add(self, job: RoutedJob, sign: int) -> None:
-        self._active += sign
-        self._steps += sign * len(job.step_tokens)
+        # A job that has yet to fan out counts as the chains that would do its work.
+        chains = sign * round(job.breadth) if job.breadth > 1 else sign
+        self._active += chains
+        self._steps += chains * len(job.step_tokens)
         self._tokens = self._tokens + sign * job.remaining_tokens if self._active else 0.0

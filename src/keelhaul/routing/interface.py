@@ -52,7 +52,7 @@ class Task:
     obstacle: str = field(default="", kw_only=True)
     # Whether the driver may commit some steps itself, and call `advance` only after them.
     has_local_steps: bool = field(init=False)
-    # The steps of such a job that this task has committed. The router takes them.
+    # What this task has committed of such a job, or of a graph. The router takes them.
     passed: list[StepId] = field(init=False, default_factory=list)
     _inputs: Inputs | None = field(init=False, default=None)
     is_background: bool = field(init=False)
@@ -87,11 +87,11 @@ class Task:
     @property
     def is_live(self) -> bool:
         """Whether a client is sent the current step's text as it comes."""
-        return self.request.live and self.step + 1 == len(self.request.steps)
+        return self.request.live and self.step == self.request.output_index
 
     def commit(self, result: StepResult) -> list[StepId]:
         """Go on to the first step that this makes ready, and return the others."""
-        if self.has_local_steps:
+        if self.has_local_steps or not self.progress.graph.is_chain:
             self.passed.append(self.step)
         ready, self._inputs = self.progress.commit(self.step, result), None
         self.step = ready[0] if ready else NO_STEP

@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 
 from keelhaul.config.schema import Model
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
-from keelhaul.jobs.step_ids import NO_STEP, index_of
+from keelhaul.jobs.step_ids import NO_STEP, index_of, item_of
 from keelhaul.routing.attempts import memo, record, requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
@@ -33,6 +33,7 @@ from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.work import RoutedJob, Run, Step
+from keelhaul.routing.prediction.outlook import Ahead, Outlook
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
@@ -64,6 +65,7 @@ class PolicyRouter:
         self.policy = make_policy(state)
         self._dispatcher = Dispatcher(state, self.policy)
         self._skips = Skips()
+        self._outlook = Outlook()
         self._retries = Retries(state, self._dispatcher)
         self._watch = Watchdog(state, self._dispatcher, self._retries)
         # This is true until the router first hears from another that has slots.
@@ -102,7 +104,7 @@ class PolicyRouter:
     def admit(self, now: float, task: Task) -> Refusal | None:
         if task.is_background:
             return None
-        job = self._new_job(task)
+        job = self._new_job(task, is_whole=True)
         refusal = admission.refusal(now, job, self.state, self.policy)
         if refusal is None:
             self.state.backlog.enter(job)
@@ -121,10 +123,8 @@ class PolicyRouter:
             if job.step_id == task.step:
                 return
             self._dispatcher.stop(now, job.step)
-        while task.passed:
-            passed = task.passed.pop(0)
-            self._skips.observe(request, index_of(passed), task.progress.outputs[passed])
-        job.step_id = task.step
+        self._observe_passed(task)
+        is_first, job.step_id = job.step_id == NO_STEP, task.step
         if task.step == NO_STEP:
             self.state.predictor.note_end(job.forecast)
             if request.open:
@@ -132,12 +132,17 @@ class PolicyRouter:
                 self._dispatcher.sides.cancel(now, task)
             self._dispatcher.forget(now, job)
             return
-        if done := len(job.step_tokens) - (len(request.steps) - index):
+        if not task.progress.graph.is_chain:
+            if is_first:
+                # It may have stood for the whole job until now.
+                job.most_remaining_tokens = 0.0
+            backlog.revise(job, *self._ahead(task, job.forecast))
+        elif done := len(job.step_tokens) - (len(request.steps) - index):
             backlog.revise(job, job.step_tokens[done:])
         if request.steps[index].skip_if is not None:
             # It is known by now to run.
             own = self.state.predictor.lengths.step_tokens(job.forecast, request.steps, index)[0]
-            backlog.revise(job, [own, *job.step_tokens[1:]])
+            self._revise_own(job, own, job.step_tokens[1:])
         prompt_chars = task.inputs.prompt_chars()
         if prompt_chars >= SHORTEST_PREFIX_CHARS:
             self._follow_prefix(job, prompt_chars)
@@ -157,6 +162,7 @@ class PolicyRouter:
         self._dispatcher.start(now, job.step)
 
     def drop(self, now: float, task: Task) -> None:
+        self._observe_passed(task)
         if (job := self.state.backlog_of(task).jobs.get(task)) is not None:
             self._dispatcher.sides.cancel(now, task)
             self._dispatcher.forget(now, job)
@@ -342,8 +348,28 @@ class PolicyRouter:
         job = step.job
         tokens = output_tokens / self.state.predictor.lengths.stretch(job.forecast, model)
         step.tokens, step.priority = max(tokens, 1.0), None
-        later = self._step_tokens(job.task, job.forecast, step.index + 1)
-        self.state.backlog_of(job.task).revise(job, [step.tokens, *later])
+        later = job.step_tokens[1:]
+        if job.task.progress.graph.is_chain:
+            later = self._step_tokens(job.task, job.forecast, step.index + 1)
+        self._revise_own(job, step.tokens, later)
+
+    def _revise_own(self, job: RoutedJob, tokens: float, later: list[float]) -> None:
+        breadth = 1.0
+        if job.breadth != 1:
+            work = max(job.remaining_tokens - job.step_tokens[0], 0.0) + tokens
+            breadth = work / (tokens + sum(later))
+        self.state.backlog_of(job.task).revise(job, [tokens, *later], breadth)
+
+    def _observe_passed(self, task: Task) -> None:
+        while task.passed:
+            step = task.passed.pop(0)
+            if not item_of(step):
+                self._skips.observe(task.request, index_of(step), task.progress.outputs[step])
+            self._outlook.observe(task.progress, step)
+
+    def _ahead(self, task: Task, forecast: Forecast, *, is_whole: bool = False) -> Ahead:
+        tokens, slots = self._step_tokens(task, forecast, 0), self.state.backlog.slots
+        return self._outlook.ahead(task, tokens, slots, is_whole=is_whole)
 
     def _follow_prefix(self, job: RoutedJob, prompt_chars: int) -> None:
         if job.prefix is None:
@@ -354,10 +380,16 @@ class PolicyRouter:
             return
         job.prefix = Prefix(job.task) if prompt_chars <= LONGEST_PROMPT_CHARS else None
 
-    def _new_job(self, task: Task) -> RoutedJob:
+    def _new_job(self, task: Task, *, is_whole: bool = False) -> RoutedJob:
         forecast = self.state.predictor.forecast(task)
-        tokens = self._step_tokens(task, forecast, min(task.index, len(task.request.steps)))
-        return RoutedJob(task, forecast, tokens)
+        if task.progress.graph.is_chain or task.step == NO_STEP:
+            tokens = self._step_tokens(task, forecast, min(task.index, len(task.request.steps)))
+            return RoutedJob(task, forecast, tokens)
+        path, breadth = self._ahead(task, forecast, is_whole=is_whole)
+        job = RoutedJob(task, forecast, path, breadth=breadth)
+        # Only one of a job's tasks is admitted, which is where the others would get this.
+        job.weight = self.state.backlog_of(task).tenants.worth(job.tenant)
+        return job
 
     def _step_tokens(self, task: Task, forecast: Forecast, first: int) -> list[float]:
         tokens = self.state.predictor.lengths.step_tokens(forecast, task.request.steps, first)

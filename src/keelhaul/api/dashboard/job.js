@@ -40,18 +40,28 @@ export function showJob(job) {
   const rows = byId("job-steps");
   job.steps.forEach((step, index) => {
     const old = rows.children[index];
-    if (old && step.status === drawn.steps[index].status) return;
+    if (old && progress(step) === progress(drawn.steps[index])) return;
     const row = stepRow(step, job.request?.steps[index], index, old?.open ?? index === 0);
+    // Only the parts that have changed are drawn again.
+    old?.querySelectorAll(".parts > details").forEach((kept, place) => {
+      if (partsOf(drawn.steps[index])[place].status === "pending") return;
+      row.querySelector(".parts")?.children[place].replaceWith(kept);
+    });
     const hadFocus = old?.contains(document.activeElement);
     old ? old.replaceWith(row) : rows.append(row);
     if (hadFocus) row.querySelector("summary").focus({ preventScroll: true });
   });
-  const ends = job.steps.flatMap((step) => (step.routing ?? []).map((decision) => decision.ended_s));
+  const ends = job.steps.flatMap(decisionsOf).map((decision) => decision.ended_s);
   const length_s = Math.max(job.duration_s ?? 0, ...ends) || 1;
   byId("job-ticks").replaceChildren(...[0, length_s / 2, length_s].map((at) => span("", seconds(at))));
   rows.style.setProperty("--length", length_s);
   drawn = job;
 }
+
+const partsOf = (step) => step.items ?? step.rounds;
+const committed = (parts) => parts.filter((part) => part.status !== "pending").length;
+const progress = (step) => `${step.status} ${partsOf(step)?.length} ${committed(partsOf(step) ?? [])}`;
+const decisionsOf = (step) => (partsOf(step) ?? [step]).flatMap((part) => part.routing ?? []);
 
 function age({ created_at, duration_s, deadline_s, late_s }) {
   const taken_s = duration_s ?? Math.max(Date.now() / 1000 - created_at, 0);
@@ -99,20 +109,41 @@ function stepRow(step, request, index, open) {
   const task = asked("Asked", [request?.system, request?.prompt ?? request?.instruction].filter(Boolean).join("\n\n"));
   const name = span("", `${index + 1}. `, el("bdi", {}, step.name ?? step.kind));
   if (step.name && step.name !== step.kind) name.append(span("soft", " ", el("bdi", {}, step.kind)));
+  return partsOf(step) ? partsRow(step, name, task, open) : runRow(step, name, task, open);
+}
+
+/** One bar spans all of a step's items or rounds, which each have a row within. */
+function partsRow(step, name, task, open) {
+  const parts = partsOf(step);
+  const decisions = decisionsOf(step);
+  const from_s = Math.min(...decisions.map((decision) => decision.started_s));
+  const to_s = Math.max(...decisions.map((decision) => decision.ended_s));
+  const extent = decisions.length ? bar(from_s, to_s, "attempt all-parts") : "";
+  const count = step.items ? `${committed(parts)} of ${counted(parts.length, "item", "items")}` : counted(parts.length, "round", "rounds");
+  const facts = span("soft", count, step.exhausted ? span("warn", ", and none met its test") : "");
+  const rows = parts.map((part, place) => runRow(part, span("soft", `${step.items ? "item" : "round"} ${place + 1}`), "", false));
+  return el("details", { open }, el("summary", {}, name, el("div", {}, extent), facts), task, el("div", { className: "parts" }, ...rows));
+}
+
+function bar(from_s, to_s, className, title = "", background = "") {
+  const style = {
+    background,
+    "margin-left": `calc(${100 * from_s}% / var(--length))`,
+    width: `calc(${100 * (to_s - from_s)}% / var(--length))`,
+  };
+  return el("div", { className, title, style });
+}
+
+function runRow(step, name, task, open) {
   if (!step.model) {
     const state = { pending: "not committed", skipped: "skipped", completed: "given by the client" }[step.status];
     const text = step.output ? el("pre", { dir: "auto", tabIndex: 0 }, step.output) : "";
     return el("details", { open }, el("summary", {}, name, el("div"), span("soft", state)), task, text);
   }
-  const bars = step.routing.map((decision) => el("div", {
-    className: `attempt ${decision.outcome === "committed" ? "" : "discarded"}`,
-    title: describe(decision),
-    style: {
-      background: colourOf(decision.model),
-      "margin-left": `calc(${100 * decision.started_s}% / var(--length))`,
-      width: `calc(${100 * (decision.ended_s - decision.started_s)}% / var(--length))`,
-    },
-  }));
+  const bars = step.routing.map((decision) => {
+    const className = `attempt ${decision.outcome === "committed" ? "" : "discarded"}`;
+    return bar(decision.started_s, decision.ended_s, className, describe(decision), colourOf(decision.model));
+  });
   const facts = span("", modelName(step.model), span("soft", ` ${counted(step.output_tokens, "token", "tokens")}${scored(step)}`));
   const cut = step.finish_reason === "length" ? el("p", { className: "warn" }, "This output was cut at max_tokens.") : "";
   return el("details", { open },

@@ -184,7 +184,7 @@ class Dispatcher:
         """Commit the best of the step's outputs, unless the policy wants another."""
         choice = None
         job = step.job
-        later_s = (job.remaining_tokens - step.tokens) * self._state.backlog.token_s
+        later_s = (job.path_tokens - step.tokens) * self._state.backlog.token_s
         commit_by = job.last_chance_at - later_s
         may_improve = step.attempts < MAX_ATTEMPTS_TO_IMPROVE and self._may_repeat(step)
         if may_improve := may_improve and now < commit_by:

@@ -30,7 +30,7 @@ class ExpectedUtility:
         self, now: float, step: Step, choices: Sequence[Choice], lengths: Lengths, time_cost: float
     ) -> None:
         job = step.job
-        later = len(job.task.request.steps) - step.index - 1
+        later = len(job.step_tokens) - 1
         unseen = lengths.variances.step * (0.3 if step.drafts else 1.0)
         variance = job.forecast.size.variance + unseen / (1 + 0.7 * later)
         self.time_cost = time_cost
@@ -46,7 +46,7 @@ class ExpectedUtility:
         self.later_s = 0.0
         if later:
             plan = step.plan = step.plan or _plan(step, later, choices)
-            self.later_s = plan.fixed_s + max(job.remaining_tokens - step.tokens, 0) * plan.token_s
+            self.later_s = plan.fixed_s + max(job.path_tokens - step.tokens, 0) * plan.token_s
             self.if_wrong = plan.mended + plan.kept * self.if_wrong
             self.stake *= plan.kept
 

@@ -80,7 +80,12 @@ class Prefix:
         first, step = self._step, task.inputs.step
         is_default = first.prompt is None and step.prompt is None
         # The router forgets an open job while it waits, so all of its text must be in the index.
-        return is_default and step.system == first.system and not task.request.open
+        return (
+            is_default
+            and step.system == first.system
+            and not task.request.open
+            and task.progress.graph.is_chain
+        )
 
     def match(self, server: Server) -> tuple[float, int, int]:
         """The characters that the server is expected to have cached, of how many, and their age."""

@@ -48,6 +48,10 @@ class RoutedJob:
     forecast: Forecast
     # The predicted length of each step from the current one on, and their sum.
     step_tokens: list[float]
+    # Of a job with parallel steps, those are the longest path on from this one. Its part of the
+    # job's work is `breadth` times as much.
+    breadth: float = field(default=1.0, kw_only=True)
+    path_tokens: float = field(init=False)
     remaining_tokens: float = field(init=False)
     most_remaining_tokens: float = field(init=False)
     tenant: str = field(init=False)
@@ -75,7 +79,8 @@ class RoutedJob:
     extra_prefill_s: float = 0.0
 
     def __post_init__(self) -> None:
-        self.remaining_tokens = self.most_remaining_tokens = sum(self.step_tokens)
+        self.path_tokens = sum(self.step_tokens)
+        self.remaining_tokens = self.most_remaining_tokens = self.breadth * self.path_tokens
         self.tenant = self.task.request.tenant or DEFAULT_TENANT
         timeout_s, deadline_s = self.task.request.time_limits_s
         self.began_at = self.task.accepted_at + self.task.appended_after_s

@@ -67,8 +67,11 @@ def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:
 def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
     request, models, wait_s = job.task.request, state.models, 0.0
+    lengths = job.step_tokens
+    if not job.task.progress.graph.is_chain:
+        lengths = state.predictor.lengths.step_tokens(job.forecast, request.steps, 0)
     written, named = 0, dict[str, int]()
-    for index, (asked, tokens) in enumerate(zip(request.steps, job.step_tokens, strict=True)):
+    for index, (asked, tokens) in enumerate(zip(request.steps, lengths, strict=True)):
         is_free = not asked.is_restricted and request.trial is None
         chars = PromptSize.of(request, asked).chars(written, named)
         wanted = asked.max_tokens or DEFAULT_MAX_TOKENS
