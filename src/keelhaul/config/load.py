@@ -130,7 +130,7 @@ def _refuse_unknown_names(value: object, kind: Type, key: str) -> None:
 
 def _keys_of(kind: StructType) -> dict[str, Type]:
     hidden = NOT_IN_FILES if kind.cls is Model else ()
-    return {field.name: field.type for field in kind.fields if field.name not in hidden}
+    return {f.encode_name: f.type for f in kind.fields if f.name not in hidden}
 
 
 def _suggestion(name: str, known: list[str]) -> str:
