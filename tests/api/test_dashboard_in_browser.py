@@ -5,6 +5,8 @@ from playwright.async_api import async_playwright, expect
 from support.scripted_api import JOB, SERVERS, report, scripted_api
 
 from keelhaul.config.schema import Key
+from keelhaul.jobs.result import Decision
+from keelhaul.jobs.view import CompletedStep, PendingStep
 from keelhaul.routing.interface import ServerLoad
 from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import Vitals
@@ -69,4 +71,30 @@ async def test_a_fresh_page_shows_the_last_minute_with_true_times_and_refusals()
         await expect(page.locator("#tiles")).to_contain_text("p99 about 125 s")
         await expect(page.locator("#tiles")).to_contain_text("Refused75.0%")
         await expect(page.locator("#warnings")).to_contain_text("3 requests got unavailable")
+        await browser.close()
+
+
+async def test_items_and_rounds_get_rows_as_they_commit_and_an_open_one_stays_open():
+    def done(text, at_s):
+        routing = (Decision("small", "s", "first", "committed", at_s, at_s + 1),)
+        return CompletedStep("step", text, "small", None, 1, "stop", 1, routing)
+
+    async with scripted_api() as api, async_playwright() as playwright:
+        job = api.service.jobs[(await api.ask("POST", "/v1/jobs", json=JOB)).data["id"]]
+        job.steps[0].items, job.steps[1].rounds = [done(MARKUP, 0), PendingStep("step")], []
+        browser = await playwright.chromium.launch(executable_path=CHROMIUM)
+        page = await browser.new_page()
+        await page.goto(api.url)
+        await page.get_by_placeholder("Job id or link").fill(job.id)
+        await page.get_by_role("button", name="Show").click()
+        steps = page.locator("#job-steps")
+        await expect(steps).to_contain_text("1 of 2 items")
+        await steps.get_by_text("item 1").click()
+        job.steps[0].items[1] = done("two", 0.5)
+        job.steps[1].rounds, job.steps[1].exhausted = [done("a", 2), done("b", 3)], True
+        job.version += 3
+        await expect(steps).to_contain_text("2 rounds, and none met its test")
+        await expect(steps).to_contain_text("2 of 2 items")
+        await expect(steps.locator("pre").first).to_be_visible()
+        await expect(steps.locator("pre").first).to_have_text(MARKUP)
         await browser.close()

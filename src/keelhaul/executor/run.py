@@ -206,7 +206,9 @@ class RunningJob:
             results = *self.progress.outputs.values(), result
             outputs = [(each.model, each.output_tokens) for each in results]
             summary = Summary(repacked or b"", untimed_facts(self.request, outputs))
-        branch.pending = Output(record, result.model, result.output_tokens, self.handout, summary)
+        took_s = None if self.progress.graph.is_chain else _took_s(result)
+        counts = result.model, result.output_tokens
+        branch.pending = Output(record, *counts, self.handout, summary, took_s)
         self.pending[attempt] = branch
         return branch.pending
 
@@ -254,6 +256,13 @@ class RunningJob:
         """An item or a round may be shown again, as its step's output."""
         is_part = item_of(step) is not None or index_of(step) in self.progress.graph.loops
         return shown_bytes(result) * (1 + is_part)
+
+
+def _took_s(result: StepResult) -> float:
+    if not result.routing:
+        return 0.0
+    first = result.routing[0]
+    return max([each.ended_s for each in result.routing]) - first.started_s + first.queued_s
 
 
 def _due_later(request: JobRequest, by_s: float) -> JobRequest:

@@ -312,7 +312,7 @@ def _comes_next(record: StepDone | RetrySpent | Failed | Appended, history: Hist
     if isinstance(record, Appended):
         return record.after == open_steps(history) != 0
     if isinstance(record, RetrySpent) and record.nonce:
-        return record.step not in history.done and record.is_more_than(
-            setbacks(history).get(record.step)
-        )
+        own = [entry for entry in history if getattr(entry.record, "step", None) == record.step]
+        known = setbacks(own).get(record.step)
+        return record.step not in history.done and record.is_more_than(known)
     return True

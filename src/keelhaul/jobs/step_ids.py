@@ -27,5 +27,13 @@ def round_of(step: StepId) -> int:
     return (step & (1 << _ITEM_AT) - 1) >> _ROUND_AT
 
 
+def title_of(step: StepId) -> str:
+    """For a message to a person, who counts from 1."""
+    title = f"Step {index_of(step) + 1}"
+    if (item := item_of(step)) is not None:
+        return f"{title}, item {item + 1}"
+    return f"{title}, round {round_of(step) + 1}" if round_of(step) else title
+
+
 def item_of(step: StepId) -> int | None:
     return (step >> _ITEM_AT) - 1 if step >> _ITEM_AT else None

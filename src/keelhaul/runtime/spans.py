@@ -106,6 +106,8 @@ class Spans:
                 "gen_ai.response.model": output.model if output and output.model else None,
                 "gen_ai.usage.output_tokens": output.tokens if output else None,
             }
+            if output is not None and output.took_s is not None:
+                place.step_began_ns = now_ns - int(1e9 * output.took_s)
             self._record("step", place, step, place.step_began_ns, facts, error)
             place.step_began_ns = now_ns
         elif isinstance(record, Appended) and job.finished_steps == record.after:

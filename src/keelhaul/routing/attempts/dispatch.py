@@ -6,6 +6,7 @@ import math
 from collections.abc import Iterable, Mapping
 
 from keelhaul.config.permitted import step_objection
+from keelhaul.jobs.step_ids import title_of
 from keelhaul.routing.attempts import record, requests, vetting
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
@@ -399,7 +400,7 @@ class Dispatcher:
             self.withdraw(step)
         else:
             self.forget(now, step.job)
-            message = f"Step {step.index + 1}: {message}"
+            message = f"{title_of(step.job.step_id)}: {message}"
             self._state.actions.append(Fail(step.job.task, code, message))
 
     def end_live_step(self, now: float, step: Step, code: str, cause: str) -> None:
