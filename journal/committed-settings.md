@@ -55,4 +55,6 @@ That is the price of the 5 s promise. Clusters without keys keep the same rule, 
 - *A process can run by its file until it hears better.* A runner probed a server without the key that the cluster's settings call for. An executor now has no servers until it has the settings.
 - *A node's own replica is always the best source.* A follower with a full disk, a removed node that sees its chats out, and a node that is still opening its log all have none that is current.
   A process turns to the other nodes after 1.5 s.
+- *It is enough to remember removed tokens.* An independent tester (a model) demoted an operator's key, and then started a node with a file from before that, which its folder had never read.
+  The key was an operator's again. Each pair of a token and a tenant that was replaced is now remembered.
 - *Only the stored settings hold a URL's query.* It was also the server's name in slots, reports and the table of ids. Servers are now named without it, and the query is added where a request is built.

@@ -138,6 +138,17 @@ def test_only_apply_brings_a_removed_key_back():
     assert holders(apply(settings, both)) == [OPERATOR, ACME, BOLT]
 
 
+@pytest.mark.parametrize("former", [None, "bolt"])
+def test_only_apply_gives_a_key_back_what_it_has_lost(former):
+    without, between = file(keys=(OPERATOR,)), file(keys=(OPERATOR, replace(ACME, tenant=former)))
+    settings = unpack_settings(pack(apply(apply(first(without), between), file())))
+    reloaded, _, left_out = reload(settings, without, between)
+    assert reloaded is settings and "keelhaul apply" in left_out[0]
+    recovered = changes.recovered(settings, b"new id", hashed_keys(between.keys, SALT))
+    assert holders(recovered) == [OPERATOR]
+    assert apply(settings, between).entries.keys == hashed_keys(between.keys, SALT)
+
+
 def test_only_apply_with_its_flag_lowers_the_retention():
     shorter = file(retention_s=5, keys=(OPERATOR,))
     settings, _, left_out = reload(first(file()), file(), shorter)

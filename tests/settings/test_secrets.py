@@ -15,7 +15,7 @@ def machine(committed, own):
     """The model as a machine with its `own` file may use it, and whether it is named."""
     entries = declared(Config((), (committed,)), b"")
     config = in_force(entries, Config((), own if isinstance(own, tuple) else (own,)))
-    return usable(config.models)[0], bool(models_lacking_secrets(entries, config))
+    return usable(config.models[0]), bool(models_lacking_secrets(entries, config))
 
 
 def test_what_is_committed_holds_no_secret():

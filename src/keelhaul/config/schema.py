@@ -80,7 +80,7 @@ class Model(Section, frozen=True):
     # The whole URL of each server that has a query. Only this machine knows it.
     queries: dict[str, str] = {}
     # The servers for which this machine's file lacks a key or a query.
-    locked: frozenset[str] = frozenset()
+    locked: tuple[str, ...] = ()
 
     @property
     def asked_for(self) -> str:

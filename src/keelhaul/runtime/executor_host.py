@@ -94,7 +94,7 @@ class ExecutorHost:
 
     def configure(self, config: Config, *, is_committed: bool) -> None:
         """No server is called until the settings are the cluster's, and not the file's."""
-        models = usable(config.models)
+        models = tuple(map(usable, config.models))
         if is_committed:
             self._follows_at = min(self._follows_at, self._now() + _FIRST_PROBE_S)
         elif self._early is not None:

@@ -70,7 +70,7 @@ def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> 
 
 def recovered(settings: Settings, cluster: bytes, keys: tuple[HashedKey, ...]) -> Settings:
     """The recovered log may be from before a key's removal, so only the file's `keys` are kept."""
-    kept = tuple(key for key in keys if key.digest not in settings.removed_keys)
+    kept = sorted_keys(set(keys) - _returning(settings, keys))
     if _locks_out(settings.entries.keys, kept):
         raise ConfigError(
             "keys: a recovered cluster needs an operator's key that was never removed"
@@ -104,12 +104,11 @@ def _changed(settings: Settings, entries: Entries) -> Settings:
     entries = normalized(entries)
     if not differences(settings.entries, entries):
         return settings
-    known = settings.removed_keys | {key.digest for key in settings.entries.keys}
     after = replace(
         settings,
         version=settings.version + 1,
         entries=entries,
-        removed_keys=known - {key.digest for key in entries.keys},
+        removed_keys=settings.removed_keys.union(settings.entries.keys).difference(entries.keys),
     )
     return with_model_ids(settings, after)
 
@@ -119,15 +118,25 @@ def _locks_out(before: Sequence[HashedKey], after: Sequence[HashedKey]) -> bool:
     return has_operator(before) > has_operator(after) or bool(before) > bool(after)
 
 
+def _returning(settings: Settings, keys: Iterable[HashedKey]) -> set[HashedKey]:
+    """Those that would get back a tenant which they have lost, or whose token has been removed."""
+    gone = {key.digest for key in settings.removed_keys}
+    gone -= {key.digest for key in settings.entries.keys}
+    return {key for key in keys if key in settings.removed_keys or key.digest in gone}
+
+
 def _merged_keys(
     settings: Settings, last: Iterable[HashedKey], read: Sequence[HashedKey], left_out: list[str]
 ) -> tuple[HashedKey, ...]:
     before = settings.entries.keys
-    tables = ({key.digest: key for key in keys} for keys in (before, last, read))
-    keys = _patched(*tables)
-    if returning := keys.keys() & settings.removed_keys:
-        left_out.append("a key that was removed, which only `keelhaul apply` brings back")
-        keys = {digest: key for digest, key in keys.items() if digest not in returning}
+    present, *files = ({key.digest: key for key in keys} for keys in (before, last, read))
+    keys = _patched(present, *files)
+    if returning := _returning(settings, keys.values()):
+        left_out.append(
+            "a key that was removed or changed, which only `keelhaul apply` brings back"
+        )
+        keys = {digest: key for digest, key in keys.items() if key not in returning}
+        keys |= {key.digest: present[key.digest] for key in returning if key.digest in present}
     if _locks_out(before, list(keys.values())):
         left_out.append("the removal of the last operator's key")
         # A file with no keys at all is far more likely the wrong file than meant.

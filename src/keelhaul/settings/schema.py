@@ -49,8 +49,8 @@ class Settings(Section, frozen=True):
     # For all keys, so that a request needs only one hash.
     salt: bytes
     entries: Entries
-    # The digests of keys that were removed, which only `keelhaul apply` brings back.
-    removed_keys: frozenset[str] = frozenset()
+    # Keys that were removed or given another tenant, which only `keelhaul apply` undoes.
+    removed_keys: frozenset[HashedKey] = frozenset()
     last_model_id: int = 0
     # Newest first, so that a model which returns gets its id back.
     former_models: tuple[KnownModel, ...] = ()

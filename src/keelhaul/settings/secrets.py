@@ -87,14 +87,11 @@ def models_lacking_secrets(entries: Entries, config: Config) -> list[str]:
     ]
 
 
-def usable(models: Sequence[Model]) -> tuple[Model, ...]:
+def usable(model: Model) -> Model:
     """Without the servers for which this machine lacks a secret."""
-    return tuple(
-        replace(model, servers=tuple(url for url in model.servers if url not in model.locked))
-        if model.locked
-        else model
-        for model in models
-    )
+    if not (locked := set(model.locked)):
+        return model
+    return replace(model, servers=tuple(url for url in model.servers if url not in locked))
 
 
 def _with_plain_defaults(value: _T) -> _T:
@@ -139,7 +136,7 @@ def _without_secrets(model: Model) -> Model:
         quality_url=_cut_query(model.quality_url),
         servers_dns=_cut_query(model.servers_dns),
         id=0,
-        locked=frozenset(),
+        locked=(),
     )
 
 
@@ -192,5 +189,5 @@ def _with_own_secrets(model: Model, own: Model) -> Model:
         quality_url=quality_url,
         servers_file=servers_file,
         servers_dns=servers_dns,
-        locked=frozenset(locked),
+        locked=tuple(sorted(locked)),
     )
