@@ -104,6 +104,14 @@ def test_the_cluster_benchmark_measures_a_node(launch):
     assert figures["last_token_to_client_p50_ms"] > 0 and figures["elections"] == 0
 
 
+def test_the_headline_benchmark_verifies_and_times_live_chats(launch):
+    options = "--scale 0.002 --nodes 1 --speed 4 --warmup 0.5 --measure 4 --drain 1 --json"
+    figures = result_of(launch("bench", "cluster", *options.split()))
+    assert figures["scenario"] == "real" and figures["jobs_verified"] > 0
+    assert figures["chat_first_text_p50_ms"] > figures["chat_first_token_to_client_p50_ms"] > -5
+    assert figures["network_kb_a_step"] > 30
+
+
 def test_the_overload_benchmark_judges_admitted_jobs_in_both_runs(launch):
     options = "--scale 0.002 --nodes 1 --speed 12 --warmup 0.5 --measure 6 --drain 0.5 --json"
     figures = result_of(launch("bench", "cluster", "overload", *options.split()))

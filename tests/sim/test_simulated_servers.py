@@ -250,3 +250,18 @@ def test_hosts_share_out_the_pool():
     urls = [each.url for part in parts for each in part.placements_here()]
     assert sorted(urls) == sorted(set(parts[0].urls())) and len(urls) == 600
     assert {each.host for each in parts[1].placements_here()} == {"b"}
+
+
+async def test_most_servers_heed_a_requests_interval_after_the_first_token():
+    spec = PoolSpec.sized(counts=(4, 1, 1), speed=20, servers_per_process=6, tokens_per_chunk=1)
+    body = {"messages": [{"content": PROMPT}], "stream": True, "max_tokens": 20}
+
+    async def sizes(url, **more):
+        reply = await session.post(f"{url}/chat/completions", json=body | more)
+        return [len(piece) // 4 for piece in (await read(reply)).pieces[:2]]
+
+    with LocalPool(spec):
+        async with aiohttp.ClientSession() as session:
+            asked = [await sizes(url, stream_interval=8) for url in spec.urls("small")]
+            assert asked == [[1, 8]] * 3 + [[1, 1]]
+            assert await sizes(spec.urls()[0]) == [1, 1]

@@ -37,6 +37,10 @@ _SECONDS = Number(0, 1e6)
 @click.option("--processes", type=click.IntRange(1, 256), help="Default: follows the rate.")
 @click.option("--steps", type=click.IntRange(1, MAX_STEPS), help="Give every job this many.")
 @click.option("--input-chars", type=click.IntRange(1, 1 << 24), help="Give every input this size.")
+@click.option(
+    "--most-input-chars", type=click.IntRange(1, 1 << 24), help="Spread inputs up to this size."
+)
+@click.option("--chats", type=Number(0, 1), default=0.0, help="The share sent as live chats.")
 @click.option("--one-tenant", is_flag=True, help="One tenant sends everything.")
 @click.option("--skips", is_flag=True, help="Jobs skip `revise` after a `check` that passes.")
 @click.option("--json", "as_json", is_flag=True, help="Print the results as JSON.")
@@ -46,6 +50,8 @@ def command(config: Path | None, urls: tuple[str, ...], as_json: bool, **fields:
     The cluster must use the servers of `keelhaul sim`. Exits 1 if a job was lost, a chain of
     outputs was broken, or no job completed.
     """
+    if fields["most_input_chars"] and not fields["input_chars"]:
+        raise click.UsageError("--most-input-chars needs --input-chars, which is the least.")
     with supervising():
         plan = LoadPlan(**fields | _target(config, urls, fields["token"]))
         with LoadRun(plan) as run:

@@ -33,7 +33,9 @@ _MARK = "# Written by `keelhaul sim`, which replaces it unless this line is remo
 )
 @click.option("--world", type=click.Choice(list(WORLDS)), default=QUILLMARK.name)
 @click.option("--speed", type=POSITIVE, default=1.0, help="A factor on the servers' speed.")
-@click.option("--tokens-per-chunk", type=click.IntRange(1), default=16)
+@click.option(
+    "--tokens-per-chunk", type=click.IntRange(1), default=1, help="Unless a request asks for more."
+)
 @click.option("--servers-per-process", type=click.IntRange(1), default=1)
 @click.option("--slots", type=click.IntRange(1), help="Replaces every model's own number.")
 @click.option(

@@ -27,6 +27,21 @@ def notices(rows: Rows, last_token_s: Mapping[int, float]) -> Figures:
     }
 
 
+def live_chats(rows: Rows, first_token_s: Mapping[int, float]) -> Figures:
+    """What the cluster added to the streams whose first tokens are timed from the load's start."""
+    rows = rows[rows["event"] == Event.STREAMED]
+    rows = rows[[job in first_token_s for job in rows["job"].tolist()]] if len(rows) else rows
+    added_s = [
+        due_s + after_s - first_token_s[job]
+        for job, due_s, after_s in rows[["job", "due_s", "after_s"]].tolist()
+    ]
+    return {
+        **milliseconds("chat_first_text", spread(rows["after_s"])),
+        **milliseconds("chat_first_token_to_client", spread(added_s)),
+        **milliseconds("chat_longest_pause", spread(rows["pause_s"])),
+    }
+
+
 def admitted(rows: Rows, start_s: float, end_s: float) -> Figures:
     """Of the acknowledged jobs that were both offered and due back within the span.
 

@@ -66,7 +66,7 @@ def command(
     as_json: bool,
     **chosen: Any,
 ) -> None:
-    """Measure real clusters on this machine through the HTTP API. The default is `today`.
+    """Measure real clusters on this machine through the HTTP API. The default is `real`.
 
     At full scale this wants 32 cores.
     """
@@ -74,7 +74,7 @@ def command(
     systems += [_system(text, None) for text in versions]
     systems += [_system(text, peer_processes) for text in peers]
     changes = {name: value for name, value in chosen.items() if value is not None}
-    for name in scenarios or ["today"]:
+    for name in scenarios or ["real"]:
         scenario = SCENARIOS[name]
         setup = replace(scenario.setup, servers=round(scenario.setup.servers * scale), **changes)
         runs = defaultdict(list)

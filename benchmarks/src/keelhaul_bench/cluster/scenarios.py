@@ -24,7 +24,19 @@ def _limit(about: str, nodes: int, workers: int, first_load: float) -> Scenario:
 
 
 SCENARIOS = {
-    "today": Scenario("30,000 jobs a minute on 12 nodes and 600 servers", Setup()),
+    "real": Scenario(
+        "today's rate for ten minutes, with an event a token, 4 to 100 KB inputs and live chats",
+        Setup(
+            tokens_per_chunk=1,
+            measure_s=600,
+            jobs={"input_chars": 4000, "most_input_chars": 100_000, "chats": 0.3},
+        ),
+    ),
+    "live-chats": Scenario(
+        "only live chats, with an event a token, on one node and 30 servers",
+        Setup(nodes=1, workers=1, servers=30, tokens_per_chunk=1, jobs={"chats": 1.0}),
+    ),
+    "today": Scenario("30,000 small jobs a minute on 12 nodes and 600 servers", Setup()),
     "free-slots": Scenario("the same jobs on twice the servers", Setup(servers=1200, load=0.35)),
     "idle": Scenario("12 nodes and 600 servers with no jobs", Setup(measure_s=20), measure_idle),
     "overload": Scenario(

@@ -49,12 +49,16 @@ def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
         for job, at in seen.last_token_by_job().items()
         if first.at <= at < last.at
     }
+    first_token_s = {
+        job: at - began_at for job, at in seen.first_token.items() if first.at <= at < last.at
+    }
     figures: Figures = {
         "jobs_offered_a_second": plan.jobs_per_s,
         **_cost(seen, first, last),
         **milliseconds("acknowledgement", report.warm.acknowledgement_s),
         **_gaps(seen, rows, first.at, last.at),
         **clients.notices(rows, last_token_s),
+        **clients.live_chats(rows, first_token_s),
         **milliseconds("busy_reply", report.warm.busy_reply_s),
         "clients_waiting": midway.acknowledged * plan.waiters - midway.notified,
         **_outcomes(report),

@@ -15,10 +15,15 @@ class SeenSteps:
         self._last_answered: dict[Step, float] = {}
         self._requests: list[float] = []
         self._repeated: set[Step] = set()
+        # By job. A live chat's text is that of the request that began first.
+        self.first_token: dict[int, float] = {}
         answers = []
         for exchange in exchanges:
             step = exchange.job, exchange.step
             self._requests.append(exchange.started)
+            if (at := exchange.first_token) is not None:
+                job = int(exchange.job, 16)
+                self.first_token[job] = min(at, self.first_token.get(job, at))
             if step in self._first_asked:
                 self._repeated.add(step)
             self._first_asked[step] = min(exchange.started, self._first_asked.get(step, math.inf))

@@ -5,13 +5,16 @@ import itertools
 import random
 import time
 import uuid
+from collections.abc import Awaitable, Callable
 from contextlib import nullcontext
 from functools import partial
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 
 from keelhaul.jobs.request import JobRequest
+from keelhaul.sim.load.chat import SeenChat, chat_body
 from keelhaul.sim.load.feed import Feed
 from keelhaul.sim.load.ledger import Event, Ledger
 from keelhaul.sim.load.nodes import NodeLink, Nodes
@@ -26,6 +29,8 @@ _POLL_QUERY = "?wait=60"
 _EVENTS_TIMEOUT = aiohttp.ClientTimeout(connect=12, sock_read=72)
 _SUBMIT_PATIENCE_S = 60.0
 _BATCH_AT_ONCE = 64
+
+_Seen = TypeVar("_Seen", SeenJob, SeenChat)
 
 
 class _Problem(msgspec.Struct):
@@ -66,12 +71,17 @@ class Customer:
     async def offer(self, request: JobRequest, due_s: float) -> None:
         """When cancelled, notes the job as unanswered or unfinished."""
         self._note(Event.OFFERED, due_s)
+        if request.live:
+            await self._chat(request, due_s)
+            return
         event = Event.UNANSWERED
         if self._feed is not None:
             request = msgspec.structs.replace(request, tags=(self._feed.tag,))
         try:
             async with self._submitting:
-                event, job, node = await self._submit(request)
+                event, job, node = await self._submit(
+                    "/v1/jobs", msgspec.json.encode(request), _SUBMIT_TIMEOUT, _read_job
+                )
         finally:
             self._ledger.add(event, due_s, self._since(due_s), deadline_s=request.deadline_s)
         if job is None:
@@ -98,6 +108,24 @@ class Customer:
             self._ledger.notes.count_in_trial(first.trial, ended=1, right=is_right)
             if random.random() < self._labelled:
                 await self._label(first, is_right)
+
+    async def _chat(self, request: JobRequest, due_s: float) -> None:
+        """A chat counts as acknowledged once its whole stream has come."""
+        event, job = Event.UNANSWERED, int(digest(request.input), 16)
+        try:
+            event, chat, _ = await self._submit(
+                "/v1/chat/completions", chat_body(request), _EVENTS_TIMEOUT, SeenChat.read
+            )
+        finally:
+            after_s = self._since(due_s)
+            self._ledger.add(event, due_s, after_s, deadline_s=request.deadline_s, live=True)
+        if chat is None:
+            return
+        if chat.first_text_at is not None:
+            first_s, pause_s = chat.first_text_at - self._started_at - due_s, chat.longest_pause_s
+            self._ledger.add(Event.STREAMED, due_s, first_s, job=job, live=True, pause_s=pause_s)
+        self._ledger.add(Event.NOTIFIED, due_s, after_s, job=job, live=True)
+        self._grade(request, chat.as_job(self._world), due_s)
 
     async def _watch(
         self, job: SeenJob, home: NodeLink | None, input_digest: str, due_s: float
@@ -128,8 +156,13 @@ class Customer:
             except _SETBACKS as error:
                 await self._back_off("feedback", node, error, tries)
 
-    async def _submit(self, request: JobRequest) -> tuple[Event, SeenJob | None, NodeLink | None]:
-        body = msgspec.json.encode(request)
+    async def _submit(
+        self,
+        path: str,
+        body: bytes,
+        limits: aiohttp.ClientTimeout,
+        read: Callable[[aiohttp.ClientResponse], Awaitable[_Seen]],
+    ) -> tuple[Event, _Seen | None, NodeLink | None]:
         headers = {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
         give_up_at = time.monotonic() + _SUBMIT_PATIENCE_S
         tries = 0
@@ -137,10 +170,10 @@ class Customer:
             node = self._nodes.next()
             try:
                 async with node.request(
-                    "POST", "/v1/jobs", data=body, headers=headers, timeout=_SUBMIT_TIMEOUT
+                    "POST", path, data=body, headers=headers, timeout=limits
                 ) as reply:
                     await _require_success(node, reply)
-                    return Event.ACKNOWLEDGED, decode_job(await reply.read()), node
+                    return Event.ACKNOWLEDGED, await read(reply), node
             except _SETBACKS as error:
                 is_busy = isinstance(error, _Refused) and error.code == "busy"
                 if is_busy and not self._is_patient:
@@ -199,7 +232,7 @@ class Customer:
 
     def _grade(self, request: JobRequest, job: SeenJob, due_s: float) -> bool:
         after_s = self._since(due_s)
-        grade = grade_job(self._world, request, job, self._model_ids)
+        grade = grade_job(self._world, request, job, None if request.live else self._model_ids)
         event = Event.COMPLETED
         if grade.violation:
             event = Event.BROKEN
@@ -217,6 +250,10 @@ class Customer:
 
     def _since(self, due_s: float) -> float:
         return max(0.0, time.monotonic() - self._started_at - due_s)
+
+
+async def _read_job(reply: aiohttp.ClientResponse) -> SeenJob:
+    return decode_job(await reply.read())
 
 
 async def _require_success(node: NodeLink, reply: aiohttp.ClientResponse) -> None:

@@ -34,6 +34,9 @@ def figures(report: Report) -> dict[str, str]:
     if total.busy:
         rows["busy reply"] = _times(total.busy_reply_s, "ms")
     rows["end until noticed"] = _times(total.notice_s, "ms")
+    if total.streamed:
+        rows["live chats' first text"] = _times(total.first_text_s, "ms")
+        rows["their longest pause"] = _times(total.longest_pause_s, "ms")
     for trial, counts in sorted(report.trials.items()) if any(report.trials) else ():
         rows[f"trial {trial}" if trial else "no trial"] = ", ".join(
             f"{count:,} {name}" for name, count in counts.items()

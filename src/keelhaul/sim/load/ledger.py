@@ -28,6 +28,8 @@ class Event(enum.IntEnum):
     UNFINISHED = 9
     # Each client that waited for a job has heard of its end.
     NOTIFIED = 10
+    # A live chat's first text came.
+    STREAMED = 11
 
 
 # `after_s` counts from `due_s`, when the job was meant to be offered.
@@ -46,6 +48,9 @@ ROW = np.dtype(
         ("deadline_s", "f4"),
         # From the job's end until its client knew. It needs the nodes' wall clocks to be right.
         ("notice_s", "f4"),
+        # Whether it is a live chat's, and that chat's longest wait between two pieces of text.
+        ("live", "?"),
+        ("pause_s", "f4"),
     ]
 )
 Rows = NDArray[np.void]
@@ -93,9 +98,11 @@ class Ledger:
         slot_waits: int = 0,
         deadline_s: float | None = None,
         notice_s: float = 0.0,
+        live: bool = False,
+        pause_s: float = 0.0,
     ) -> None:
         row = event, due_s, after_s, steps, right, on_time, job, slot_waits, deadline_s or math.inf
-        self._pending.append((*row, notice_s))
+        self._pending.append((*row, notice_s, live, pause_s))
 
     def flush(self) -> None:
         with self._path.open("ab") as file:

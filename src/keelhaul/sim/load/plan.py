@@ -52,6 +52,10 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     # These replace the world's own variety.
     steps: int | None = None
     input_chars: int | None = None
+    # With this, inputs are spread evenly on a log scale from `input_chars` up to it.
+    most_input_chars: int | None = None
+    # The share of offers that are live chats of one step.
+    chats: float = 0.0
     one_tenant: bool = False
     # A factor on the lengths of outputs.
     stretch: float = 1.0
@@ -77,10 +81,14 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
         world = self.world()
         traffic = Traffic(world, self.seed * 1000 + process)
         tenant = world.tenants[0] if self.one_tenant else None
+        rng = random.Random(f"shapes {self.seed} {process}")
         while True:
-            job = traffic.next_job(
-                tenant=tenant, stretch=self.stretch, input_chars=self.input_chars
-            )
+            if (chars := self.input_chars) and self.most_input_chars:
+                chars = round(chars * (self.most_input_chars / chars) ** rng.random())
+            job = traffic.next_job(tenant=tenant, stretch=self.stretch, input_chars=chars)
+            if rng.random() < self.chats:
+                yield msgspec.structs.replace(job.request, steps=steps_of(("solve",)), live=True)
+                continue
             request = _with_steps(job.request, self.steps) if self.steps else job.request
             request = with_skips(request) if self.skips else request
             yield _in_the_background(request) if self.background else request

@@ -46,6 +46,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     unfinished: int
     # Answers to clients that waited for a job's end.
     notified: int
+    # Live chats that got text.
+    streamed: int = 0
     steps: int
     # Of all jobs offered, the share that did not come back both right and on time.
     miss_rate: float | None
@@ -57,6 +59,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     busy_reply_s: Spread | None
     # From a job's end until a waiting client knew.
     notice_s: Spread | None = None
+    # Of live chats: the wait for the first text, and the longest wait after that.
+    first_text_s: Spread | None = None
+    longest_pause_s: Spread | None = None
     # How late the generator itself was. If this is large, it was the limit.
     lag_s: Spread | None
 
@@ -81,6 +86,7 @@ def summarize(rows: Rows, start_s: float = 0.0, end_s: float = math.inf) -> Summ
     rows = rows[(rows["due_s"] >= start_s) & (rows["due_s"] < end_s)]
     of = {event: rows[rows["event"] == event] for event in Event}
     offered, completed = len(of[Event.OFFERED]), of[Event.COMPLETED]
+    acknowledged, notified = (of[e][~of[e]["live"]] for e in (Event.ACKNOWLEDGED, Event.NOTIFIED))
     return Summary(
         start_s=start_s,
         **{event.name.lower(): len(of[event]) for event in Event},
@@ -89,9 +95,11 @@ def summarize(rows: Rows, start_s: float = 0.0, end_s: float = math.inf) -> Summ
         share_right=_share(completed["right"].sum(), len(completed)),
         share_on_time=_share(completed["on_time"].sum(), len(completed)),
         job_s=spread(completed["after_s"]),
-        acknowledgement_s=spread(of[Event.ACKNOWLEDGED]["after_s"]),
+        acknowledgement_s=spread(acknowledged["after_s"]),
         busy_reply_s=spread(of[Event.BUSY]["after_s"]),
-        notice_s=spread(of[Event.NOTIFIED]["notice_s"]),
+        notice_s=spread(notified["notice_s"]),
+        first_text_s=spread(of[Event.STREAMED]["after_s"]),
+        longest_pause_s=spread(of[Event.STREAMED]["pause_s"]),
         lag_s=spread(of[Event.OFFERED]["after_s"]),
     )
 

@@ -34,6 +34,7 @@ class Batch:
         self._model = model
         self._prefill = Prefill(model)
         self._chunk = chunk
+        self._intervals: dict[Generation, int] = {}
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[Generation] = deque()
         self._prefilling: dict[Generation, asyncio.TimerHandle] = {}
@@ -52,11 +53,14 @@ class Batch:
     def running(self) -> int:
         return len(self._prefilling) + len(self._decoding)
 
-    def add(self, generation: Generation) -> None:
+    def add(self, generation: Generation, interval: int | None = None) -> None:
+        """As in vLLM, `interval` only lengthens chunks, and does not delay the first."""
+        self._intervals[generation] = max(interval or 1, self._chunk)
         self._waiting.append(generation)
         self._recompose()
 
     def remove(self, generation: Generation) -> None:
+        del self._intervals[generation]
         if timer := self._prefilling.pop(generation, None):
             timer.cancel()
         elif self._decoding.pop(generation, None) is None:
@@ -96,7 +100,9 @@ class Batch:
         self._recompose()
 
     def _plan_chunk(self, generation: Generation, sent: int) -> None:
-        tokens = min(sent + self._chunk, generation.tokens)
+        tokens = min(
+            sent + (self._intervals[generation] if sent else self._chunk), generation.tokens
+        )
         due = self._decoding[generation] + tokens
         heapq.heappush(self._chunks_due, (due, next(self._order), tokens, generation))
 

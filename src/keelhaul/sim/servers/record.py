@@ -28,6 +28,7 @@ class Exchange(msgspec.Struct, omit_defaults=True, gc=False):
     text: str | None = None
     # When the request was sent, if a proxy says that it held it back.
     held_since: float | None = None
+    first_token: float | None = None
 
     @property
     def step(self) -> int:
@@ -38,6 +39,7 @@ class Arrival(NamedTuple):
     at: float
     prompt: str
     held_since: float | None
+    first_token: float | None = None
 
 
 def digest(text: str) -> str:
@@ -53,12 +55,12 @@ class Recorder:
         self._with_text = with_text
 
     def write(self, server: str, model: str, arrival: Arrival, outcome: str, text: str) -> None:
-        (started, prompt, held_since), ended = arrival, time.time()
+        (started, prompt, held_since, first_token), ended = arrival, time.time()
         parts = [digest(part) for part in prompt.split("\n\n")]
         exchange = Exchange(
             server, model, started, ended, outcome, parts[0], parts[1:-1], parts[-1], digest(text)
         )
-        exchange.held_since = held_since
+        exchange.held_since, exchange.first_token = held_since, first_token
         if self._with_text:
             exchange.prompt, exchange.text = prompt, text
         self._file.write(msgspec.json.encode(exchange) + b"\n")

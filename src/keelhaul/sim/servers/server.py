@@ -49,6 +49,7 @@ class _Chat(msgspec.Struct, gc=False):
     stream: bool = False
     max_tokens: Annotated[int, msgspec.Meta(ge=1)] | None = None
     stream_options: dict[str, Any] | None = None
+    stream_interval: Annotated[int, msgspec.Meta(ge=1)] | None = None
     tools: tuple[_Tool, ...] = ()
     tool_choice: str | _Tool = "auto"
 
@@ -78,6 +79,7 @@ class ModelServer:
         self.frozen = False
         self.connections: set[Connection] = set()
         self._world, self._model = world, placement.model
+        self._takes_interval = placement.takes_interval
         self._address = listen, placement.port
         self._counters, self._recorder = counters, recorder
         self._condition = Condition()
@@ -185,7 +187,7 @@ class ModelServer:
             on_end=self._end,
         )
         self._streams[stream] = arrival
-        self._batch.add(stream)
+        self._batch.add(stream, chat.stream_interval if self._takes_interval else None)
         self._count_streams()
 
     def _refuse(
@@ -228,7 +230,9 @@ class ModelServer:
         elif outcome == "closed":
             self._counters.closed += 1
         if self._recorder:
-            self._record(arrival, outcome, stream.sent_content)
+            self._record(
+                arrival._replace(first_token=stream.first_token), outcome, stream.sent_content
+            )
 
     def _count_streams(self) -> None:
         self._counters.set_streams(len(self._streams), self._batch.running)

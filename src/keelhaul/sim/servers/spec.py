@@ -21,6 +21,8 @@ class Placement:
     model: ModelSpec
     host: str
     port: int
+    # Whether it heeds a request's `stream_interval`, as only newer releases of vLLM do.
+    takes_interval: bool = True
 
     @property
     def url(self) -> str:
@@ -43,6 +45,8 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
     # These two replace the world's figures for every model.
     slots: int | None = None
     context_tokens: int | None = None
+    # Real servers send each token by itself, as in `keelhaul sim` and the headline benchmark. Tests
+    # and the demo speed servers up and share few cores with them, so they take 16.
     tokens_per_chunk: int = 16
     servers_per_process: int = 1
     record_dir: str | None = None
@@ -87,7 +91,12 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
         models = [model for model, count in counted for _ in range(count)]
         hosts = len(self.hosts)
         return [
-            Placement(model, self.hosts[index % hosts], self.first_port + 1 + index // hosts)
+            Placement(
+                model,
+                self.hosts[index % hosts],
+                self.first_port + 1 + index // hosts,
+                index % 4 != 3,
+            )
             for index, model in enumerate(models)
         ]
 

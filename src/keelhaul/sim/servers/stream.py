@@ -1,6 +1,7 @@
 """One streamed answer, whole or spoiled."""
 
 import random
+import time
 from collections.abc import Callable
 
 from keelhaul.sim.servers import wire
@@ -36,6 +37,8 @@ class Stream:
         self.connection = connection
         self.prompt, self.cached_tokens = prompt, 0
         self.sent_tokens = 0
+        # Unix seconds.
+        self.first_token: float | None = None
         self._chunks = wire.Chunks(random.getrandbits(64), model)
         self._with_usage = with_usage and fault != "no_usage"
         self._tool, self._fault = tool, fault
@@ -57,7 +60,7 @@ class Stream:
         return self._text[start : self._sent_chars]
 
     def reach(self, tokens: int) -> None:
-        last = tokens == self.tokens
+        last, self.first_token = tokens == self.tokens, self.first_token or time.time()
         if not self._lost:
             data = self._events_until(len(self._text) if last else tokens * CHARS_PER_TOKEN)
             if not last:
