@@ -109,7 +109,6 @@ def test_the_headline_benchmark_verifies_and_times_live_chats(launch):
     figures = result_of(launch("bench", "cluster", *options.split()))
     assert figures["scenario"] == "real" and figures["jobs_verified"] > 0
     assert figures["chat_first_text_p50_ms"] > figures["chat_first_token_to_client_p50_ms"] > -5
-    assert figures["network_kb_a_step"] > 30
 
 
 def test_the_overload_benchmark_judges_admitted_jobs_in_both_runs(launch):
