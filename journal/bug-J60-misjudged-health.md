@@ -25,10 +25,11 @@ and got no output, is not a suspect.
 | id | how it showed | fix |
 | --- | --- | --- |
 | J63 | Servers that other clients partly filled said 503 while streaming 12 of our requests, and up to half of a surge was refused. | A refusal is no fault while the server runs requests that it took earlier. The slot rests for a second. |
-| B83 | Three one-token chats to a reasoning model marked every server `failing`. | An output that the step's own limit left empty blames nobody. A missed format blames a server only if a peer meets it. |
+| B83 | Three one-token chats to a reasoning model marked every server `failing`. | An output that the step's own limit left empty blames nobody. A missed format blames a server that has worked only if a peer meets it. |
 | B82 | A call that a parser held back ran three times, since its empty chunks counted as silence. | They count as tokens if they show one, or come at a token's pace in a step with tools. A proxy's keep-alive chunks do not. |
 | J64 | A 404 that lasted 20 s failed a lone job, where ten jobs waited. | If the server has worked before, each denial is a witness, so one job trips its breaker and gets the usual 30 s. |
 
-**Wrong guess (J63).** Resting the slot after any refusal let one tenant, whose requests were always refused, idle the slots of all. It now rests only if that tenant has a request running there.
+**Wrong guess (J63).** Resting the slot after any refusal let one tenant, whose requests were always refused, idle the slots of all. It now rests only if the server is streaming a request of that tenant that is about as large. Such a step backs off for about a second
+at most, since with the usual 4 s the last of a surge waited beside idle servers.
 
 **Tests.** `tests/routing/server_health/test_misjudged_health.py`, and for B82 `tests/backends/test_replies_on_trust.py`.

@@ -33,5 +33,9 @@ never offered, a second `<think>` block, a byte order mark before the first, and
 **Left as it was.** An unknown `finish_reason` still counts as `stop`, though more words for a cut are known. Servers have many words for a sound ending, and one that we
 lacked would fail every job there, with no setting to mend that. A tool that is not `strict` has no types checked, since callers' libraries convert "5" to 5.
 
+**On a real llama.cpp** (b9222, with a tiny model of random weights, `--ctx-size 512 --context-shift`), 0.5.0 committed 900 tokens after a prompt of 179. That is now
+`context_exceeded`, and an answer of 200 tokens still completes. With `--ctx-size 1024`, `/props` gave each of four default slots 1,024 tokens, and each of `--parallel 2` 512,
+as the manual's table now says. vLLM and SGLang were only read about, and mocked.
+
 **Tests.** `tests/backends/test_replies_on_trust.py`, and new cases in `test_llama_cpp_cuts.py`, `test_schema_checks.py` and `tests/cli/test_check_command.py`. Each
 row has cases that fail on 0.5.0.

@@ -102,7 +102,9 @@ class Retries:
             )
             if not self._spend(now, step, _code(failure), gave_up, refunded):
                 return
-        self._retry(now, step)
+        # Resting slots already space out the tries at a full server.
+        longest_s = blame.FULL_S if blame.is_crowded_out(run, failure) else LONGEST_BACKOFF_S
+        self._retry(now, step, longest_s)
 
     def _spend(self, now: float, step: Step, code: str, message: str, refunded: int = 0) -> bool:
         """Counts a failed attempt. False if that was the step's last."""
@@ -149,10 +151,14 @@ class Retries:
         message = f"{crashes} servers crashed while running it, so it is not sent again."
         self._dispatcher.give_up(now, step, _CODES[Fault.DISCONNECTED], message)
 
-    def _retry(self, now: float, step: Step) -> None:
+    def _retry(self, now: float, step: Step, longest_s: float = LONGEST_BACKOFF_S) -> None:
         if step.ticket is not None or any(not other.stalled for other in step.runs):
             return
-        until = now if step.history.setbacks == 1 or step.drafts else self._backoff_until(now, step)
+        until = (
+            now
+            if step.history.setbacks == 1 or step.drafts
+            else self._backoff_until(now, step, longest_s)
+        )
         until = max(until, self._await_verdicts(now, step))
         if until > now:
             self._dispatcher.postpone(step, until)
@@ -172,11 +178,11 @@ class Retries:
                     blame.probe(self._state, now, server)
         return now + VERDICT_S if pending else now
 
-    def _backoff_until(self, now: float, step: Step) -> float:
+    def _backoff_until(self, now: float, step: Step, longest_s: float) -> float:
         """Backs off exponentially from the first failure, so a slow attempt's time counts."""
         history = step.history
         due_at = history.first_setback_at + FIRST_BACKOFF_S * 2 ** min(history.setbacks - 1, 30)
-        backoff_s = min(max(due_at - now, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
+        backoff_s = min(max(due_at - now, FIRST_BACKOFF_S), longest_s)
         return now + backoff_s * self._state.rng.uniform(0.5, 1.5)
 
 

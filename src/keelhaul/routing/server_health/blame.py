@@ -13,14 +13,13 @@ from keelhaul.routing.pool.crashes import (
     is_past,
     suspected_s,
 )
-from keelhaul.routing.pool.server import Refused, Server
+from keelhaul.routing.pool.server import SMALLER, Refused, Server
 from keelhaul.routing.pool.work import SILENCE_S, Run, Step
 from keelhaul.routing.state import RouterState
 
 LOST_PROBE_S = 6.0
 LONGEST_RETRY_AFTER_S = 300.0
-# How long a slot is left empty after a full server has refused its request. A tenant that has none
-# running there may be refused for its own sake, and must not idle the others' slots.
+# How long a slot is left empty after a full server has refused its request.
 FULL_S = 1.0
 _LOSSES = (Fault.BROKEN, Fault.DISCONNECTED)
 
@@ -49,7 +48,7 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         step.history.refused_until[server] = until
     if fault is Fault.OVERLOADED and not failure.retry_after_s and _is_full(run):
         # Other clients have some of its places, which is no fault.
-        if any(other.step.job.tenant == step.job.tenant for other in server.runs):
+        if is_crowded_out(run, failure):
             state.rest_slot(server, now + FULL_S)
         return
     has_served_since = server.breaker.worked_at > step.history.first_setback_at
@@ -66,7 +65,7 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         step.history.fails_everywhere = True
         for other in step.history.avoided:
             other.forgive(step.job)
-    elif fault is Fault.REJECTED or failure.misses_demand:
+    elif fault is Fault.REJECTED or (failure.misses_demand and server.breaker.served):
         step.history.rejections[server] = (now, failure)
     elif not step.history.fails_everywhere:
         is_serving = fault in _LOSSES and now - server.heard_at < SILENCE_S
@@ -153,6 +152,18 @@ def _note_loss(state: RouterState, now: float, run: Run, loss: Loss) -> None:
     server.lost[step] = step.history.lost_on[server] = loss
     step.history.avoided.setdefault(server, now)
     step.history.suspected_until = max(step.history.suspected_until, now + CRASH_WINDOW_S)
+
+
+def is_crowded_out(run: Run, failure: Failure) -> bool:
+    """Whether it was refused while its like, by tenant and size, is being served there.
+
+    Any other may be refused for its own sake, and must not leave the slots of all idle.
+    """
+    if failure.fault is not Fault.OVERLOADED or failure.retry_after_s:
+        return False
+    tenant, tokens = run.step.job.tenant, SMALLER * run.step.billed_tokens
+    served = (other.step for other in run.host.runs if other.streamed_chars)
+    return any(step.job.tenant == tenant and step.billed_tokens >= tokens for step in served)
 
 
 def _is_full(run: Run) -> bool:
