@@ -206,7 +206,7 @@ class RunningJob:
             results = *self.progress.outputs.values(), result
             outputs = [(each.model, each.output_tokens) for each in results]
             summary = Summary(repacked or b"", untimed_facts(self.request, outputs))
-        took_s = None if self.progress.graph.is_chain else _took_s(result)
+        took_s = None if self.progress.is_chain else _took_s(result)
         counts = result.model, result.output_tokens
         branch.pending = Output(record, *counts, self.handout, summary, took_s)
         self.pending[attempt] = branch
@@ -254,6 +254,8 @@ class RunningJob:
 
     def _shown_bytes(self, step: StepId, result: StepResult) -> int:
         """An item or a round may be shown again, as its step's output."""
+        if self.progress.is_chain:
+            return shown_bytes(result)
         is_part = item_of(step) is not None or index_of(step) in self.progress.graph.loops
         return shown_bytes(result) * (1 + is_part)
 

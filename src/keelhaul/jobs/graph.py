@@ -8,11 +8,9 @@ from keelhaul.jobs.request import StepRequest
 class Graph:
     """Steps are known by their index. A set of them is an int, with a bit for each."""
 
-    __slots__ = ("followers", "is_chain", "loops", "places", "sees", "waits_for")
+    __slots__ = ("followers", "loops", "places", "sees", "waits_for")
 
     def __init__(self) -> None:
-        # Whether each step runs once, after the one before.
-        self.is_chain = True
         # By name.
         self.places: dict[str, int] = {}
         # For each step: its needs and theirs.
@@ -41,8 +39,6 @@ class Graph:
         if step.repeat is not None:
             loop = range(self.places[step.repeat.start], index + 1)
             self.loops |= dict.fromkeys(loop, loop)
-        if step.shapes_a_graph:
-            self.is_chain = False
 
     def needs(self, step: StepRequest) -> Sequence[int]:
         """Those of the step that is to be added next."""

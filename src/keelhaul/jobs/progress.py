@@ -1,6 +1,6 @@
 """Which of a job's steps are committed, which may run, and what each of those sees."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
@@ -11,6 +11,9 @@ from keelhaul.jobs.items import Items, items_of
 from keelhaul.jobs.request import MAX_PARTS, JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.step_ids import StepId, index_of, item_id, round_id, round_of
+
+_NO_REQUEST = JobRequest()
+_NO_NAMES: Mapping[str, str] = {}
 
 
 class JobProgress:
@@ -27,13 +30,16 @@ class JobProgress:
         "_ready",
         "finished",
         "graph",
+        "is_chain",
         "outputs",
         "request",
     )
 
     def __init__(self, request: JobRequest, outputs: Iterable[StepResult] = ()) -> None:
         """Each of `outputs` is committed for the first step that is ready by then."""
+        # It stays empty while each step runs once, after the one before. Most jobs are such chains.
         self.graph = Graph()
+        self.is_chain = True
         # What is committed, in that order.
         self.outputs: dict[StepId, StepResult] = {}
         # By index: each finished step's result as a whole. `_done` is the set of those steps.
@@ -46,6 +52,7 @@ class JobProgress:
         self._items_left: dict[int, int] = {}
         # The items and rounds that the job is known to have, or may have.
         self._parts = 0
+        self.request = _NO_REQUEST
         self.extend(request)
         for output in outputs:
             self.commit(self.ready()[0], output)
@@ -62,6 +69,8 @@ class JobProgress:
 
     def ready(self) -> list[StepId]:
         """What is not committed, though all that it needs is."""
+        if self.is_chain:
+            return [] if self.is_complete else [len(self.finished)]
         items = (
             item
             for index, left in self._items_left.items()
@@ -71,7 +80,7 @@ class JobProgress:
         return [*self._ready, *(item for item in items if item not in self.outputs)]
 
     def ready_counts(self) -> dict[StepId, int]:
-        """As `ready`, but a step's index stands for all of its items."""
+        """As `ready` for a graph, but a step's index stands for all of its items."""
         items = {index: left for index, left in self._items_left.items() if left}
         return dict.fromkeys(self._ready, 1) | items
 
@@ -98,12 +107,14 @@ class JobProgress:
 
     def inputs(self, step: StepId) -> Inputs:
         steps, index = self.request.steps, index_of(step)
-        asked, named = steps[index], dict[str, str]()
-        if asked.prompt is not None or asked.skip_if is not None:
-            named = self._named(step)
-        if self.graph.is_chain:
+        asked, named = steps[index], _NO_NAMES
+        has_names = asked.prompt is not None or asked.skip_if is not None
+        if self.is_chain:
             earlier = list(self.finished.values())[:index]
+            if has_names:
+                named = {s.name: r.output for s, r in zip(steps, earlier, strict=False) if s.name}
             return Inputs(self.request, step, asked, earlier, steps[:index], named)
+        named = self._named(step) if has_names else named
         seen = self._seen(step)
         earlier, earlier_steps = [self.outputs[s] for s in seen], [steps[index_of(s)] for s in seen]
         items = self._items[index] if asked.for_each is not None else None
@@ -111,15 +122,17 @@ class JobProgress:
 
     def finished_with(self, step: StepId, result: StepResult) -> int:
         """How many steps from the first on are sure to be finished once this is committed."""
-        if self.graph.is_chain:
+        if self.is_chain:
             return step + 1
         count = len(self.request.steps)
         return count if len(self.finished) + len(self._finishes(step, result)) == count else 0
 
     def commit(self, step: StepId, result: StepResult) -> list[StepId]:
         """Returns what has become ready."""
-        index = index_of(step)
-        finishes = (index,) if self.graph.is_chain else self._finishes(step, result)
+        if self.is_chain:
+            self.outputs[step] = self.finished[step] = result
+            return [step + 1] if step + 1 < len(self.request.steps) else []
+        index, finishes = index_of(step), self._finishes(step, result)
         self.outputs[step] = result
         self._ready.pop(step, None)
         if index in self._items_left:
@@ -138,13 +151,17 @@ class JobProgress:
 
     def extend(self, request: JobRequest) -> list[StepId]:
         """Take the request as an append has left it. Returns what has become ready."""
-        self.request, graph = request, self.graph
-        added = range(len(graph.sees), len(request.steps))
-        for index in added:
-            graph.add(request.steps[index])
-        if not graph.is_chain:
-            self._parts += sum([graph.most_parts(request.steps[index], index) for index in added])
-        return self._start(added)
+        steps, graph, known = request.steps, self.graph, len(self.request.steps)
+        self.request = request
+        if self.is_chain and not any(step.shapes_a_graph for step in steps[known:]):
+            return [known] if len(self.finished) == known < len(steps) else []
+        if self.is_chain:
+            self.is_chain, self._done = False, (1 << len(self.finished)) - 1
+            self._ready = {len(self.finished): None} if len(self.finished) < known else {}
+        for index in range(len(graph.sees), len(steps)):
+            graph.add(steps[index])
+            self._parts += graph.most_parts(steps[index], index)
+        return self._start(range(known, len(steps)))
 
     def _start(self, candidates: Iterable[int]) -> list[StepId]:
         ready: list[StepId] = []

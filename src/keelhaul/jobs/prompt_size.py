@@ -7,7 +7,6 @@ speed. A part that is not text counts as the characters that would take as many 
 import math
 from collections import Counter
 from collections.abc import Mapping
-from typing import NamedTuple
 
 import msgspec
 
@@ -22,7 +21,7 @@ def estimate_tokens(chars: float) -> int:
     return math.ceil(chars / CHARS_PER_TOKEN)
 
 
-class PromptSize(NamedTuple):
+class PromptSize(msgspec.Struct, frozen=True, gc=False):
     """A step's prompt, measured without being built: a short template can make it enormous."""
 
     # Without the outputs of other steps.

@@ -12,7 +12,7 @@ from keelhaul.jobs.view import CompletedStep, PendingStep, SkippedStep, Step
 def shown_steps(progress: JobProgress) -> list[Step]:
     asked, finished = progress.request.steps, progress.finished
     steps = [_shown(step, finished.get(index)) for index, step in enumerate(asked)]
-    for index, step in enumerate(() if progress.graph.is_chain else steps):
+    for index, step in enumerate(() if progress.is_chain else steps):
         if index in progress.graph.loops:
             step.rounds = [_shown(asked[index], result) for result in progress.rounds(index)]
             step.exhausted = progress.is_exhausted(index)

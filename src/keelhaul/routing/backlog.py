@@ -53,12 +53,14 @@ class Backlog:
         self.tenants.enter(job)
 
     def revise(self, job: RoutedJob, step_tokens: list[float], breadth: float = 1.0) -> None:
+        path_tokens = sum(step_tokens)
+        tokens, chains = breadth * path_tokens, round(breadth) if breadth > 1 else 1
         if not job.is_parked:
-            self._add(job, -1)
-        job.step_tokens, job.breadth, job.path_tokens = step_tokens, breadth, sum(step_tokens)
-        job.remaining_tokens = tokens = breadth * job.path_tokens
-        if not job.is_parked:
-            self._add(job, 1)
+            self._active += chains - job.chains
+            self._steps += chains * len(step_tokens) - job.chains * len(job.step_tokens)
+            self._tokens += tokens - job.remaining_tokens
+        job.step_tokens, job.breadth, job.chains = step_tokens, breadth, chains
+        job.path_tokens, job.remaining_tokens = path_tokens, tokens
         if tokens > job.most_remaining_tokens:
             job.most_remaining_tokens = tokens
 
@@ -189,8 +191,6 @@ class Backlog:
         return max(model.speed.least_step_s, min(others, default=0.0) / UNMEASURED_SPEED)
 
     def _add(self, job: RoutedJob, sign: int) -> None:
-        # A job that has yet to fan out counts as the chains that would do its work.
-        chains = sign * round(job.breadth) if job.breadth > 1 else sign
-        self._active += chains
-        self._steps += chains * len(job.step_tokens)
+        self._active += sign * job.chains
+        self._steps += sign * job.chains * len(job.step_tokens)
         self._tokens = self._tokens + sign * job.remaining_tokens if self._active else 0.0

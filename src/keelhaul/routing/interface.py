@@ -54,6 +54,8 @@ class Task:
     has_local_steps: bool = field(init=False)
     # What this task has committed of such a job, or of a graph. The router takes them.
     passed: list[StepId] = field(init=False, default_factory=list)
+    # The place in the request of the step at hand.
+    index: int = field(init=False)
     _inputs: Inputs | None = field(init=False, default=None)
     is_background: bool = field(init=False)
     # Set by the driver once it has passed on text of a live step. No other attempt may then win.
@@ -64,13 +66,9 @@ class Task:
             self.progress = JobProgress(self.request)
         if self.step == NO_STEP:
             self.step = next(iter(self.progress.ready()), NO_STEP)
+        self.index = index_of(self.step)
         self.has_local_steps = any(step.may_be_local for step in self.request.steps)
         self.is_background = self.request.is_background
-
-    @property
-    def index(self) -> int:
-        """The place in the request of the step at hand."""
-        return index_of(self.step)
 
     @property
     def inputs(self) -> Inputs:
@@ -91,10 +89,11 @@ class Task:
 
     def commit(self, result: StepResult) -> list[StepId]:
         """Go on to the first step that this makes ready, and return the others."""
-        if self.has_local_steps or not self.progress.graph.is_chain:
+        if self.has_local_steps or not self.progress.is_chain:
             self.passed.append(self.step)
         ready, self._inputs = self.progress.commit(self.step, result), None
         self.step = ready[0] if ready else NO_STEP
+        self.index = index_of(self.step)
         return ready[1:]
 
 

@@ -123,7 +123,8 @@ class PolicyRouter:
             if job.step_id == task.step:
                 return
             self._dispatcher.stop(now, job.step)
-        self._observe_passed(task)
+        if task.passed:
+            self._observe_passed(task)
         is_first, job.step_id = job.step_id == NO_STEP, task.step
         if task.step == NO_STEP:
             self.state.predictor.note_end(job.forecast)
@@ -132,7 +133,7 @@ class PolicyRouter:
                 self._dispatcher.sides.cancel(now, task)
             self._dispatcher.forget(now, job)
             return
-        if not task.progress.graph.is_chain:
+        if not task.progress.is_chain:
             if is_first:
                 # It may have stood for the whole job until now.
                 job.most_remaining_tokens = 0.0
@@ -349,7 +350,7 @@ class PolicyRouter:
         tokens = output_tokens / self.state.predictor.lengths.stretch(job.forecast, model)
         step.tokens, step.priority = max(tokens, 1.0), None
         later = job.step_tokens[1:]
-        if job.task.progress.graph.is_chain:
+        if job.task.progress.is_chain:
             later = self._step_tokens(job.task, job.forecast, step.index + 1)
         self._revise_own(job, step.tokens, later)
 
@@ -382,7 +383,7 @@ class PolicyRouter:
 
     def _new_job(self, task: Task, *, is_whole: bool = False) -> RoutedJob:
         forecast = self.state.predictor.forecast(task)
-        if task.progress.graph.is_chain or task.step == NO_STEP:
+        if task.progress.is_chain or task.step == NO_STEP:
             tokens = self._step_tokens(task, forecast, min(task.index, len(task.request.steps)))
             return RoutedJob(task, forecast, tokens)
         path, breadth = self._ahead(task, forecast, is_whole=is_whole)

@@ -84,7 +84,7 @@ class Prefix:
             is_default
             and step.system == first.system
             and not task.request.open
-            and task.progress.graph.is_chain
+            and task.progress.is_chain
         )
 
     def match(self, server: Server) -> tuple[float, int, int]:

@@ -51,6 +51,8 @@ class RoutedJob:
     # Of a job with parallel steps, those are the longest path on from this one. Its part of the
     # job's work is `breadth` times as much.
     breadth: float = field(default=1.0, kw_only=True)
+    # A job that has yet to fan out counts as the chains that would do its work.
+    chains: int = field(init=False)
     path_tokens: float = field(init=False)
     remaining_tokens: float = field(init=False)
     most_remaining_tokens: float = field(init=False)
@@ -79,7 +81,7 @@ class RoutedJob:
     extra_prefill_s: float = 0.0
 
     def __post_init__(self) -> None:
-        self.path_tokens = sum(self.step_tokens)
+        self.chains, self.path_tokens = max(round(self.breadth), 1), sum(self.step_tokens)
         self.remaining_tokens = self.most_remaining_tokens = self.breadth * self.path_tokens
         self.tenant = self.task.request.tenant or DEFAULT_TENANT
         timeout_s, deadline_s = self.task.request.time_limits_s

@@ -68,7 +68,7 @@ def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
     request, models, wait_s = job.task.request, state.models, 0.0
     lengths = job.step_tokens
-    if not job.task.progress.graph.is_chain:
+    if not job.task.progress.is_chain:
         lengths = state.predictor.lengths.step_tokens(job.forecast, request.steps, 0)
     written, named = 0, dict[str, int]()
     for index, (asked, tokens) in enumerate(zip(request.steps, lengths, strict=True)):
