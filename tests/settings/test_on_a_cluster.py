@@ -121,6 +121,11 @@ def test_a_reload_or_start_commits_only_what_changed_in_that_nodes_file(site):
     site.wait_ready("n3")
     assert (site.workflows("n3"), site.version("n3")) == ({"one", "three"}, 3)
 
+    back_up(site, "n3")
+    site.stop("n3")
+    restore(site, "n3")
+    site.launch("n3", workflows=workflows("restored"))
+    site.wait_ready("n3")
     site.start_runner("r1", site.write("r1", workflows=workflows("runner")))
     site.wait_ready("r1")
     site.edit("r1", workflows=workflows("reloaded"))
@@ -128,7 +133,7 @@ def test_a_reload_or_start_commits_only_what_changed_in_that_nodes_file(site):
     shutil.rmtree(site.folder("n2"))
     site.launch("n2", workflows=workflows("empty"), keys=(OPERATOR,))
     site.wait_ready("n2")
-    for machine in "r1", "n2":
+    for machine in "r1", "n2", "n3":
         assert (site.workflows(machine), site.version(machine)) == ({"one", "three"}, 3)
 
 
@@ -239,10 +244,14 @@ def test_secrets_stay_on_their_machines(site):
     first, second = site.servers["large"], site.add_server()
     large = Model("large", (f"{first.url}?sig=query-secret",), api_key="key-secret")
     site.form(NODES[:1], models=(large,))
-    site.start_runner("r1", site.write("r1", models=(Model("large", (first.url,)),)))
+    file = site.write("r1", models=(Model("large", (first.url,)),))
+    words = "--config", file, "--api", site.api("r1"), "--peer", site.peer("r1")
+    site.spawn("r1", ["runner", *words, "--watch-config"])
     site.wait_ready("r1")
     site.completed("r1", 5)
     assert within(5, lambda: site.warns(site.api("r1"), "api_key", "large"))
+    site.write("r1", models=(large,))
+    assert within(10, lambda: not site.warns("api_key"))
 
     moved = replace(large, servers=(*large.servers, second.url), api_key="another")
     assert site.apply(models=(moved,)).returncode == 0

@@ -61,7 +61,7 @@ class ClusterSettings:
         self.inherited: Settings | None = None
         # What this node must still do before it is ready, if anything.
         self.pending = ""
-        # What the process waits for before it can even ask.
+        # What the process waits for while it has nobody to ask.
         self.starting: Callable[[], str] = str
         # Called after `apply` and a node's reload, even if those change nothing.
         self.on_operators_word: Callable[[], None] = lambda: None
@@ -229,8 +229,8 @@ class ClusterSettings:
         try:
             self._take(news := await ask(ReadDocuments(known(held))), held, asked_at)
             refusal = news.refusal
-        except Problem as problem:
-            refusal = problem.detail.partition(" This request")[0]
+        except Problem:
+            refusal = self.starting()
         if is_usual:
             self._note_refusal(refusal)
 
