@@ -36,6 +36,10 @@ of another history. That is one rule, it decides nothing, and it also covers old
 heartbeat first, and its crash vector sent a vouched bare majority back to recovery in 5 of 12 scripted runs. A node now reads no heartbeat of a later
 committed term until its sender has heard one of its own. Using the echo of stamps for that would deadlock: an old disk is not echoed until it has read a heartbeat.
 
+**What the lineage does not cover.** A greeting carries a membership but no commit position. Copies of two disks that were vouched for elsewhere, and then changed their nodes,
+gave that change to the live third node in a run on real nodes. So a node that follows a leader takes no membership from a caller that has yet to answer at its own address.
+A cursor from a term that an old disk never had starts again from the beginning, where an epoch could name the place. Those jobs come twice, and none is skipped.
+
 **A rule that we did not copy.** 0.5.0 dropped a log's whole tail if an archive had a later term. But an archive takes its term from the peer whose page it stored, so such
 a tail may hold acknowledged jobs. Now only its deletions, and its records of keys that have ended since, are dropped.
 

@@ -1,7 +1,11 @@
 """Backups that are restored elsewhere, with the live secret, call the nodes that they lack."""
 
+import shutil
+
+import pytest
 from msgspec.structs import replace
 from support.machines import machines_in
+from support.reconfiguring import change_to, statuses, voters
 from support.recovering import back_up, restore
 from support.waiting import within
 
@@ -24,3 +28,26 @@ def test_one_that_is_started_without_a_recovery_runs_no_live_job_and_restarts_no
         assert not within(2, lambda: not m.is_ready(*m.founders))
         m.completed(leader, 40)
         assert "rehearsal" not in models_asked_for(m)
+
+
+@pytest.mark.heavy
+def test_a_false_vouch_for_copied_disks_costs_the_live_cluster_nothing(tmp_path):
+    """The copies replace n3 with n4, and call n3 at the address that they have saved."""
+    with machines_in(tmp_path, 3) as m:
+        copies = {name: f"copy-{name}" for name in ("n1", "n2", "n4")}
+        m.kill(*m.founders)
+        for name in "n1", "n2":
+            shutil.copytree(m.folder(name), m.folder(copies[name]))
+        m.start(*m.founders)
+        m.wait_ready(*m.founders)
+        for name in "n1", "n2":
+            m.start(copies[name], name=name, file=m.file(copies, "rehearsal"), vouch=True)
+        m.wait_ready("copy-n1", "copy-n2")
+        rehearsals = m.completed("copy-n1", 1, "rehearsal")
+        change_to(m, copies, "copy-n1", title="rehearsal")
+        assert not within(3, lambda: not m.is_ready(*m.founders))
+        assert voters(m, "n3") == m.founders
+        assert (statuses(m, "n3", m.completed("n1", 3)), statuses(m, "n3", rehearsals)) == (
+            {200},
+            {404},
+        )
