@@ -19,7 +19,7 @@ def tenant_of(request: web.BaseRequest, keyring: Keyring) -> str | None:
     if not keyring:
         return None
     if (key := keyring.find(_token(request))) is None:
-        raise Problem(401, "unauthorized", "The key in the Authorization header is not known.")
+        raise Problem(401, "unauthorized", "This key is not known.")
     return key.tenant
 
 
@@ -39,6 +39,9 @@ async def confirm_keys(request: web.BaseRequest, settings: SettingsAccess) -> No
 
 
 def _token(request: web.BaseRequest) -> str:
+    # Anthropic's clients send it so.
+    if "Authorization" not in request.headers and (key := request.headers.get("x-api-key")):
+        return key.strip()
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer":
         raise Problem(401, "unauthorized", 'Send a key as "Authorization: Bearer TOKEN".')

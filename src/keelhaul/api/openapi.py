@@ -43,7 +43,7 @@ _HEADERS = {
 
 def describe(routes: Sequence[Route]) -> _Json:
     routes = [route for route in routes if route.summary]
-    types = [ProblemDetails, *(t for r in routes for t in (r.body, r.reply) if t is not None)]
+    types = [ProblemDetails, *(t for r in routes for t in (r.body, r.reply, r.error) if t)]
     references, components = msgspec.json.schema_components(
         types, ref_template="#/components/schemas/{name}"
     )
@@ -114,6 +114,8 @@ def _responses(route: Route, schemas: dict[Any, _Json]) -> _Json:
     if route.media is not None:
         success[route.media] = {}
     problem = {"application/problem+json": {"schema": schemas[ProblemDetails]}}
+    if route.error is not None:
+        problem = {"application/json": {"schema": schemas[route.error]}}
     refusals = {400, 403, 503, *route.refusals}
     refusals.update(() if route.audience == "anyone" else (401,))
     refusals.update((404,) if "{id}" in route.path else ())

@@ -2,8 +2,10 @@
 
 from typing import Any, Protocol
 
+from keelhaul.api import messages_request
 from keelhaul.api.chat_reply import ChatFormat, Heading, ReplyFormat
 from keelhaul.api.chat_request import ChatRequest
+from keelhaul.api.messages_reply import MessagesFormat
 from keelhaul.api.responses_reply import ResponsesFormat
 from keelhaul.api.responses_request import as_chat
 
@@ -49,3 +51,16 @@ class Responses:
 
     def reply_format(self, heading: Heading, given: Fields, chat: ChatRequest) -> ReplyFormat:
         return ResponsesFormat(heading, given.get("text", {}).get("format"))
+
+
+class Messages:
+    name = "message"
+
+    def as_chat(self, given: Fields) -> Fields:
+        return messages_request.as_chat(given)
+
+    def as_earlier_chats(self, given: Fields) -> list[Fields]:
+        return []
+
+    def reply_format(self, heading: Heading, given: Fields, chat: ChatRequest) -> ReplyFormat:
+        return MessagesFormat(heading, shows_thinking=messages_request.shows_thinking(given))

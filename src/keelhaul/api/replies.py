@@ -8,6 +8,7 @@ import msgspec
 import xxhash
 from aiohttp import web
 
+from keelhaul.api.messages_reply import MessagesError
 from keelhaul.api.shapes import ProblemDetails
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import JobError
@@ -57,6 +58,14 @@ def refusal(problem: Problem) -> web.Response:
     elif status == 401:
         response.headers["WWW-Authenticate"] = "Bearer"
     return response
+
+
+def reword_for_anthropic(response: web.StreamResponse) -> None:
+    """A refusal keeps its status and headers."""
+    if isinstance(response, web.Response) and isinstance(response.body, bytes):
+        said = msgspec.json.decode(response.body, type=ProblemDetails)
+        error = MessagesError.of(said.status, said.code, said.detail, said.follows)
+        response.body, response.content_type = msgspec.json.encode(error), "application/json"
 
 
 def forbid_keyless_retry(request: web.BaseRequest, response: web.Response) -> None:

@@ -27,3 +27,5 @@ class Route:
     successes: tuple[int, ...] = (200,)
     # Error statuses beyond those that every route can give.
     refusals: tuple[int, ...] = ()
+    # The JSON of a refusal, if it is not an RFC 9457 problem.
+    error: type | None = None

@@ -18,10 +18,13 @@ from keelhaul.api import (
     results,
     settings,
     tags,
+    token_count,
 )
 from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import ChatCompletion, ModelCard, ModelList
 from keelhaul.api.chat_request import ChatRequest
+from keelhaul.api.messages_reply import AssistantMessage, MessagesError, TokenCount
+from keelhaul.api.messages_request import MessagesRequest, TokenCountRequest
 from keelhaul.api.openapi import describe
 from keelhaul.api.responses_reply import Response
 from keelhaul.api.responses_request import ResponsesRequest
@@ -99,6 +102,11 @@ ROUTES = (
     Route("POST", "/v1/responses", chat.respond, "tenant", "Run a workflow as a response",
           headers=_KEYED, body=ResponsesRequest, reply=Response,
           media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
+    Route("POST", "/v1/messages", chat.message, "tenant", "Run a workflow as an Anthropic message",
+          headers=_KEYED, body=MessagesRequest, reply=AssistantMessage, error=MessagesError,
+          media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
+    Route("POST", "/v1/messages/count_tokens", token_count.count, "tenant", "Estimate its prompt",
+          body=TokenCountRequest, reply=TokenCount, error=MessagesError, refusals=(404,)),
     Route("GET", "/v1/models", chat.models, "tenant", "List the workflows", reply=ModelList),
     Route("GET", "/v1/models/{id}", chat.model, "tenant", "Name one workflow", reply=ModelCard),
 

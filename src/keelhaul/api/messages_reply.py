@@ -1,0 +1,150 @@
+"""A job's outcome, or a refusal, in the shape of Anthropic's Messages API."""
+
+from typing import Any, Literal
+
+import msgspec
+
+from keelhaul.api.chat_reply import Heading, Outcome
+from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.problem import Problem
+
+PATH = "/v1/messages"
+_Block = dict[str, Any]
+_ERROR_TYPES = {
+    401: "authentication_error",
+    403: "permission_error",
+    404: "not_found_error",
+    413: "request_too_large",
+    429: "rate_limit_error",
+    503: "overloaded_error",
+    504: "timeout_error",
+}
+# The member that a stream fills in piece by piece, and its delta's type and member.
+_DELTAS = {
+    "thinking": ("thinking", "thinking_delta", "thinking"),
+    "tool_use": ("input", "input_json_delta", "partial_json"),
+}
+_read_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+
+
+class MessageUsage(msgspec.Struct):
+    # Without those that were read from a cache.
+    input_tokens: int = 0
+    output_tokens: int = 0
+    cache_read_input_tokens: int = 0
+    cache_creation_input_tokens: int = 0
+
+
+class AssistantMessage(msgspec.Struct, kw_only=True):
+    """`id` is the job's."""
+
+    id: str
+    type: Literal["message"] = "message"
+    role: Literal["assistant"] = "assistant"
+    model: str | None
+    content: list[_Block] = []
+    stop_reason: Literal["end_turn", "max_tokens", "tool_use"] | None = None
+    stop_sequence: None = None
+    usage: MessageUsage = msgspec.field(default_factory=MessageUsage)
+
+
+class TokenCount(msgspec.Struct):
+    input_tokens: int
+
+
+class ErrorCause(msgspec.Struct):
+    type: str
+    message: str
+
+
+class MessagesError(msgspec.Struct, omit_defaults=True):
+    """Anthropic's error, with the `code` and `follows` that any other endpoint would give."""
+
+    type: Literal["error"]
+    error: ErrorCause
+    code: str
+    follows: str = ""
+
+    @classmethod
+    def of(cls, status: int, code: str, detail: str, follows: str = "") -> "MessagesError":
+        kind = _ERROR_TYPES.get(status, "api_error" if status >= 500 else "invalid_request_error")
+        return cls("error", ErrorCause(kind, detail), code, follows)
+
+
+class MessagesFormat:
+    def __init__(self, heading: Heading, *, shows_thinking: bool) -> None:
+        self._heading = heading
+        self._shows_thinking = shows_thinking
+        self._has_begun_text = False
+
+    def whole(self, outcome: Outcome) -> AssistantMessage:
+        message, usage = self._begun(), outcome.usage
+        if outcome.text:
+            message.content.append({"type": "text", "text": outcome.text})
+        # A live stream has sent the text before the reasoning is known.
+        if outcome.reasoning and self._shows_thinking:
+            thought = {"type": "thinking", "thinking": outcome.reasoning, "signature": ""}
+            message.content.append(thought)
+        message.content += map(_tool_use, outcome.tool_calls)
+        if outcome.truncated:
+            message.stop_reason = "max_tokens"
+        else:
+            message.stop_reason = "tool_use" if outcome.tool_calls else "end_turn"
+        fresh = max(usage.prompt_tokens - usage.cached_tokens, 0)
+        message.usage = MessageUsage(fresh, usage.completion_tokens, usage.cached_tokens)
+        return message
+
+    def opening(self) -> bytes:
+        return _event("message_start", message=self._begun())
+
+    def text(self, text: str) -> bytes:
+        events = b""
+        if not self._has_begun_text:
+            self._has_begun_text, block = True, {"type": "text", "text": ""}
+            events = _event("content_block_start", index=0, content_block=block)
+        delta = {"type": "text_delta", "text": text}
+        return events + _event("content_block_delta", index=0, delta=delta)
+
+    def heartbeat(self) -> bytes:
+        return _event("ping")
+
+    def closing(self, outcome: Outcome) -> bytes:
+        message, events = self.whole(outcome), []
+        for index, block in enumerate(message.content):
+            if block["type"] != "text":
+                events += _block_events(index, block)
+            events.append(_event("content_block_stop", index=index))
+        ending = {"stop_reason": message.stop_reason, "stop_sequence": None}
+        events.append(_event("message_delta", delta=ending, usage=message.usage))
+        return b"".join(events) + _event("message_stop")
+
+    def error(self, problem: Problem) -> bytes:
+        error = MessagesError.of(problem.status, problem.code, problem.detail)
+        return _event("error", error=error.error, code=error.code)
+
+    def _begun(self) -> AssistantMessage:
+        return AssistantMessage(id=self._heading.id, model=self._heading.model)
+
+
+def _tool_use(call: ToolCall) -> _Block:
+    try:
+        # The values stay as the model wrote them, however large or precise.
+        given = _read_members(call.function.arguments)
+    except msgspec.DecodeError:
+        # They are empty, or were cut at `max_tokens`, as the stop reason then says.
+        given = {}
+    return {"type": "tool_use", "id": call.id, "name": call.function.name, "input": given}
+
+
+def _block_events(index: int, block: _Block) -> list[bytes]:
+    member, kind, delta_member = _DELTAS[block["type"]]
+    value = block[member]
+    piece = value if isinstance(value, str) else msgspec.json.encode(value).decode()
+    return [
+        _event("content_block_start", index=index, content_block=block | {member: type(value)()}),
+        _event("content_block_delta", index=index, delta={"type": kind, delta_member: piece}),
+    ]
+
+
+def _event(kind: str, /, **fields: Any) -> bytes:
+    return b"event: %b\ndata: %b\n\n" % (kind.encode(), msgspec.json.encode({"type": kind} | fields))

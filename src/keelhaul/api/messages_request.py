@@ -1,0 +1,217 @@
+"""Anthropic's Messages API, restated as the chat that asks the same."""
+
+from collections.abc import Iterator
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from keelhaul.api.parsing import explain
+from keelhaul.jobs.bodies import Ignored
+from keelhaul.jobs.problem import invalid
+from keelhaul.jobs.request import MAX_MESSAGES, Tokens
+
+_Fields = dict[str, Any]
+_CHOICES = {"auto": "auto", "any": "required", "none": "none"}
+
+
+class _Block(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
+    cache_control: Ignored = None
+
+
+class _TextBlock(_Block, tag="text"):
+    text: str
+    citations: Ignored = None
+    parsed_output: Ignored = None
+
+
+class _ToolUseBlock(_Block, tag="tool_use"):
+    id: str
+    name: str
+    input: _Fields
+    caller: Ignored = None
+
+
+class _ToolResultBlock(_Block, tag="tool_result"):
+    tool_use_id: str
+    content: str | list[_TextBlock] = ""
+    is_error: bool | None = None
+
+
+class _ThinkingBlock(_Block, tag="thinking"):
+    thinking: str
+    signature: Ignored = None
+
+
+class _RedactedBlock(_Block, tag="redacted_thinking"):
+    """No reply of ours holds one, so it is another provider's, which only that one can read."""
+
+    data: Ignored = None
+
+
+_Content = _TextBlock | _ToolUseBlock | _ToolResultBlock | _ThinkingBlock | _RedactedBlock
+_ROLE_OF = {_ToolUseBlock: "assistant", _ToolResultBlock: "user"}
+
+
+class _Turn(msgspec.Struct, forbid_unknown_fields=True):
+    role: Literal["user", "assistant", "system"]
+    content: str | list[_Content]
+
+
+class _CustomTool(msgspec.Struct, forbid_unknown_fields=True):
+    name: str
+    input_schema: _Fields
+    type: Literal["custom"] | None = None
+    description: str | None = None
+    strict: bool | None = None
+    # Every tool is offered at once, and a call is sent only when it is whole.
+    defer_loading: Ignored = None
+    eager_input_streaming: Ignored = None
+    cache_control: Ignored = None
+
+
+class _Choice(msgspec.Struct, forbid_unknown_fields=True):
+    type: Literal["auto", "any", "none", "tool"]
+    name: str | None = None
+    disable_parallel_tool_use: bool | None = None
+
+
+class _Format(msgspec.Struct, forbid_unknown_fields=True):
+    type: Literal["json_schema"]
+    schema: _Fields
+
+
+class _OutputConfig(msgspec.Struct, forbid_unknown_fields=True):
+    effort: str | None = None
+    format: _Format | None = None
+
+
+class _Thinking(msgspec.Struct):
+    """Says whether a reply shows reasoning. How a model reasons is up to its server."""
+
+    type: str
+
+
+class TokenCountRequest(msgspec.Struct, kw_only=True):
+    model: str
+    messages: Annotated[list[_Turn], Meta(min_length=1, max_length=MAX_MESSAGES)]
+    system: str | list[_TextBlock] | None = None
+    tools: list[_CustomTool] = []
+    tool_choice: _Choice | None = None
+    stop_sequences: list[str] = []
+    output_config: _OutputConfig | None = None
+    thinking: _Thinking | None = None
+    metadata: _Fields | None = None
+    service_tier: Literal["auto", "standard_only"] | None = None
+    # It asks for old turns to be left out, and the model is given them all.
+    context_management: Ignored = None
+
+
+class MessagesRequest(TokenCountRequest, kw_only=True):
+    """Any other field is taken as in a chat, such as `temperature`, `stream` and `deadline_s`."""
+
+    max_tokens: Tokens
+
+
+def as_chat(given: _Fields, shape: type[TokenCountRequest] = MessagesRequest) -> _Fields:
+    """`given` must hold no null at its top level."""
+    try:
+        request = msgspec.convert(given, shape)
+    except msgspec.ValidationError as error:
+        raise invalid(explain(error, shape)) from None
+    if request.messages[-1].role == "assistant":
+        raise invalid("`messages` cannot end with the assistant's, since no answer is continued.")
+    output, user = request.output_config or _OutputConfig(), (request.metadata or {}).get("user_id")
+    chat = {
+        "model": request.model,
+        "messages": list(_messages(request)),
+        "max_tokens": given.get("max_tokens"),
+        "stop": request.stop_sequences or None,
+        "tools": [_function(tool) for tool in request.tools],
+        **_tool_options(request.tool_choice),
+        "response_format": output.format and _response_format(output.format),
+        "reasoning_effort": output.effort,
+        "metadata": request.metadata,
+        "user": user if isinstance(user, str) else None,
+    }
+    own = MessagesRequest.__struct_fields__
+    others = {name: value for name, value in given.items() if name not in own}
+    if name := next((name for name in others if name in chat), None):
+        raise invalid(f"`{name}` is a field of chat completions, and not of messages.")
+    return others | {name: value for name, value in chat.items() if value is not None}
+
+
+def shows_thinking(given: _Fields) -> bool:
+    """For a body that `as_chat` has taken."""
+    return bool(given.get("thinking", {"type": "disabled"})["type"] != "disabled")
+
+
+def _messages(request: TokenCountRequest) -> Iterator[_Fields]:
+    if request.system:
+        yield {"role": "system", "content": _text(request.system)}
+    for index, turn in enumerate(request.messages):
+        if isinstance(turn.content, str):
+            yield {"role": turn.role, "content": turn.content}
+            continue
+        for place, block in enumerate(turn.content):
+            if (role := _ROLE_OF.get(type(block), turn.role)) != turn.role:
+                raise invalid(f"`messages[{index}].content[{place}]` needs the role {role}.")
+        yield from _split(turn.role, turn.content)
+
+
+def _split(role: str, blocks: list[_Content]) -> Iterator[_Fields]:
+    """In a chat, each result is a message of its own, and they follow their calls at once."""
+    results = [block for block in blocks if isinstance(block, _ToolResultBlock)]
+    for result in results:
+        content = _text(result.content)
+        if result.is_error:
+            # A chat has no field for this, and the text may not show it.
+            content = f"Error: {content}" if isinstance(content, str) else [_ERROR, *content]
+        yield {"role": "tool", "tool_call_id": result.tool_use_id, "content": content}
+    texts = [block for block in blocks if isinstance(block, _TextBlock)]
+    if calls := [_call(block) for block in blocks if isinstance(block, _ToolUseBlock)]:
+        thoughts = "\n".join(b.thinking for b in blocks if isinstance(b, _ThinkingBlock))
+        said = {"content": _text(texts) or None, "reasoning_content": thoughts or None}
+        yield {"role": role, "tool_calls": calls, **said}
+    elif texts or not results:
+        yield {"role": role, "content": _text(texts)}
+
+
+_ERROR = {"type": "text", "text": "Error:"}
+
+
+def _text(content: str | list[_TextBlock]) -> str | list[_Fields]:
+    if isinstance(content, str):
+        return content
+    if len(content) < 2:
+        return content[0].text if content else ""
+    return [{"type": "text", "text": block.text} for block in content]
+
+
+def _call(block: _ToolUseBlock) -> _Fields:
+    function = {"name": block.name, "arguments": msgspec.json.encode(block.input).decode()}
+    return {"id": block.id, "type": "function", "function": function}
+
+
+def _function(tool: _CustomTool) -> _Fields:
+    fields = {"description": tool.description, "strict": tool.strict}
+    given = {name: value for name, value in fields.items() if value is not None}
+    function = {"name": tool.name, **given, "parameters": tool.input_schema}
+    return {"type": "function", "function": function}
+
+
+def _tool_options(choice: _Choice | None) -> _Fields:
+    if choice is None:
+        return {"tool_choice": None, "parallel_tool_calls": None}
+    if (choice.type == "tool") != (choice.name is not None):
+        raise invalid("`tool_choice.name` goes with the type `tool`, and only with that.")
+    named = {"type": "function", "function": {"name": choice.name}}
+    return {
+        "tool_choice": _CHOICES.get(choice.type, named),
+        "parallel_tool_calls": False if choice.disable_parallel_tool_use else None,
+    }
+
+
+def _response_format(wanted: _Format) -> _Fields:
+    schema = {"name": "output", "schema": wanted.schema, "strict": True}
+    return {"type": "json_schema", "json_schema": schema}
