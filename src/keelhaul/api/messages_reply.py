@@ -55,6 +55,8 @@ class TokenCount(msgspec.Struct):
 class ErrorCause(msgspec.Struct):
     type: str
     message: str
+    # The code again, where Anthropic's clients look for it.
+    details: dict[str, str]
 
 
 class MessagesError(msgspec.Struct, omit_defaults=True):
@@ -68,7 +70,7 @@ class MessagesError(msgspec.Struct, omit_defaults=True):
     @classmethod
     def of(cls, status: int, code: str, detail: str, follows: str = "") -> "MessagesError":
         kind = _ERROR_TYPES.get(status, "api_error" if status >= 500 else "invalid_request_error")
-        return cls("error", ErrorCause(kind, detail), code, follows)
+        return cls("error", ErrorCause(kind, detail, {"error_code": code}), code, follows)
 
 
 class MessagesFormat:
@@ -147,4 +149,5 @@ def _block_events(index: int, block: _Block) -> list[bytes]:
 
 
 def _event(kind: str, /, **fields: Any) -> bytes:
-    return b"event: %b\ndata: %b\n\n" % (kind.encode(), msgspec.json.encode({"type": kind} | fields))
+    data = msgspec.json.encode({"type": kind} | fields)
+    return b"event: %b\ndata: %b\n\n" % (kind.encode(), data)

@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from keelhaul.api.parsing import explain
 from keelhaul.jobs.bodies import Ignored
-from keelhaul.jobs.problem import invalid
+from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import MAX_MESSAGES, Tokens
 
 _Fields = dict[str, Any]
@@ -30,12 +30,14 @@ class _ToolUseBlock(_Block, tag="tool_use"):
     name: str
     input: _Fields
     caller: Ignored = None
+    toolset_name: None = None
 
 
 class _ToolResultBlock(_Block, tag="tool_result"):
     tool_use_id: str
     content: str | list[_TextBlock] = ""
     is_error: bool | None = None
+    status: Literal["completed"] | None = None
 
 
 class _ThinkingBlock(_Block, tag="thinking"):
@@ -92,6 +94,13 @@ class _Thinking(msgspec.Struct):
     type: str
 
 
+class _Thread(msgspec.Struct, forbid_unknown_fields=True):
+    """No conversation is kept. A client that is told so on `continue` sends it whole."""
+
+    type: Literal["create", "continue"]
+    previous_message_id: str | None = None
+
+
 class TokenCountRequest(msgspec.Struct, kw_only=True):
     model: str
     messages: Annotated[list[_Turn], Meta(min_length=1, max_length=MAX_MESSAGES)]
@@ -103,6 +112,8 @@ class TokenCountRequest(msgspec.Struct, kw_only=True):
     thinking: _Thinking | None = None
     metadata: _Fields | None = None
     service_tier: Literal["auto", "standard_only"] | None = None
+    speed: Literal["standard"] | None = None
+    thread: _Thread | None = None
     # It asks for old turns to be left out, and the model is given them all.
     context_management: Ignored = None
 
@@ -119,6 +130,8 @@ def as_chat(given: _Fields, shape: type[TokenCountRequest] = MessagesRequest) ->
         request = msgspec.convert(given, shape)
     except msgspec.ValidationError as error:
         raise invalid(explain(error, shape)) from None
+    if request.thread and request.thread.type == "continue":
+        raise Problem(404, "thread_not_found", "No `thread` is kept. Send the whole history.")
     if request.messages[-1].role == "assistant":
         raise invalid("`messages` cannot end with the assistant's, since no answer is continued.")
     output, user = request.output_config or _OutputConfig(), (request.metadata or {}).get("user_id")

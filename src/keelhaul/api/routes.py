@@ -13,12 +13,12 @@ from keelhaul.api import (
     events,
     jobs,
     membership,
+    messages,
     metrics,
     replies,
     results,
     settings,
     tags,
-    token_count,
 )
 from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import ChatCompletion, ModelCard, ModelList
@@ -102,10 +102,10 @@ ROUTES = (
     Route("POST", "/v1/responses", chat.respond, "tenant", "Run a workflow as a response",
           headers=_KEYED, body=ResponsesRequest, reply=Response,
           media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
-    Route("POST", "/v1/messages", chat.message, "tenant", "Run a workflow as an Anthropic message",
+    Route("POST", "/v1/messages", messages.create, "tenant", "Run a workflow as a message",
           headers=_KEYED, body=MessagesRequest, reply=AssistantMessage, error=MessagesError,
           media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
-    Route("POST", "/v1/messages/count_tokens", token_count.count, "tenant", "Estimate its prompt",
+    Route("POST", "/v1/messages/count_tokens", messages.count_tokens, "tenant", "Estimate its size",
           body=TokenCountRequest, reply=TokenCount, error=MessagesError, refusals=(404,)),
     Route("GET", "/v1/models", chat.models, "tenant", "List the workflows", reply=ModelList),
     Route("GET", "/v1/models/{id}", chat.model, "tenant", "Name one workflow", reply=ModelCard),
