@@ -22,7 +22,7 @@ def calling(arguments, ending="tool_calls"):
         for n, a in enumerate(arguments)
     ]
     thought, made = delta(reasoning_content="Two sums."), delta("Let me see.", tool_calls=calls)
-    return streamed(thought, made, finish(ending), usage(7, 11), DONE)
+    return streamed(thought, made, finish(ending), usage(99, 11), DONE)
 
 
 def play(body):
@@ -135,7 +135,7 @@ def test_a_key_finds_its_job_and_counting_makes_none(m, client):
 @pytest.mark.parametrize(
     ("change", "status", "kind", "words"),
     [
-        ({"extra_headers": {"X-Api-Key": "b"}}, 401, "authentication_error", "not known"),
+        ({"extra_headers": {"Authorization": "Bearer b"}}, 401, "authentication_error", "not known"),
         ({"model": "other"}, 404, "not_found_error", "auto"),
         ({"max_tokens": 0}, 422, "invalid_request_error", "`max_tokens`"),
         ({"extra_body": {"stop": "x"}}, 422, "invalid_request_error", "`stop`"),
