@@ -4,7 +4,17 @@ import anthropic
 import pydantic
 import pytest
 from support.machines import machines_in
-from support.scripted_server import DONE, HEAD, answering, delta, finish, framed, streamed, usage
+from support.scripted_server import (
+    DONE,
+    END,
+    HEAD,
+    answering,
+    delta,
+    finish,
+    framed,
+    streamed,
+    usage,
+)
 
 from keelhaul.config.schema import Cluster, Key
 
@@ -22,13 +32,13 @@ def calling(arguments, ending="tool_calls"):
         for n, a in enumerate(arguments)
     ]
     thought, made = delta(reasoning_content="Two sums."), delta("Let me see.", tool_calls=calls)
-    return streamed(thought, made, finish(ending), usage(99, 11), DONE)
+    return streamed(thought, made, finish(ending), usage(99 if ending == "length" else 7, 11), DONE)
 
 
 def play(body):
     last = body["messages"][-1]
     if last["content"] == "Break off.":
-        return [HEAD, framed(delta("The first words")), 0.5]
+        return [HEAD, framed(delta("The first words")), 0.5, END]
     if last["content"] == "Cut it.":
         return calling(['{"a": 1'], "length")
     if "response_format" in body:
@@ -135,7 +145,12 @@ def test_a_key_finds_its_job_and_counting_makes_none(m, client):
 @pytest.mark.parametrize(
     ("change", "status", "kind", "words"),
     [
-        ({"extra_headers": {"Authorization": "Bearer b"}}, 401, "authentication_error", "not known"),
+        (
+            {"extra_headers": {"Authorization": "Bearer b"}},
+            401,
+            "authentication_error",
+            "not known",
+        ),
         ({"model": "other"}, 404, "not_found_error", "auto"),
         ({"max_tokens": 0}, 422, "invalid_request_error", "`max_tokens`"),
         ({"extra_body": {"stop": "x"}}, 422, "invalid_request_error", "`stop`"),

@@ -42,7 +42,7 @@ async def submit_chat(
     digest = digest_body(protocol.name, given) if key or call.proxy_key() else None
     fields = protocol.as_chat(given)
     try:
-        chat, request = _allowed_job(call, fields, digest)
+        chat, request = allowed_job(call, fields, digest)
     except Problem as problem:
         if key is None:
             raise
@@ -113,9 +113,7 @@ async def _cancel(call: Call, job_id: str, *, unless_awaited: bool) -> None:
         await asyncio.sleep(_AGAIN_S)
 
 
-def _allowed_job(
-    call: Call, fields: Fields, digest: bytes | None
-) -> tuple[ChatRequest, JobRequest]:
+def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatRequest, JobRequest]:
     config = call.service.config
     extra_sampling = [name for model in config.models for name in model.extra_sampling]
     chat, sampling = decode_chat(fields, extra_sampling)

@@ -6,8 +6,8 @@ from aiohttp import web
 
 from keelhaul.api import replies
 from keelhaul.api.call import Call
-from keelhaul.api.chat import _answer as answer
-from keelhaul.api.chat_job import _allowed_job as allowed_job
+from keelhaul.api.chat import answer
+from keelhaul.api.chat_job import allowed_job
 from keelhaul.api.messages_reply import TokenCount
 from keelhaul.api.messages_request import TokenCountRequest, as_chat
 from keelhaul.api.parsing import decode_body

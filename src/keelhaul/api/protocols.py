@@ -7,7 +7,7 @@ from keelhaul.api.chat_reply import ChatFormat, Heading, ReplyFormat
 from keelhaul.api.chat_request import ChatRequest
 from keelhaul.api.messages_reply import MessagesFormat
 from keelhaul.api.responses_reply import ResponsesFormat
-from keelhaul.api.responses_request import as_chat
+from keelhaul.api.responses_request import as_chat, namespaced_names
 
 # A body's members, without those that are null.
 Fields = dict[str, Any]
@@ -50,7 +50,9 @@ class Responses:
         return [as_chat(given, reorders=False)]
 
     def reply_format(self, heading: Heading, given: Fields, chat: ChatRequest) -> ReplyFormat:
-        return ResponsesFormat(heading, given.get("text", {}).get("format"))
+        return ResponsesFormat(
+            heading, given.get("text", {}).get("format"), namespaced_names(given)
+        )
 
 
 class Messages:

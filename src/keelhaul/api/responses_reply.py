@@ -36,7 +36,13 @@ class Response(msgspec.Struct):
 
 
 class ResponsesFormat:
-    def __init__(self, heading: Heading, text_format: dict[str, Any] | None) -> None:
+    def __init__(
+        self,
+        heading: Heading,
+        text_format: dict[str, Any] | None,
+        namespaced: dict[str, tuple[str, str]],
+    ) -> None:
+        self._namespaced = namespaced
         self._heading = heading
         self._text = {"format": _echo_of(text_format or {"type": "text"})}
         self._numbers = itertools.count()
@@ -118,12 +124,14 @@ class ResponsesFormat:
         return {**item, "status": status, "content": content}
 
     def _call(self, number: int, call: ToolCall) -> _Item:
+        namespace, name = self._namespaced.get(call.function.name, (None, call.function.name))
         return {
             "id": f"fc_{self._heading.id}_{number}",
             "type": "function_call",
             "status": "completed",
             "call_id": call.id,
-            "name": call.function.name,
+            **({"namespace": namespace} if namespace else {}),
+            "name": name,
             "arguments": call.function.arguments,
         }
 

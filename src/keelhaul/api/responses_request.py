@@ -4,6 +4,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from keelhaul.api.parsing import explain
 from keelhaul.jobs.bodies import Ignored
@@ -38,12 +39,15 @@ class _Call(_Item, tag="function_call"):
     call_id: str
     name: str
     arguments: str
+    namespace: str | None = None
     parsed_arguments: Ignored = None
 
 
 class _CallOutput(_Item, tag="function_call_output"):
     call_id: str
     output: str | list[_Part]
+    name: Ignored = None
+    namespace: Ignored = None
 
 
 class _Thoughts(_Item, tag="reasoning"):
@@ -57,12 +61,23 @@ class _Thoughts(_Item, tag="reasoning"):
 _Input = _Message | _Call | _CallOutput | _Thoughts
 
 
-class _Tool(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
-    type: Literal["function"]
+class _Tool(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, tag="function"):
     name: str
     description: str | None = None
     parameters: _Fields | None = None
     strict: bool | None = None
+
+
+class _Namespace(msgspec.Struct, forbid_unknown_fields=True, tag="namespace"):
+    name: str
+    tools: list[_Tool]
+    description: str | None = None
+
+
+class _CachedSearch(msgspec.Struct, forbid_unknown_fields=True, tag="web_search"):
+    """Codex offers this by default. There are no cached pages to search, so it is left out."""
+
+    external_web_access: bool
 
 
 class _ToolChoice(msgspec.Struct, forbid_unknown_fields=True, tag="function"):
@@ -95,12 +110,13 @@ class ResponsesRequest(msgspec.Struct):
     input: str | Annotated[list[_Input], Meta(max_length=MAX_MESSAGES)]
     instructions: str | None = None
     max_output_tokens: Tokens | None = None
-    tools: list[_Tool] = []
+    tools: list[_Tool | _Namespace | _CachedSearch] = []
     tool_choice: Literal["auto", "none", "required"] | _ToolChoice | _AllowedTools | None = None
     text: _Text | None = None
     reasoning: _Reasoning | None = None
     # It counts only calls of built-in tools.
     max_tool_calls: Ignored = None
+    client_metadata: Ignored = None
     # These are accepted only with values that ask for the default behaviour. No reply holds
     # reasoning.
     include: list[Literal["reasoning.encrypted_content"]] = []
@@ -129,7 +145,7 @@ def as_chat(given: _Fields, *, reorders: bool = True) -> _Fields:
         "model": request.model,
         "messages": _messages(request, reorders=reorders),
         "max_tokens": request.max_output_tokens,
-        "tools": [_function(msgspec.to_builtins(tool)) for tool in request.tools],
+        "tools": _functions(request),
         "tool_choice": request.tool_choice,
         "response_format": _response_format(request.text.format if request.text else None),
     }
@@ -147,6 +163,35 @@ def as_chat(given: _Fields, *, reorders: bool = True) -> _Fields:
     if name := next((name for name in others if name in chat), None):
         raise invalid(f"`{name}` is a field of chat completions, and not of responses.")
     return others | {name: value for name, value in chat.items() if value is not None}
+
+
+def namespaced_names(given: _Fields) -> dict[str, tuple[str, str]]:
+    """By the name that a model sees: the namespace and the name. `as_chat` has taken the body."""
+    return {
+        _flat_name(group["name"], tool["name"]): (group["name"], tool["name"])
+        for group in given.get("tools", ())
+        for tool in group.get("tools", ())
+    }
+
+
+def _flat_name(namespace: str | None, name: str) -> str:
+    """A chat's tools have no namespaces."""
+    return f"{namespace}__{name}" if namespace else name
+
+
+def _functions(request: ResponsesRequest) -> list[_Fields]:
+    tools: list[_Tool] = []
+    for given in request.tools:
+        if isinstance(given, _Tool):
+            tools.append(given)
+        elif isinstance(given, _Namespace):
+            tools += [replace(tool, name=_flat_name(given.name, tool.name)) for tool in given.tools]
+        elif given.external_web_access:
+            raise invalid("`tools` cannot hold a `web_search`, since no built-in tool is run.")
+    has_namespaces = any(isinstance(given, _Namespace) for given in request.tools)
+    if has_namespaces and len({tool.name for tool in tools}) < len(tools):
+        raise invalid("`tools` has two of one name, once each has its namespace and __ in front.")
+    return [_function(msgspec.to_builtins(tool)) for tool in tools]
 
 
 def _with_type(item: Any) -> Any:
@@ -182,7 +227,7 @@ def _history(items: list[_Input], *, reorders: bool) -> list[_Fields]:
         elif isinstance(item, _Call):
             if last[-1]["role"] != "assistant":
                 turns.append(last := [{"role": "assistant"}])
-            function = {"name": item.name, "arguments": item.arguments}
+            function = {"name": _flat_name(item.namespace, item.name), "arguments": item.arguments}
             call = {"id": item.call_id, "type": "function", "function": function}
             last[0].setdefault("tool_calls", []).append(call)
             if reorders:
