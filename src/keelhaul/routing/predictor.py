@@ -20,7 +20,6 @@ from keelhaul.routing.quality_signals.decline import Declines, Histories
 from keelhaul.routing.quality_signals.judging import Judge
 from keelhaul.routing.quality_signals.labels import Labels
 from keelhaul.routing.quality_signals.score_groups import GroupNews, SavedGroup, ScoreGroups
-from keelhaul.routing.quality_signals.validity import Evidence, Traces
 from keelhaul.routing.quality_signals.voting import Voting
 from keelhaul.routing.statistics import score_scale
 from keelhaul.routing.statistics.features import FeatureReader
@@ -28,13 +27,10 @@ from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import SavedRegression
 from keelhaul.routing.statistics.weight_table import MODELS, Table
 
-FORMAT = 10
+FORMAT = 11
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
-# The chance that a job ends wrong: at first, and at the least and most that time is valued by.
-LEAST_RISK, FIRST_RISK, MOST_RISK = 0.06, 0.16, 0.18
-RISK_RATE = 0.005
 
 
 class _Shared(msgspec.Struct, array_like=True):
@@ -42,7 +38,6 @@ class _Shared(msgspec.Struct, array_like=True):
     lengths: bytes
     quality: bytes
     scales: dict[str, score_scale.News]
-    traces: Traces
     histories: Histories
     variances: Variances
     apart: dict[str, GroupNews] = {}
@@ -54,7 +49,6 @@ class _Saved(msgspec.Struct):
     quality: SavedRegression
     models: dict[str, tuple[Speed, score_scale.ScoreHistogram]]
     reserves: dict[str, float]
-    validity: Evidence
     traits: Traits
     variances: Variances
     histories: Histories
@@ -81,9 +75,6 @@ class Predictor:
         )
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = self._turn = 0
-        # The mean chance, as judged at its end, that a job was wrong: for each tenant that gives
-        # labels, and under None for all the others.
-        self._risks: dict[int | None, float] = {}
         # The bulks and consequences of each list of steps that was seen in the last few ticks.
         self._shapes: dict[object, tuple[list[float], list[tuple[float, float]]]] = {}
         self._table.on_eviction.append(self._shapes.clear)
@@ -101,10 +92,9 @@ class Predictor:
             consequences = self._stakes.predict(features, bulks, has_labels=has_labels)
             shape = self._shapes[key] = bulks, consequences
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
-        risk = min(max(self._risks.get(key[1], FIRST_RISK), LEAST_RISK), MOST_RISK)
         noise = self.quality.split_noise(ease)
         tenant = task.request.tenant or DEFAULT_TENANT
-        forecast = Forecast(features, size, ease, noise, *shape, topics, risk, tenant)
+        forecast = Forecast(features, size, ease, noise, *shape, topics, tenant)
         if has_labels:
             forecast.unlabelled = msgspec.structs.replace(forecast, ease=ease.copy())
             forecast.own_topics = self.quality.own_topics(features, self._models)
@@ -135,9 +125,6 @@ class Predictor:
 
     def note_end(self, forecast: Forecast) -> None:
         self._ended.append(forecast.unlabelled or forecast)
-        owner = None if forecast.unlabelled is None else forecast.features.owner
-        risk = self._risks.get(owner, FIRST_RISK)
-        self._risks[owner] = risk + RISK_RATE * (1 - forecast.sound - risk)
 
     def feedback(self, task: Task, correct: bool) -> None:
         if not self._labels.is_telling(task.request.tenant, correct):
@@ -165,29 +152,27 @@ class Predictor:
         if (tenant := self.groups.review()) is not None:
             for group in [None, tenant] * len(self._models):
                 self._calibrate(group)
-        self._calibration.review(self._models)
         self._shapes.clear()
         while self._ended:
             forecast = self._ended.popleft()
             words = forecast.features.words
             self.quality.regression.conclude(words, forecast.ease, forecast.topics)
-            self.lengths.conclude(words, forecast.size)
+            self.lengths.conclude(forecast.features, forecast.size)
 
     def _calibrate(self, tenant: str | None) -> None:
         score_scale.calibrate([model.scale_of(tenant) for model in self._models])
         self.quality.follow_lengths(self.lengths.variances.step)
-        trace = self.groups.validity(tenant).trace
         for model in self._models:
-            self._calibration.correct(model, model.scale_of(tenant), trace)
+            self._calibration.correct(model, model.scale_of(tenant))
 
     def share(self) -> bytes | None:
         lengths, quality = self.lengths.regression.share(), self.quality.regression.share()
-        news, traces = msgspec.structs.astuple(self.groups.news_of(None))
+        news = self.groups.news_of(None)
         apart, histories = self.groups.share(), self._declines.share()
-        if lengths or quality or news or traces.count or any(histories) or apart:
+        if lengths or quality or news or any(histories) or apart:
             variances = self.lengths.variances
             return msgspec.msgpack.encode(
-                _Shared(FORMAT, lengths, quality, news, traces, histories, variances, apart)
+                _Shared(FORMAT, lengths, quality, news, histories, variances, apart)
             )
         return None
 
@@ -201,7 +186,7 @@ class Predictor:
         self._declines.absorb(shared.histories)
         for tenant, news in shared.apart.items():
             self.groups.absorb(tenant, news)
-        self.groups.absorb(None, GroupNews(shared.scales, shared.traces))
+        self.groups.absorb(None, shared.scales)
 
     def save(self) -> bytes:
         saved = _Saved(
@@ -210,7 +195,6 @@ class Predictor:
             self.quality.regression.save(),
             {model.name: (model.speed, model.scale.save()) for model in self._models},
             {model.name: model.allowance.reserve for model in self._models},
-            self.groups.common.evidence,
             self.quality.traits,
             self.lengths.variances,
             self._declines.save(),
@@ -227,7 +211,7 @@ class Predictor:
         self._declines.absorb(saved.histories)
         self.quality.regression.restore(saved.quality)
         self.groups.restore(saved.apart)
-        self.quality.traits, self.groups.common.evidence = saved.traits, saved.validity
+        self.quality.traits = saved.traits
         for model in self._models:
             if model.name in saved.models:
                 model.speed, histogram = saved.models[model.name]

@@ -10,7 +10,6 @@ from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, StepResult
 from keelhaul.routing.interface import Task
-from keelhaul.routing.quality_signals import validity
 from keelhaul.routing.statistics.probability import chance
 
 KINDS = ("draft", "polish", "review")
@@ -56,24 +55,33 @@ def separations(pool):
     return [model.reading(forecast).separation for model in pool.router.state.models]
 
 
-@pytest.mark.parametrize("separation,is_read", [(0.0, False), (1.5, True)])
-def test_a_useless_score_is_found_out_with_no_labels(separation, is_read, monkeypatch):
-    monkeypatch.setattr(validity, "LEARNING", 1000)
-    pool = scored_pool(separation)
-    pool.work(150)
-    assert any(task.results[0].attempts > 1 for task in pool.work(10)) == is_read
-    restarted = scored_pool(separation)
-    restarted.router.restore(pool.router.save())
-    assert any(task.results[0].attempts > 1 for task in restarted.work(10)) == is_read
+def test_a_weak_score_is_used_though_all_jobs_are_alike():
+    pool, rng, is_right = ScriptedPool(models(4, 16)), random.Random(1), {}
+
+    def score(attempt):
+        right = rng.random() < 0.7
+        is_right[value := 0.5 + 0.1 * (0.9 * right + rng.gauss(0, 1))] = right
+        return value
+
+    pool.score, pool.length = score, lambda attempt: 20
+    pool.run(60, 60)
+    scores = [task.results[0].quality_score for task in pool.completed[-1000:]]
+    assert sum(is_right[score] for score in scores) > 750
 
 
-@pytest.mark.parametrize(("servers", "is_lost"), [(10, True), (300, False)])
-def test_scores_are_not_judged_while_a_large_pool_fills(servers, is_lost):
-    found = validity.Validity(ScriptedPool(models(servers, 32)).router.state.models)
-    for _ in range(50):
-        found.absorb(validity.Traces(count=1000, in_mean=-30))
-        found.review()
-    assert (found.trace < 0.02) == is_lost
+@pytest.mark.parametrize("seed", range(3))
+def test_a_model_is_not_marked_down_for_scores_that_are_clipped_at_1(seed):
+    pool, rng = ScriptedPool(models(4, 16), seed), random.Random(seed)
+
+    def score(attempt):
+        is_large = attempt.model == "large"
+        shape = (7, 2) if rng.random() < (0.92 if is_large else 0.75) else (4, 3)
+        return min(rng.betavariate(*shape) + 0.07 * is_large, 1.0)
+
+    pool.score, pool.length = score, lambda attempt: 20
+    pool.run(15, 200)
+    small, large = pool.router.state.models
+    assert large.scale.margin > small.scale.margin + 0.5
 
 
 @pytest.mark.parametrize("separation", [0.5, 1.5, 2.8])
@@ -140,80 +148,3 @@ def test_a_tenant_that_reports_only_failures_does_not_condemn_the_models():
     pool.run(5)
     assert task.results[0].model == "large"
     assert task.results[0].routing[0].options[-1].confidence > 0.8
-
-
-def test_a_weak_score_is_read_as_weak_and_a_strong_one_as_strong(monkeypatch):
-    monkeypatch.setattr(validity, "LEARNING", 1000)
-    weak, strong = scored_pool(0.7), scored_pool(2.5)
-    for pool in weak, strong:
-        pool.work(120)
-    assert 0.45 < separations(weak)[-1] < 1.8 < separations(strong)[-1]
-
-
-@pytest.mark.parametrize("seed", [4, 5])
-def test_a_weak_score_is_kept_and_is_trusted_less_than_a_strong_one(seed, monkeypatch):
-    """With as little learning as in the test above, these seeds lose the weak score."""
-    monkeypatch.setattr(validity, "LEARNING", 3000)
-    weak, strong = scored_pool(0.7, seed), scored_pool(2.5, seed)
-    for pool in weak, strong:
-        pool.work(120)
-    assert 0.45 < separations(weak)[-1] <= 2.0 < separations(strong)[-1]
-
-
-def test_a_score_that_starts_to_mean_something_is_found_out(monkeypatch):
-    monkeypatch.setattr(validity, "LEARNING", 1000)
-    useless, useful = scored_pool(0.0), scored_pool(1.5)
-    useless.work(100)
-    assert separations(useless)[-1] < 0.3
-    useful.router.restore(useless.router.save())
-    useful.work(80)
-    assert useful.router.state.models[-1].scale.is_telling
-
-
-def short_to_long_retries(liking):
-    pool, rng = ScriptedPool(models(4, 16)), random.Random(1)
-
-    def tokens(attempt):
-        return random.Random(attempt.task.id).choice((10, 60))
-
-    def score(attempt):
-        evidence = 2.5 * (rng.random() < 0.85) + liking * (tokens(attempt) > 10) + rng.gauss(0, 1)
-        return 0.3 + 0.1 * evidence
-
-    pool.length, pool.score = tokens, score
-    pool.run(100, 40)
-    repeated = {10: [], 60: []}
-    for task in pool.completed[-2000:]:
-        repeated[task.results[0].output_tokens].append(task.results[0].attempts > 1)
-    short, long = (sum(each) / len(each) for each in repeated.values())
-    return short / long
-
-
-def test_a_graders_liking_for_long_outputs_does_not_condemn_the_short_ones(monkeypatch):
-    fair, allowed_for = short_to_long_retries(0.0), short_to_long_retries(1.0)
-    monkeypatch.setattr(validity.Validity, "bias", lambda *_: 0.0)
-    assert allowed_for - fair < 0.5 * (short_to_long_retries(1.0) - fair)
-
-
-def test_time_is_worth_less_where_few_jobs_end_wrong():
-    costs = []
-    for sound in 0.95, 0.8:
-        router = ScriptedPool().router
-        forecast = router.state.predictor.forecast(job())
-        forecast.sound = sound
-        for _ in range(1000):
-            router.state.predictor.note_end(forecast)
-        task = job()
-        router.admit(0.0, task)
-        costs.append(router.policy.time_cost(router.state.backlog.jobs[task]))
-    assert costs[0] < 0.5 * costs[1]
-
-
-def test_what_a_useless_score_taught_is_forgotten(monkeypatch):
-    monkeypatch.setattr(validity, "LEARNING", 1000)
-    pool, gaps = scored_pool(0.0), []
-    for seconds in 15, 100:
-        pool.work(seconds)
-        easy, hard = (pool.router.state.predictor.forecast(job(text)) for text in ("easy", "hard"))
-        gaps.append(abs(easy.ease.mean - hard.ease.mean))
-    assert gaps[1] < 0.3 * gaps[0]

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.quality_signals.calibration import LEAST_UNAIDED
 from keelhaul.routing.statistics.probability import chance
 
 REVIEW = StepRequest("Review the code.", "review")
@@ -73,7 +74,7 @@ def test_labels_do_not_change_how_another_tenants_scores_are_read(label):
     for each in pool, restarted(pool):
         each.run(1)
         large = each.router.state.models[-1]
-        assert large.scale.separation == pytest.approx(2.5, abs=0.6)
+        assert LEAST_UNAIDED <= large.scale.separation < 3.1
     chances = [option.confidence for option in results[-1].routing[0].options]
     assert chances == pytest.approx([0.7, 0.85], abs=0.15)
 

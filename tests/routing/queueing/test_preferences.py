@@ -29,7 +29,13 @@ def test_speed_keeps_a_stronger_model_that_is_hardly_slower():
     assert large_share(95, 100, prefer="speed") > 0.9
 
 
-def test_quality_waits_for_a_model_that_is_too_slow_for_the_default():
-    # One seed's share is from 0.25 to 0.4.
-    assert fmean(large_share(5, 400, seed, deadline_s=300) for seed in range(1, 5)) < 0.4
-    assert large_share(5, 400, deadline_s=300, prefer="quality") > 0.7
+def test_by_default_a_slow_strong_model_is_used_if_the_deadline_allows():
+    assert large_share(10, 400, deadline_s=300) > 0.9
+
+
+def test_quality_risks_lateness_for_a_model_that_is_too_slow_for_the_default():
+    balanced, quality = (
+        fmean(large_share(4, 400, seed, deadline_s=300, prefer=prefer) for seed in (1, 2))
+        for prefer in ("balanced", "quality")
+    )
+    assert quality > balanced + 0.15

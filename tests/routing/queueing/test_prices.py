@@ -27,4 +27,4 @@ def test_a_model_is_kept_emptier_for_steps_that_cannot_wait(taken, waiting):
 
 def test_no_room_is_kept_on_one_model_when_the_whole_pool_is_full():
     assert not price_creeps_up(taken=100, waiting=3, haste=0.05, others_taken=100)
-    assert price_creeps_up(taken=100, waiting=20, haste=0.05, others_taken=100)
+    assert price_creeps_up(taken=100, waiting=30, haste=0.05, others_taken=100)

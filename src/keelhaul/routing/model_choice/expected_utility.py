@@ -11,17 +11,17 @@ from keelhaul.routing.prediction.lengths import Lengths
 from keelhaul.routing.queueing import preferences
 
 # The least that a further request must gain, to pay for the work that it causes in the scheduler.
-LEAST_GAIN = 0.004
+LEAST_GAIN = 0.002
 # Later steps can still switch to the fastest model, so only this part of their extra time counts.
 COMMITMENT = 0.7
 # Mistakes cluster in hard jobs, and most of the rest are mended or avoided when they come. So only
 # this share of the later steps' risk counts, and the earlier steps' only to this power.
-LATER_RISK = 0.65
-EARLIER_RISK = 0.6
+LATER_RISK = 0.7
+EARLIER_RISK = 0.65
 # For the same reason, the risk of each later step falls with their number, by this power.
 CLUSTERING = 0.25
 # Added to the variance of the logarithm of a job's length, for all else that changes its time.
-TIME_VARIANCE = 0.13
+TIME_VARIANCE = 0.05
 NO_TIME_S = 1e-6
 
 

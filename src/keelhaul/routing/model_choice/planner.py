@@ -12,14 +12,11 @@ from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics import probability
 
 MAX_DRAFTS = 5
-LEAST_DOUBT = 0.035
+LEAST_DOUBT = 0.02
 # One more answer hardly ever overturns others that have made an output this likely to be right.
 SETTLED = 0.88
 # An output with no score is looked at again only if what it shows by itself is this bad.
 TELLING_EVIDENCE = 0.6
-# A second output also tells more about the first, which the calculation leaves out. This allows for
-# it.
-SECOND_OPINION = 0.3
 # The option of a second attempt is seldom worth more than this share of the first one's risk.
 MOST_MENDED = 0.55
 # Second attempts are ranked as if about this part of the needless ones were made.
@@ -107,7 +104,6 @@ class Planner(Pacing):
             won, lost = (1 - confidence) * if_wrong, confidence * (1 - if_right)
             separation = choice.model.reading(step.job.forecast).separation
             gain = probability.worth_of_looking(won, lost, separation)
-            gain *= 1 + SECOND_OPINION * min(separation / 2, 1.0) ** 2
             if choice.model is model and step.comparison is not None and step.is_compared:
                 gain *= 1 - repetition(step.comparison, model.position)
             worth = utility.right(confidence + (by_vote if step.is_polled else max(gain, by_vote)))

@@ -15,7 +15,7 @@ from keelhaul.routing.statistics.features import Features
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import bounded
 from keelhaul.routing.statistics.regression import Regression
-from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, OVERALL, Positions, Table
+from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, OVERALL, Table
 
 GUESSED_LOG_TOKENS = math.log(100)
 STEP_RATE = 0.02
@@ -23,6 +23,8 @@ JOB_RATE = 0.005
 LEAST_VARIANCE = 0.02
 MOST_VARIANCE = 3.0
 MOST_RESIDUAL = 6.0
+# A job's length follows its deadline by at most this power.
+MOST_LEEWAY_POWER = 1.6
 
 
 class Variances(msgspec.Struct):
@@ -42,17 +44,27 @@ class Lengths:
         self._jobs = 0
 
     def size(self, features: Features) -> Effect:
-        mean = self.regression.job_mean(features.words)
+        mean = self.regression.job_mean(features.words) + self._by_leeway(features)
         return Effect(mean, self.variances.job, self.variances.model)
+
+    def _by_leeway(self, features: Features) -> float:
+        weights, (common, own) = self.regression.weights, features.by_leeway
+        return bounded(float(weights[common] + weights[own]), MOST_LEEWAY_POWER) * features.leeway
 
     def adopt(self, variances: Variances) -> None:
         """Take another router's, until this one has seen enough jobs of its own."""
         if self._jobs < 1 / JOB_RATE and variances.jobs > self.variances.jobs:
             self.variances = variances
 
-    def conclude(self, words: Positions, size: Effect) -> None:
+    def conclude(self, features: Features, size: Effect) -> None:
         variances = self.variances
-        self.regression.conclude(words, size)
+        if size.own and features.leeway:
+            # The weights may have moved since the job began, so its error is taken afresh.
+            moved = self.size(features).mean - size.prior_mean
+            curvature = max(1 - size.variance / size.prior_variance, 0.0) / size.prior_variance
+            gradient = (size.mean - size.prior_mean) / size.prior_variance - curvature * moved
+            self.regression.learn(features.by_leeway, features.leeway, (gradient, curvature))
+        self.regression.conclude(features.words, size, explained=self._by_leeway(features))
         self._jobs += 1
         variances.jobs += 1
         if size.own:

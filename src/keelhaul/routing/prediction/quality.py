@@ -21,8 +21,8 @@ from keelhaul.routing.statistics.regression import Regression
 from keelhaul.routing.statistics.weight_table import MARGIN_PRIOR, Table
 
 # Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
-WEAKEST_MARGIN = 0.72
-MARGIN_RANGE = 1.0
+WEAKEST_MARGIN = 0.5
+MARGIN_RANGE = 1.3
 MOST_MARGIN = 3.2
 # The part of a step's noise that all models share. Scores cannot tell it from a model's skill.
 SHARED_NOISE = 0.4
@@ -49,7 +49,7 @@ def _bounds(lasting_noise: float, job_spread: float, random_effect_spread: float
 
 # A job's scores are correlated through their noise too, so they overstate how alike its attempts
 # are. These bounds limit what is learned from them.
-USUAL_BOUNDS = _bounds(0.8, 0.6, 0.3)
+USUAL_BOUNDS = _bounds(0.9, 0.6, 0.3)
 REPEATED_BOUNDS = _bounds(0.95, 9.0, 9.0)
 
 
@@ -105,12 +105,6 @@ class Quality:
     def _owned(self, features: Features, index: int, model: ModelState) -> tuple[int, ...]:
         kind = features.steps[index][1]
         return self._reader.owned(features.owner, kind, features.workflow, model.position)
-
-    def predicted_ease(self, forecast: Forecast, index: int, model: ModelState) -> float:
-        """How much easier than the model's usual step other jobs suggest that this one is."""
-        weights, (_, kind, detail) = self.regression.weights, forecast.features.steps[index]
-        by_job = forecast.ease.prior_mean + forecast.topics.get(model.position, 0.0)
-        return float(by_job + weights[kind] + weights[detail])
 
     def noise(self, forecast: Forecast) -> Effect:
         """Of a new step, as far as another attempt would share it."""

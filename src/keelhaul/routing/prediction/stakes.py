@@ -9,7 +9,7 @@ from keelhaul.routing.statistics.weight_table import CORRECTIONS, Table
 
 # Until labels say otherwise: the chances of harm and of repair.
 HARM = 0.78
-REPAIR = 0.04
+REPAIR = 0.1
 # A job's longer steps are taken to carry more of its answer.
 BULK_HARM = 0.3
 LEAST_HARM = 0.05

@@ -1,7 +1,6 @@
 """Decides how each model's scores are read: how often it is wrong, and how well they show it.
 
-There are three sources. The shape of the scores' histogram gives both if it has two modes. The
-traces that `validity` finds say whether the scores mean anything. Verdicts correct both.
+The shape of the scores' histogram gives both if it has two modes, and verdicts correct them.
 
 A verdict is evidence about an output that does not come from its own score or length: other models'
 answers to the same step, or a label on its job. Each correction is the sum of a weight for all
@@ -9,8 +8,6 @@ models and one for the model. A tenant that gives labels has further corrections
 verdicts on its jobs teach only those.
 """
 
-import math
-from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -20,20 +17,15 @@ from keelhaul.routing.statistics.effects import Lesson
 from keelhaul.routing.statistics.features import CACHED
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import Regression
-from keelhaul.routing.statistics.score_scale import Estimate, Reading, Scale
-from keelhaul.routing.statistics.weight_table import CORRECTIONS, MARGINS, Table
+from keelhaul.routing.statistics.score_scale import Reading, Scale
+from keelhaul.routing.statistics.weight_table import CORRECTIONS, Table
 
-# The separation is a power of the trace times a factor, which is greater the wider the histogram's
-# bells are. The power is low because reading a score as too weak costs more than the reverse.
-TRACE_POWER = 0.3
-BY_TRACE = 3.0
-BY_WIDTH = 2.0
-# Scores that grade smoothly show no bells and yet tell much, so a trace alone can give this.
-SMOOTH_SEPARATION = 2.0
+# A histogram with one mode may come from noise, or from a grader that marks quality smoothly and
+# tells much. Reading a score as too weak costs far more than the reverse, so only verdicts can
+# bring a separation below this (journal/back-to-0.3.0.md).
+LEAST_UNAIDED = 1.7
 # A histogram understates the separation by about this factor.
 UNDERSTATEMENT = 1.1
-# Its bells are believed without any trace as the chance that they are real rises past this.
-LEAST_CLARITY = 0.9
 # Scores always count a little, so that the router notices if they start to mean something.
 LEAST_SEPARATION = 0.12
 # A grader that is sure of itself is still wrong at times.
@@ -45,11 +37,6 @@ UNTRUSTED, TRUSTED = 0.3, 1.2
 # Until then, each output draws its model's level back toward its scale's with this precision.
 ANCHORING = 0.2
 LEVEL_RATE = 0.05
-# What useless scores taught is noise. It fades over this many reviews, since jobs in flight go on
-# teaching it, unless verdicts have taught as well: enough to give a correction this precision.
-FADING_REVIEWS = 40
-KEPT_A_REVIEW = 0.9
-MEASURED = 100.0
 # Each correction's size for a weight of 1. They are in a score's deviations, and in log-odds for a
 # unit of overrun. The correction to a scale's error rate is a margin.
 SEPARATION_UNIT = 2.5
@@ -74,24 +61,13 @@ class Calibration:
         table.on_eviction.append(self._positions.cache_clear)
         # By model: the mean learned margin.
         self._levels: dict[int, float] = {}
-        self._fading = 0
 
-    def review(self, models: Sequence[ModelState]) -> None:
-        scales = [scale for model in models for scale in (model.scale, *model.own_scales.values())]
-        separation = max([scale.separation for scale in scales], default=0.0)
-        if separation > TRUSTED:
-            self._fading = FADING_REVIEWS
-        elif self._fading and 0 < separation < UNTRUSTED:
-            self._fading -= 1
-            if self._regression.precisions[self._positions(0).separation[0]] < MEASURED:
-                self._regression.fade(MARGINS, KEPT_A_REVIEW)
-
-    def correct(self, model: ModelState, scale: Scale, trace: float) -> None:
+    def correct(self, model: ModelState, scale: Scale) -> None:
         positions, estimate = self._positions(model.position), scale.estimate
         scale.length_slope = min(LENGTH_UNIT * self._sum(positions.length), 0.0)
         if estimate is None:
             return
-        separation = _unaided_separation(estimate, trace)
+        separation = max(UNDERSTATEMENT * estimate.separation, LEAST_UNAIDED)
         if model.config.quality == "logprobs":
             separation = min(separation, LOGPROBS_SEPARATION)
         separation += SEPARATION_UNIT * self._sum(positions.separation)
@@ -172,15 +148,6 @@ class Calibration:
                 for name in _Positions._fields
             ]
         )
-
-
-def _unaided_separation(estimate: Estimate, trace: float) -> float:
-    by_shape = UNDERSTATEMENT * estimate.separation
-    by_trace = math.pow(trace, TRACE_POWER) * (
-        BY_TRACE + BY_WIDTH * max(estimate.separation - 1, 0)
-    )
-    belief = (estimate.clarity - LEAST_CLARITY) / (1 - LEAST_CLARITY)
-    return max(min(by_trace, max(by_shape, SMOOTH_SEPARATION)), belief * by_shape)
 
 
 def trust(separation: float) -> float:

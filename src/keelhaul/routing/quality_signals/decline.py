@@ -39,7 +39,7 @@ LEAST_IN_PERIOD = 8
 LEAST_FALL = 0.15
 CONFIDENCE = 3.5
 # and if that explains the measures better than anything else does, by this much chi-squared.
-LEAST_LEAD = 4.0
+LEAST_LEAD = 7.0
 # Once its fall is beyond doubt, harder jobs must explain it better by this share to excuse it.
 HANDICAP = 0.05
 # The standard errors that a change in its style counts for.

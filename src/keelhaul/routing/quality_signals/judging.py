@@ -21,8 +21,6 @@ MOST_OVERRUN = 8.0
 MOST_EXCESS = 1.0
 # A score is a surprise if it moves an output's chance of being right by this much.
 SURPRISE = 0.35
-# The part of the variance of a score's noise that is left once the job's favour is taken out.
-OWN_NOISE = 0.85
 
 
 class Judge:
@@ -68,7 +66,7 @@ class Judge:
                 model.scale_of(forecast.tenant).add(score, expected)
         # A later attempt is made only on doubtful steps, so it is no fair sample of its signals.
         rank = model.scale_of(forecast.tenant).rank(score) if best is None else None
-        reading, tokens = model.reading(forecast), draft.completion.output_tokens
+        reading = model.reading(forecast)
         if rank is not None and weight is not None:
             self._note_rank(draft, forecast, rank, weight)
         if score is None or not reading.separation:
@@ -90,7 +88,7 @@ class Judge:
             best.evidence /= by_length
             prior = _chance_beside(best, draft)
         unscored = probability.judged(prior, by_length)
-        bias = self._bias(forecast, model, tokens)
+        bias = self._favour.bias(forecast, model)
         by_score, scored = _read_score(score, bias, reading, forecast, unscored)
         draft.evidence = by_length * by_score
         if weight is None:
@@ -107,21 +105,11 @@ class Judge:
                 slope.learn(length, lesson, limits)
             self._learn(step, forecast, model, in_margin(lesson, prior, draft.prospect))
 
-    def _bias(self, forecast: Forecast, model: ModelState, tokens: int) -> float:
-        by_tenant = self._favour.bias(forecast, model)
-        return self._groups.validity(forecast.tenant).bias(model, tokens) + by_tenant
-
     def _note_rank(self, draft: Draft, forecast: Forecast, rank: float, weight: int) -> None:
-        step, model = draft.run.step, draft.run.choice.model
-        validity = self._groups.validity(forecast.tenant)
-        if weight or not validity.is_settled:
-            predicted = self._quality.predicted_ease(forecast, step.index, model)
-            validity.note(forecast, model, rank, draft.completion.output_tokens, predicted)
+        model = draft.run.choice.model
         self._favour.note(forecast.features.owner, model, rank)
         if weight:
             self._calibration.anchor(model, forecast.tenant, draft.prospect.learned, weight)
-        forecast.rank_sum += rank
-        forecast.ranked += 1
 
     def keep(self, step: Step, draft: Draft) -> None:
         """Add an output to the step's. Of two, the loser lives on only as news of the step."""
@@ -155,7 +143,6 @@ class Judge:
         model: ModelState,
         prospect: Prospect,
         score: float | None,
-        tokens: int,
         overrun: float,
     ) -> tuple[Signals, float]:
         """The signals and the evidence of a recorded output, which teaches nothing this time."""
@@ -167,17 +154,15 @@ class Judge:
         signals, slope = Signals(rank), self._quality.traits.overrun.value
         if not reading.is_telling:
             signals, slope = Signals(rank, length), reading.length_slope
-        by_length, bias = math.exp(slope * length), self._bias(forecast, model, tokens)
+        by_length, bias = math.exp(slope * length), self._favour.bias(forecast, model)
         unscored = probability.judged(prospect.chance, by_length)
         return signals, by_length * _read_score(score, bias, reading, forecast, unscored)[0]
 
     def recall_loser(
-        self, forecast: Forecast, index: int, model: ModelState, score: float | None, tokens: int
+        self, forecast: Forecast, index: int, model: ModelState, score: float | None
     ) -> None:
         prospect = self._quality.prospects(forecast, index, [model])[model]
-        self._lose(
-            forecast, model, prospect, self.recall(forecast, model, prospect, score, tokens, 0.0)[1]
-        )
+        self._lose(forecast, model, prospect, self.recall(forecast, model, prospect, score, 0.0)[1])
 
     def _lose(
         self, forecast: Forecast, model: ModelState, prospect: Prospect, evidence: float
@@ -210,7 +195,7 @@ def _read_score(
 ) -> tuple[float, float]:
     """Its evidence, less `bias` and the favour that the job's scores have, and the chance then."""
     log_odds = math.log(reading.odds(score)) - reading.separation * (forecast.favour + bias)
-    evidence = math.exp(log_odds / OWN_NOISE)
+    evidence = math.exp(log_odds)
     chance = probability.judged(prior, evidence)
     noise = log_odds / reading.separation - reading.separation * (chance - 0.5)
     forecast.favour += noise * forecast.favour_variance / (1 + forecast.favour_variance)

@@ -125,13 +125,11 @@ class Labels:
         if not is_polled:
             for other, decision in drafts:
                 if decision.outcome == "outscored":
-                    self._judge.recall_loser(
-                        forecast, index, other, decision.quality_score, result.output_tokens
-                    )
+                    self._judge.recall_loser(forecast, index, other, decision.quality_score)
         prospect = self._quality.prospects(forecast, index, [model])[model]
         overrun = self._lengths.recall(forecast, index, model, result.output_tokens)
         signals, evidence = self._judge.recall(
-            forecast, model, prospect, result.quality_score, result.output_tokens, overrun
+            forecast, model, prospect, result.quality_score, overrun
         )
         confidence = probability.judged(prospect.chance, evidence)
         if is_polled:

@@ -2,8 +2,8 @@
 
 A score means its rank on its model's scale. Tenants share that scale, since most have too few
 scores for one, and since lower scores usually do mean harder jobs. But scores that hardly overlap
-with the rest would push all those to one end. So such a tenant is set apart: it gets scales and a
-measure of validity of its own, as if it were alone.
+with the rest would push all those to one end. So such a tenant is set apart: it gets scales of
+its own, as if it were alone.
 """
 
 import math
@@ -11,11 +11,9 @@ from collections import defaultdict, deque
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.quality_signals.validity import Evidence, Traces, Validity
 from keelhaul.routing.statistics.score_scale import (
     BINS,
     Floats,
@@ -36,15 +34,9 @@ WINDOW = 2000
 RUN_END = 15
 MOST_APART = 32
 
-
-class GroupNews(msgspec.Struct, array_like=True):
-    scales: dict[str, News]
-    traces: Traces
-
-
-class SavedGroup(msgspec.Struct, array_like=True):
-    scales: dict[str, ScoreHistogram]
-    evidence: Evidence
+# Both are by model.
+GroupNews = dict[str, News]
+SavedGroup = dict[str, ScoreHistogram]
 
 
 class _Score(NamedTuple):
@@ -103,13 +95,9 @@ class ScoreGroups:
 
     def __init__(self, models: Sequence[ModelState]) -> None:
         self._models = models
-        self.common = Validity(models)
         # The tenant that has been idle for longest is first.
-        self.apart: dict[str, Validity] = {}
+        self.apart: dict[str, None] = {}
         self._windows = defaultdict[str, _Window](_Window)
-
-    def validity(self, tenant: str | None) -> Validity:
-        return self.common if tenant is None else self.apart.get(tenant, self.common)
 
     def note(self, tenant: str, model: ModelState, score: float, expected_chance: float) -> None:
         """Call with every score. A sample would have too few of a small tenant's."""
@@ -125,8 +113,6 @@ class ScoreGroups:
 
     def review(self) -> str | None:
         """Returns the tenant that it has set apart, if any."""
-        for validity in self.common, *self.apart.values():
-            validity.review()
         for model in self._models:
             if (tenant := self._windows[model.name].outlier()) is not None:
                 self._set_apart(tenant)
@@ -135,47 +121,40 @@ class ScoreGroups:
 
     def share(self) -> dict[str, GroupNews]:
         news = {tenant: self.news_of(tenant) for tenant in self.apart}
-        return {tenant: each for tenant, each in news.items() if each.scales or each.traces.count}
+        return {tenant: each for tenant, each in news.items() if each}
 
     def news_of(self, tenant: str | None) -> GroupNews:
-        scales = {m.name: news for m in self._models if (news := m.scale_of(tenant).share())}
-        return GroupNews(scales, self.validity(tenant).share())
+        return {m.name: news for m in self._models if (news := m.scale_of(tenant).share())}
 
     def absorb(self, tenant: str | None, news: GroupNews) -> None:
         if tenant is not None:
             self._set_apart(tenant)
-        self.validity(tenant).absorb(news.traces)
         for model in self._models:
-            if model.name in news.scales:
-                model.scale_of(tenant).absorb(news.scales[model.name])
+            if model.name in news:
+                model.scale_of(tenant).absorb(news[model.name])
 
     def save(self) -> dict[str, SavedGroup]:
         return {
-            tenant: SavedGroup(
-                {model.name: model.scale_of(tenant).save() for model in self._models},
-                validity.evidence,
-            )
-            for tenant, validity in self.apart.items()
+            tenant: {model.name: model.scale_of(tenant).save() for model in self._models}
+            for tenant in self.apart
         }
 
     def restore(self, saved: dict[str, SavedGroup]) -> None:
         """Call before the common scales are restored."""
         for tenant, group in saved.items():
             self._set_apart(tenant)
-            self.apart[tenant].evidence = group.evidence
             for model in self._models:
-                if model.name in group.scales:
-                    model.scale_of(tenant).restore(group.scales[model.name])
+                if model.name in group:
+                    model.scale_of(tenant).restore(group[model.name])
 
     def _set_apart(self, tenant: str) -> None:
         """What was learned of the mixed scores is of no use to either side."""
-        validity = self.apart.pop(tenant, None)
-        self.apart[tenant] = validity or Validity(self._models)
-        if validity is not None:
+        if tenant in self.apart:
+            self.apart[tenant] = self.apart.pop(tenant)
             return
+        self.apart[tenant] = None
         if len(self.apart) > MOST_APART:
             del self.apart[next(iter(self.apart))]
-        self.common = Validity(self._models)
         self.regroup()
         own = {name: window.remove(tenant) for name, window in self._windows.items()}
         for model in self._models:

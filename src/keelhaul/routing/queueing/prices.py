@@ -14,7 +14,7 @@ from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.statistics.probability import bounded
 
 # These are prices of one typical step.
-LEAST_PRICE = 0.001
+LEAST_PRICE = 0.003
 FIRST_PRICE = 0.005
 MOST_PRICE = 0.5
 # A width is the backlog that multiplies a price by e. It is this share of the slots, plus a
@@ -31,7 +31,7 @@ WAITING_COST = 2.0
 # As the whole pool fills past this share, the load to settle at rises to this backlog a slot.
 # With no room elsewhere, higher prices would only give up quality that a short queue can save.
 NEARLY_FULL = 0.9
-FULL_BACKLOG = 0.1
+FULL_BACKLOG = 0.2
 # Under a backlog of one width, a price grows by a factor of e in this many steps' time.
 SETTLING_STEPS = 1.7
 # The share of a full server's time for a token that is due to the other requests on it.

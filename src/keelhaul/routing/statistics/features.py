@@ -7,6 +7,7 @@ from zlib import crc32
 import numpy as np
 
 from keelhaul.jobs.request import JobRequest
+from keelhaul.routing.statistics.leeway import Leeways
 from keelhaul.routing.statistics.weight_table import (
     DETAILS,
     GROUPS,
@@ -37,11 +38,15 @@ class Features:
     steps: tuple[tuple[int, int, int], ...]
     # The root of the weights that only this tenant's jobs use, which its labels teach.
     owner: int
+    # How loose its deadline is, and the weights for that: one for all tenants and one for its own.
+    leeway: float
+    by_leeway: tuple[int, int]
 
 
 class FeatureReader:
     def __init__(self, table: Table) -> None:
         self._table = table
+        self._leeways = Leeways()
         self._groups = lru_cache(CACHED)(self._locate_groups)
         self._step = lru_cache(CACHED)(self._locate_step)
         self.pairs = lru_cache(CACHED)(self._locate_pairs)
@@ -66,11 +71,14 @@ class FeatureReader:
             self._step(request.workflow, step.kind, step.instruction[:INSTRUCTION_CHARS])
             for step in request.steps
         ]
-        owner = self._owner(request.tenant)
-        return Features(np.concatenate((positions, groups)), groups[0], tuple(steps), owner)
+        owner, by_leeway = self._owner(request.tenant)
+        positions, leeway = np.concatenate((positions, groups)), self._leeways.read(request)
+        return Features(positions, groups[0], tuple(steps), owner, leeway, by_leeway)
 
-    def _locate_owner(self, tenant: str | None) -> int:
-        return self._table.position(GROUPS, "owner", tenant)
+    def _locate_owner(self, tenant: str | None) -> tuple[int, tuple[int, int]]:
+        position = self._table.position
+        by_leeway = position(KINDS, None, "leeway"), position(GROUPS, "leeway", tenant)
+        return position(GROUPS, "owner", tenant), by_leeway
 
     def _locate_owned_model(self, owner: int, model: int) -> int:
         return self._table.derived(MODELS, "owned", owner, model)

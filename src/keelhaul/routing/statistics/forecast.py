@@ -22,8 +22,6 @@ class Forecast(msgspec.Struct):
     consequences: list[tuple[float, float]]
     # By model: how much better than usual it does on jobs with these words, as a margin.
     topics: dict[int, float]
-    # The chance that one of the pool's jobs ends wrong.
-    usual_risk: float
     tenant: str
     # By model: what its tenant's labels say of jobs with these words. None if it has given none.
     own_topics: dict[int, float] | None = None
@@ -36,9 +34,6 @@ class Forecast(msgspec.Struct):
     # The bias in this job's scores, right or wrong, in standard deviations of a score's noise.
     favour: float = 0.0
     favour_variance: float = 0.09
-    # The ranks of its steps' first scores, as standard normals: their sum, and their number.
-    rank_sum: float = 0.0
-    ranked: int = 0
     # The noise of the current step, once one of its outputs has lost to another.
     noise: Effect | None = None
     # The chance that the steps committed so far leave it on course for a right answer.

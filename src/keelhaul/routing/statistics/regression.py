@@ -16,7 +16,6 @@ from keelhaul.routing.statistics.weight_table import (
     TABLE_SIZE,
     TOPICS,
     Positions,
-    Region,
     Table,
 )
 
@@ -105,15 +104,22 @@ class Regression:
     def has_evidence(self, position: int) -> bool:
         return bool(self.precisions[position] > self._prior[position])
 
-    def conclude(self, positions: Positions, effect: Effect, topics: Topics | None = None) -> None:
+    def conclude(
+        self,
+        positions: Positions,
+        effect: Effect,
+        topics: Topics | None = None,
+        explained: float = 0.0,
+    ) -> None:
         """Credit what a job's steps showed, if anything, to its words and labels.
 
         With `topics`, what each model showed of its own goes to the words' weights for that model.
+        Other weights have `explained` this much of the effect.
         """
         if not effect.own:
             return
         change = effect.mean - effect.prior_mean
-        rows = [(-1, effect.prior_mean, change, effect.variance, effect.prior_variance)]
+        rows = [(-1, effect.prior_mean - explained, change, effect.variance, effect.prior_variance)]
         for model, (mean, variance) in zip(effect.own, effect.own_parts(), strict=True):
             if topics and model in topics:
                 rows.append((model, topics[model], mean, variance, effect.own_variance))
@@ -192,13 +198,6 @@ class Regression:
 
     def restore(self, saved: SavedRegression) -> None:
         self._add(*self._unpack(saved.evidence))
-
-    def fade(self, regions: Sequence[Region], kept: float) -> None:
-        """Draw weights toward 0, but leave them as hard to move as they were."""
-        for region in regions:
-            part = slice(region.start, region.start + region.size)
-            self._means[part] *= kept
-            self._sparse_means[part] *= kept
 
     def forget(self, positions: Positions) -> None:
         self.precisions[positions] = self._prior[positions]

@@ -30,8 +30,9 @@ TRUSTED_SCORES = 500
 # It counts for less the further it is from every candidate, beyond what chance would explain.
 MISFIT = 8.0
 CHANCE_MISFIT = 0.65
-# Two modes of a histogram can be told from one if they are this far apart.
-CLEAR_SEPARATION = 1.4
+# Scales differ in shape for many reasons. So a histogram moves one model against the others only
+# as the separation rises from the first of these to the second, where its two modes are plain.
+UNCLEAR_SEPARATION, CLEAR_SEPARATION = 1.8, 2.8
 # Scores that tell less than this are no reason for a second attempt.
 TELLING_SEPARATION = 0.45
 # A scale is read anew when its margin and separation have moved by this much.
@@ -119,8 +120,6 @@ class Estimate(NamedTuple):
 
     margin: float
     separation: float
-    # The chance that it has two modes, one of right outputs and one of wrong.
-    clarity: float
 
 
 class Reading:
@@ -220,6 +219,8 @@ class Scale(Reading):
         # `np.unique` would import `numpy.ma` here, and hold the loop for that long.
         cuts = np.array(sorted(set(np.searchsorted(shares, _CUTS).tolist())))
         cuts = cuts[cuts < len(used) - 1]
+        # Scores that were clipped to 0 or 1 would pass for a far mode of squashed ones.
+        cuts = cuts[(used[cuts] > 0) & (used[cuts + 1] < BINS - 1)]
         if len(cuts) < 3:
             return
         below = shares[cuts]
@@ -294,22 +295,29 @@ def calibrate(scales: Sequence[Scale]) -> None:
     common = _bell(_LEVELS, LEVEL_SPREAD)[:, None]
     common = common * _bell(log_separations - math.log(USUAL_SEPARATION), SEPARATION_SPREAD)
     common = common * np.tile(_CREDITS, 2)[:, None, None]
-    best_mean, parts = 0.0, []
+    best_mean, parts, priors = 0.0, [], []
     for scale in scales:
         mean = float(scale.counts @ _CENTRES) / scale.total
         best_mean = max(best_mean, mean)
         scale.expected_margin = probit(scale.expected_right / scale.total)
         expected = scale.expected_margin - 10 * max(best_mean - mean - SCALE_TOLERANCE, 0.0)
-        near_margin = _bell(_LEVELS[:, None] + max(expected, -1.4) - _MARGINS, OWN_MARGIN_SPREAD)
+        priors.append(expected := max(expected, -1.4))
+        near_margin = _bell(_LEVELS[:, None] + expected - _MARGINS, OWN_MARGIN_SPREAD)
         near_margin += MISPLACED
         near_margin /= near_margin.sum(axis=1, keepdims=True)
         support = near_margin @ scale._fit @ near_separation
         common = common * support
         common /= common.max()
         parts.append((near_margin, support))
+    margins, separations = [], []
     for scale, (near_margin, support) in zip(scales, parts, strict=True):
         belief = (scale._fit * (near_margin.T @ (common / support) @ near_separation.T)).sum(axis=0)
         belief /= belief.sum()
-        margin, by_separation = float(belief.sum(axis=1) @ _MARGINS), belief.sum(axis=0)
-        clarity = float(by_separation[_SEPARATIONS > CLEAR_SEPARATION].sum())
-        scale.estimate = Estimate(margin, math.exp(by_separation @ log_separations), clarity)
+        margins.append(belief.sum(axis=1) @ _MARGINS)
+        separations.append(math.exp(belief.sum(axis=0) @ log_separations))
+    totals, shifts = [scale.total for scale in scales], np.subtract(margins, priors)
+    level = np.average(shifts, weights=totals)
+    span = UNCLEAR_SEPARATION, CLEAR_SEPARATION
+    clarity = np.interp(np.average(separations, weights=totals), span, (0.0, 1.0))
+    for scale, prior, shift, separation in zip(scales, priors, shifts, separations, strict=True):
+        scale.estimate = Estimate(float(prior + level + clarity * (shift - level)), separation)
