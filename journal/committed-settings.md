@@ -57,4 +57,6 @@ That is the price of the 5 s promise. Clusters without keys keep the same rule, 
   A process turns to the other nodes after 1.5 s.
 - *It is enough to remember removed tokens.* An independent tester (a model) demoted an operator's key, and then started a node with a file from before that, which its folder had never read.
   The key was an operator's again. Each pair of a token and a tenant that was replaced is now remembered.
+- *A 503 is a 503.* A chat rides out most refusals for 5 s, but not one that says that its node is too far behind. The lease's own refusal hid that cause, so a chat at a node with a 7 s lag
+  ended 11 s after its job, against the promised 10. The refusal now carries the replica's cause.
 - *Only the stored settings hold a URL's query.* It was also the server's name in slots, reports and the table of ids. Servers are now named without it, and the query is added where a request is built.

@@ -22,7 +22,7 @@ from keelhaul.jobs.problem import Problem, conflict, in_doubt, invalid, unavaila
 from keelhaul.jobs.records import Document
 from keelhaul.peers.requests import Amend, ReadDocuments, Request
 from keelhaul.settings.changes import applied
-from keelhaul.settings.copy import Copy, News, known
+from keelhaul.settings.copy import Copy, News, Refusal, known
 from keelhaul.settings.keys import Keyring, hashed_keys
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, unpack_settings
 from keelhaul.settings.secrets import as_config, in_force, normalized
@@ -70,7 +70,7 @@ class ClusterSettings:
         self._nonce: int | None = None
         self._cluster = b""
         self._sources: Sources | None = None
-        self._refusal = ""
+        self._refusal: Refusal | None = None
         self._stale_since: float | None = time.monotonic()
         self._heard = asyncio.Event()
         self.take_file(file)
@@ -114,7 +114,7 @@ class ClusterSettings:
         if self._sources is None:
             return self.starting()
         if not self.is_in_touch:
-            return self._refusal or _UNCONFIRMED
+            return self._refusal[0] if self._refusal else _UNCONFIRMED
         if self.committed is None:
             return self.pending or "The cluster has yet to commit its settings."
         if not self._are_keys_committed:
@@ -128,7 +128,7 @@ class ClusterSettings:
                 while self._sources and not (self.is_current or self._refusal):
                     await self._heard.wait()
         if not self.is_current:
-            raise unavailable(self.trouble())
+            raise unavailable(self.trouble(), self._refusal[1] if self._refusal else None)
 
     async def seek_majority(self) -> None:
         """Returns once the settings are current, or no majority has been in reach for a while."""
@@ -230,12 +230,12 @@ class ClusterSettings:
             self._take(news := await ask(ReadDocuments(known(held))), held, asked_at)
             refusal = news.refusal
         except Problem:
-            refusal = self.starting()
+            refusal = self.starting(), None
         if is_usual:
             self._note_refusal(refusal)
 
-    def _note_refusal(self, refusal: str) -> None:
-        refusal = "" if self._copy.is_current(time.monotonic()) else refusal
+    def _note_refusal(self, refusal: Refusal | None) -> None:
+        refusal = None if self._copy.is_current(time.monotonic()) else refusal
         if refusal != self._refusal:
             self._refusal = refusal
             self._wake()

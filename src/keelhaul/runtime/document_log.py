@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.consensus.replica import Replica
+from keelhaul.gateway.condition import Condition
 from keelhaul.gateway.leader_calls import RETRY_S, in_time
 from keelhaul.jobs.problem import outcome_unknown, unavailable
 from keelhaul.jobs.records import Document
@@ -27,14 +28,14 @@ class DocumentLog:
         replica: Replica,
         peers: PartitionPeers,
         *,
-        unusable: Callable[[], str | None],
+        condition: Condition,
         confirm: Callable[[int], Awaitable[None]],
         pump: Callable[[], None],
     ) -> None:
         """`confirm` returns once this replica of a shard is current."""
         self._replica = replica
         self._peers = peers
-        self._unusable = unusable
+        self._condition = condition
         self._confirm = confirm
         self._pump = pump
         # The log then holds no two proposals for one revision.
@@ -42,8 +43,8 @@ class DocumentLog:
 
     def news(self, known: dict[str, int]) -> News:
         """Every heartbeat of the leader renews `current_at`, so this costs no message."""
-        shard, refusal = self._replica.shards[0], self._unusable() or ""
-        is_sure = self._replica.up and not refusal
+        shard, refusal = self._replica.shards[0], self._condition.unreadable()
+        is_sure = self._replica.up and not self._condition.unusable()
         age_s = max(time.monotonic() - shard.current_at, 0.0) if is_sure else math.inf
         return News.of(shard.ledger.documents, known, age_s, refusal)
 

@@ -7,10 +7,13 @@ import math
 
 import msgspec
 
+from keelhaul.jobs.problem import Lag
 from keelhaul.jobs.records import Document
 
 # A key's removal holds everywhere after 5 s. The rest is for a request that has just been let in.
 LEASE_S = 4.5
+# The arguments of `unavailable`.
+Refusal = tuple[str, Lag | None]
 
 
 class News(msgspec.Struct, frozen=True, array_like=True):
@@ -18,12 +21,16 @@ class News(msgspec.Struct, frozen=True, array_like=True):
     documents: dict[str, Document | None]
     # They hold all that was committed more than this long ago. Infinite if the node cannot tell.
     age_s: float
-    # Why the node refuses every request, if it does.
-    refusal: str = ""
+    # Why the node refuses reads, if it does.
+    refusal: Refusal | None = None
 
     @classmethod
     def of(
-        cls, documents: dict[str, Document], known: dict[str, int], age_s: float, refusal: str = ""
+        cls,
+        documents: dict[str, Document],
+        known: dict[str, int],
+        age_s: float,
+        refusal: Refusal | None = None,
     ) -> "News":
         """`known` has the nonce of each document that the asker has."""
         told = {name: None if known.get(name) == d.nonce else d for name, d in documents.items()}
