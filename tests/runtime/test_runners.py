@@ -9,6 +9,8 @@ import pytest
 from support.certificates import self_signed
 from support.held_server import held_cluster
 from support.local_cluster import eventually, running_cluster
+from support.machines import machines_in
+from support.waiting import within
 
 from keelhaul.client import Client
 from keelhaul.config.schema import Cluster, Model, Tls
@@ -92,3 +94,11 @@ def test_a_runners_addresses_follow_the_rules_for_a_nodes(tmp_path, api, peer, c
     command = [*KEELHAUL, "runner", "--config", config, "--api", api, "--peer", peer]
     ended = subprocess.run(command, capture_output=True, text=True, timeout=30, check=False)
     assert ended.returncode == 1 and cause in ended.stderr
+
+
+def test_a_runner_that_is_ready_stays_so_while_its_other_workers_start(tmp_path):
+    with machines_in(tmp_path, 1, cluster=Cluster(workers=4, partitions=1)) as m:
+        # A runner listens for a while for a node of its file that it has not heard.
+        m.start_runner("runner", file=m.file(["n1", "absent"], "more"))
+        m.wait_ready("runner")
+        assert not within(6, lambda: m.call("runner", "/v1/jobs")[0] != 200)

@@ -34,7 +34,7 @@ _POLLS_S = 22.0
 async def start_api(
     service: Service, address: str, *, reuse_port: bool, tls: ssl.SSLContext | None
 ) -> "ApiServer":
-    server = ApiServer(service, _connection_limit())
+    server = ApiServer(service)
     await server.listen(address, reuse_port=reuse_port, tls=tls)
     return server
 
@@ -48,12 +48,14 @@ def _connection_limit() -> int:
 
 
 class ApiServer:
-    def __init__(self, service: Service, most_connections: int) -> None:
+    def __init__(self, service: Service) -> None:
         self._service = service
-        self.shared = Shared(service, Capacity(most_connections))
+        self.shared = Shared(service, Capacity(_connection_limit()))
         self._dispatcher = RequestDispatcher(self.shared)
         # Handlers are not cancelled when a client leaves: a submission must run to its end.
         self._server = web.Server(self._dispatcher.handle, handler_cancellation=False)
+        self._listener = Listener([], self._connect, None, 0)
+        self._key_watch = asyncio.create_task(self._watch_keys())
 
     async def listen(self, address: str, *, reuse_port: bool, tls: ssl.SSLContext | None) -> None:
         host, port = split_address(address)
@@ -64,7 +66,6 @@ class ApiServer:
                 listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, unread_ms)
         most_connections = self.shared.capacity.connections.limit
         self._listener = Listener(sockets, self._connect, tls, most_connections)
-        self._key_watch = asyncio.create_task(self._watch_keys())
 
     async def drain(self, timeout_s: float) -> None:
         """Fail /readyz, take no new waits, streams or chats, and let those under way finish.

@@ -16,7 +16,7 @@ from typing import TypeVar
 import uvloop
 from msgspec.structs import replace
 
-from keelhaul.api.server import ApiServer, start_api
+from keelhaul.api.server import ApiServer
 from keelhaul.config.discovery import Discovery
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
@@ -49,6 +49,7 @@ _log = logging.getLogger(__name__)
 
 _DISCOVER_S = 2.0
 _WATCH_S = 1.0
+_READY_POLL_S = 0.1
 # A reload waits this long for its commit, before the next may begin.
 _COMMIT_S = 2.0
 _T = TypeVar("_T")
@@ -184,12 +185,15 @@ class Process(ABC):
             follow_parent(self.stop)
         watch = None if self._profile.worker else await _on_thread(partial(FileWatch, self._file))
         await self._reload()
-        tls = api_context(lambda: service.config)
-        api = await start_api(service, self._own.api, reuse_port=True, tls=tls)
+        api, tls = ApiServer(service), api_context(lambda: service.config)
+        listen = partial(api.listen, self._own.api, reuse_port=True, tls=tls)
+        if not (is_late := self._profile.is_runner and self._profile.worker > 0):
+            await listen()
         try:
             async with asyncio.TaskGroup() as tasks:
                 loops = [self._start_working(tasks), self._reload_on_signal(), self._discover()]
                 loops += [self._watch_file(watch)] if watch else []
+                loops += [self._listen_once_ready(listen)] if is_late else []
                 collecting = collect_garbage(
                     partial(self._items_in_hand, api), partial(self._bytes_in_hand, api)
                 )
@@ -200,6 +204,13 @@ class Process(ABC):
                     task.cancel()
         except* (OSError, CannotStart) as errors:
             raise CannotStart(str(_first(errors))) from errors
+
+    async def _listen_once_ready(self, listen: Callable[[], Awaitable[None]]) -> None:
+        """A runner's first worker says that it is ready without asking the others."""
+        while (await self.service.health()).unready is not None:
+            await asyncio.sleep(_READY_POLL_S)
+        if not self._stop.is_set():
+            await listen()
 
     def _items_in_hand(self, api: ApiServer) -> int:
         executors = self.service.worker.executors.values() if self.service.worker else ()
