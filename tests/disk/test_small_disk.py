@@ -270,5 +270,10 @@ def test_a_full_follower_serves_no_deleted_job_that_its_log_still_holds(tmp_path
         assert machines.call("n2", f"/v1/jobs/{job}", method="DELETE")[0] == 204
         assert not within(6, lambda: machines.call("n1", f"/v1/jobs/{job}")[0] == 200)
         assert any("n1" in warning for warning in machines.warnings("n2"))
-        (disk / "other").unlink()
-        assert within(150, lambda: not is_in_log())
+        assert is_in_log()
+        machines.kill("n1")
+        for name in "data", "other":
+            remove(disk / name)
+        start()
+        machines.wait_ready("n1")
+        assert machines.call("n1", f"/v1/jobs/{job}")[0] == 404

@@ -226,7 +226,7 @@ def test_it_takes_folders_from_before_and_after_a_change_of_nodes_and_works_twic
         jobs |= m.completed("n1", 4, "last")
         m.kill("n1")
         refused = try_to_recover(m, "n1", "n3")
-        assert refused.returncode == 1 and "belongs to cluster" in refused.stderr
+        assert refused.returncode == 1 and "recovered already" in refused.stderr
         recover(m, "n1")
         assert {key: m.submit("n1", key, key) for key in jobs} == {
             key: job["id"] for key, job in jobs.items()

@@ -25,8 +25,8 @@ _JOBS_SHOWN = 10
     "sources",
     multiple=True,
     type=_FOLDER,
-    help="Another such folder of the same cluster, or a backup. It is only read. Give all that "
-    "there are.",
+    help="Another such folder of the same cluster, or a backup. Its jobs stay as they are. "
+    "Give all that there are.",
 )
 @click.option(
     "--force",
@@ -39,7 +39,7 @@ def command(data: Path, sources: tuple[Path, ...], force: bool) -> None:
     It takes the newest log and every ended job that the given folders hold. Jobs keep their ids and
     keys. It may be interrupted and repeated.
     """
-    with all_or_nothing("The folder has not been recovered."), ExitStack() as held:
+    with all_or_nothing("This run did not finish."), ExitStack() as held:
         # Before the lock, which would leave a file in a folder that is not a node's.
         read_survivor(data)
         had_lock = (data / LOCK_NAME).exists()

@@ -58,6 +58,11 @@ def held_still(others: Sequence[Survivor]) -> Iterator[None]:
 
 
 def require_same_cluster(own: Survivor, other: Survivor) -> None:
+    if other.layout.id in own.layout.former_ids:
+        raise WrongFolder(
+            f"{own.folder} has been recovered already, as cluster {own.layout.id.hex()}, and can "
+            f"take in nothing from before that, such as {other.folder}"
+        )
     if other.layout.id != own.layout.id:
         raise WrongFolder(
             f"{other.folder} belongs to cluster {other.layout.id.hex()}, and {own.folder} to "
