@@ -103,8 +103,10 @@ def test_it_takes_the_newest_log_and_fills_the_archive_from_every_folder(tmp_pat
         m.wait_ready("n2", "n3")
         late = m.completed("n2", 3, "late")
         assert m.call("n2", f"/v1/jobs/{doomed['id']}", method="DELETE")[0] == 204
-        place_of(m, "n3", late["late-2"]["id"])
         compact_logs(m, ["n2", "n3"])
+        # n3 must have archived all that n2's log has let go of.
+        late |= m.completed("n2", 1, "last")
+        place_of(m, "n3", late["last-0"]["id"])
         unfinished = m.submit("n2", open=True)
         assert m.call("n2", f"/v1/jobs/{unfinished}")[0] == 200
         m.kill("n2", "n3")
