@@ -22,6 +22,7 @@ from keelhaul_chaos.clients.recording import Recording
 from keelhaul_chaos.faults.schedule import DRAWS, possible
 from keelhaul_chaos.run import run
 from keelhaul_chaos.scenarios import SCENARIOS
+from keelhaul_chaos.stories.command import stories
 
 _POSITIVE = click.FloatRange(0, 1e6, min_open=True)
 _FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -133,6 +134,9 @@ def check(folders: tuple[Path, ...], name: str, as_json: bool) -> None:
     except ValueError as error:
         raise click.ClickException(str(error)) from None
     _conclude(verdict, as_json)
+
+
+command.add_command(stories)
 
 
 def _new_folder(path: Path) -> Path:

@@ -54,16 +54,21 @@ class Bookmark(NamedTuple):
     created_at: float | None = None
 
 
+def new_session(patience_s: float | None) -> aiohttp.ClientSession:
+    session = aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=2),
+        timeout=aiohttp.ClientTimeout(patience_s),
+    )
+    # aiohttp would resend a GET or a DELETE unrecorded, and has no public way to stop that.
+    session._retry_connection = False
+    return session
+
+
 class Caller:
     def __init__(self, urls: dict[str, str], writer: Writer) -> None:
         self._urls = urls
         self._writer = writer
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=2),
-            timeout=aiohttp.ClientTimeout(_PATIENCE_S),
-        )
-        # aiohttp would resend a GET or a DELETE unrecorded, and has no public way to stop that.
-        self._session._retry_connection = False
+        self._session = new_session(_PATIENCE_S)
 
     async def close(self) -> None:
         await self._session.close()

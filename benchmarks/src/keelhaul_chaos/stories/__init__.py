@@ -1,0 +1,1 @@
+"""Clients that use every feature, beside mock servers whose whole text is recorded."""

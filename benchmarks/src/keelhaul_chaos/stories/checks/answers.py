@@ -1,0 +1,111 @@
+"""Whether calls are answered, in time, in the documented form, and refused only for cause."""
+
+from collections.abc import Iterator
+
+from keelhaul_chaos.checks.timing import ANSWER_S
+from keelhaul_chaos.stories.checks.history import History
+from keelhaul_chaos.stories.checks.registry import covers
+from keelhaul_chaos.stories.record import Call
+
+NO_ANSWER_DUE = ("unsent", "hung_up", "void")
+CODES = {
+    403: {"forbidden"}, 404: {"not_found"}, 409: {"not_ended", "conflict"}, 422: {"key_reused"},
+    429: {"busy"}, 503: {"busy", "unavailable"}, 504: {"outcome_unknown"}, 412: {"key_ended"},
+    428: {"bound_required"},
+}  # fmt: skip
+
+
+@covers("P21 P23")
+def answered_in_time(h: History) -> Iterator[str]:
+    for call in h.record.calls:
+        if call.fate in NO_ANSWER_DUE or h.timeline.frozen(call.at, call.start, call.end):
+            continue
+        # A chat is silent until its job ends, but a stream must at least open.
+        answered = call.reply.get("opened", call.end)
+        late_s = answered - call.start - call.sent.get("wait", 0) - ANSWER_S
+        silent_chat = call.op == "chat" and not call.sent["stream"] and not call.did_nothing
+        if late_s > h.timeline.recorder_stall_s(call.start, answered) and not silent_chat:
+            yield f"{call} with {call.sent.get('wait', 0)} s of wait was {late_s:.1f} s late"
+        if call.fate == "broken" and not h.timeline.killed(call.at, call.start, call.end):
+            life = h.timeline.life(call.at, call.start)
+            # A request that is sent just as a stopping node closes its connections cannot be saved.
+            open_s = call.end - call.start - h.timeline.recorder_stall_s(call.start, call.end)
+            raced = life.signalled < call.end and open_s < 1
+            if not raced:
+                yield f"{call} lost its connection, though its node was not killed"
+
+
+def names_unknown(h: History, call: Call) -> bool:
+    """Whether its body names a workflow or a model that a file lacks just now."""
+    job = h.record.submissions[call.sent["mark"]].job if call.op == "submit" else call.sent
+    bounds = [step.get(end) for step in job.get("steps", []) for end in ("min_model", "max_model")]
+    named = {"drop_workflow": job.get("workflow") == "passing", "file_models": "large" in bounds}
+    return any(named[kind] and h.timeline.under(kind, call.start - 5, call.end) for kind in named)
+
+
+@covers("P22")
+def errors_are_documented(h: History) -> Iterator[str]:
+    for call in h.record.calls:
+        if call.status < 300 or call.op == "ready" or (call.op, call.status) == ("guest", 401):
+            continue
+        failed_chat = call.op == "chat" and call.job and call.status in (400, 502)
+        unknown = (call.status, call.code) == (422, "invalid_request") and names_unknown(h, call)
+        if not (failed_chat or unknown) and call.code not in CODES.get(call.status, ()):
+            yield f"{call} is not an answer to a valid request: {call.reply}"
+        if not call.headers.get("content-type", "").startswith("application/problem+json"):
+            yield f"{call} is not problem+json"
+        if call.code == "busy" and "retry-after" not in call.headers:
+            yield f"{call} has no Retry-After"
+
+
+@covers("P24 P58 P61")
+def majority_serves(h: History) -> Iterator[str]:
+    for call in h.record.calls:
+        failed = call.code in ("unavailable", "outcome_unknown") or call.fate == "unsent"
+        failed = failed or (call.op == "ready" and call.status == 503)
+        if failed and h.timeline.settled(call.at, call.start, call.end):
+            yield f"{call} was refused by a connected majority: {call.reply}"
+
+
+@covers("P25 P49")
+def busy_has_cause(h: History) -> Iterator[str]:
+    """Outside the overload plan the normal jobs need under half of the slots."""
+    for call in h.record.calls:
+        if call.code != "busy":
+            continue
+        # The documents allow refusals for lack of CPU, which only the reply's words tell apart.
+        blames_cpu = call.reply["detail"].startswith("The scheduler has")
+        if blames_cpu and any(call.start - 30 < time < call.end + 1 for time in h.record.crowded):
+            continue
+        blames_disk = any(word in call.reply["detail"] for word in ("disk", "log", "archive"))
+        if blames_disk and h.timeline.under("full_disk", call.start - 10, call.end):
+            continue
+        job = h.record.submissions[call.sent.get("mark") or h.job(call.job or "").mark].job
+        roomy = not h.plan.overload and h.timeline.servers_well(call.start - 10, call.end)
+        if job.get("priority") == "background" or (roomy and h.timeline.calm(call.start, call.end)):
+            yield f"{call} for a {job.get('priority', 'normal')} job had no cause: {call.reply}"
+
+
+@covers("P24 P25 P64")
+def minority_is_no_cause(h: History) -> Iterator[str]:
+    """A sound majority with idle servers takes jobs, however slow or full the other nodes are."""
+    for fault in (f for f in h.timeline.faults if f.lost and not h.plan.overload):
+        calls = [
+            call
+            for call in h.calls["submit"]
+            if fault.start < call.start < fault.eased and call.fate != "void"
+            if h.timeline.settled(call.at, call.start, call.end)
+            if h.timeline.servers_well(call.start - 10, call.end)
+        ]
+        refused = [call for call in calls if call.code == "busy"]
+        for_cpu = all(call.reply["detail"].startswith("The scheduler has") for call in refused)
+        if len(refused) > (3 + 0.05 * len(calls) if for_cpu else 0):
+            share = f"{len(refused)} of {len(calls)} jobs"
+            yield f"{share} were refused beside {fault}, such as {refused[0]}: {refused[0].reply}"
+
+
+@covers("P33")
+def nothing_leaks(h: History) -> Iterator[str]:
+    for call in h.record.calls:
+        if call.leaks:
+            yield f"{call} showed {call.leaks} to {call.tenant}"

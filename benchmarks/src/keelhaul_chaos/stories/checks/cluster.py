@@ -1,0 +1,181 @@
+"""Processes, membership, reservations and the use of the servers."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from urllib.parse import urlsplit
+
+from keelhaul_chaos.checks.pool import RELEASE_S
+from keelhaul_chaos.checks.timing import EXIT_S
+from keelhaul_chaos.stories.checks.history import History
+from keelhaul_chaos.stories.checks.registry import covers
+from keelhaul_chaos.stories.record import NEVER, Life
+
+LONGEST_STEP_S = 19
+
+
+def _waited_to_be_added(h: History, life: Life) -> bool:
+    """A node that was emptied as it was removed cannot know that, and waits like a new one."""
+    emptied = any(
+        f.kind == "empty_disk" and life.machine in f.targets and abs(f.end - life.start) < 1
+        for f in h.record.faults
+    )
+    return emptied and life.signal == "removed" and life.ready == NEVER and life.exit_code == -9
+
+
+@covers("P54 P55 P61 P69")
+def exits(h: History) -> Iterator[str]:
+    for life in h.record.lives:
+        took_s, who = life.end - life.signalled, f"{life.machine}, started at {life.start:.2f},"
+        if not life.signal:
+            yield f"{who} exited by itself with {life.exit_code} at {life.end:.2f}"
+        elif life.killed == NEVER and life.exit_code != 0 and not _waited_to_be_added(h, life):
+            yield f"{who} exited with {life.exit_code}, {took_s:.1f} s after `{life.signal}`"
+        elif life.signal == "term" and took_s > EXIT_S:
+            yield f"{who} took {took_s:.1f} s to obey SIGTERM"
+        if life.leftovers:
+            yield f"{who} left {life.leftovers} processes behind"
+
+
+@covers("P57 P65 P67 P69")
+def nodes_recover(h: History) -> Iterator[str]:
+    for machine in h.record.not_ready:
+        yield f"{machine} had not become ready in 60 s"
+    yield from h.record.failed_commands
+
+
+@covers("P64")
+def saved_before_202(h: History) -> Iterator[str]:
+    """No job is saved quickly while every disk is slow. This also proves that the delay works."""
+    for fault in h.timeline.faults:
+        if fault.kind == "slow_disk" and len(fault.targets) == h.plan.nodes:
+            for call in h.calls["submit"]:
+                during = fault.start + 1 < call.start and call.end < fault.eased
+                if during and call.status == 202 and call.end - call.start < 0.15:
+                    yield f"{call} was not saved by a sync that the checker could delay"
+
+
+@covers("P61")
+def reconfigurations(h: History) -> Iterator[str]:
+    for change in h.record.changes:
+        if change.exit_codes[-1:] != [0]:
+            yield f"the change to {change.new} exited with {change.exit_codes}: {change.output}"
+        for call in h.calls["cluster"]:
+            named = set(call.reply.get("states", change.new))
+            current = h.timeline.memberships(call.start) == h.timeline.memberships(call.end)
+            current = current and h.timeline.memberships(call.start) == [change.new]
+            if (
+                current
+                and named != set(change.new)
+                and h.timeline.settled(call.at, call.start, call.end)
+            ):
+                yield f"{call} lists {sorted(named)} after the change to {change.new}"
+
+
+@covers("P34 P54")
+def logs(h: History) -> Iterator[str]:
+    for line in h.record.log_lines:
+        yield f"a log has a traceback, a prompt, an output or a secret: {line[:1500]}"
+
+
+@covers("P27")
+def reservations(h: History) -> Iterator[str]:
+    spans = defaultdict(list)
+    for request in h.record.requests:
+        spans[request.server].append((request.start, request.last_sent))
+    for call in (call for call in h.calls["pool"] if call.ok):
+        for server in (each for each in call.reply["servers"] if each["reserved_tokens"]):
+            host, since = urlsplit(server["url"]).hostname, call.start - RELEASE_S
+            dead = any(
+                host in f.targets and f.start < since and call.end < f.eased
+                for f in h.timeline.server_faults
+                if f.kind != "servers_swap"
+            )
+            if dead or not any(
+                start < call.end + 1 and since < last for start, last in spans[host]
+            ):
+                state = "dead" if dead else "silent"
+                yield f"{call} reserves tokens on a server {state} for 5 s: {server}"
+
+
+@covers("P28 P30 P57")
+def cluster_views(h: History) -> Iterator[str]:
+    timeline = h.timeline
+    for call in h.calls["pool"] + h.calls["cluster"] + h.calls["ready"]:
+        if not call.ok:
+            continue
+        lasting = [f for f in timeline.faults if f.start + 5 < call.start and call.end < f.eased]
+        if call.op != "cluster" and any(
+            f.kind.startswith("isolate") and call.at in f.targets for f in lasting
+        ):
+            yield f"{call} succeeded at a machine that had been cut off for 5 s"
+        if call.op == "ready" or not timeline.sound(call.at, call.start, call.end):
+            continue
+        for node in {node for f in lasting for node in f.lost}:
+            life = timeline.life(node, call.end)
+            dead = life.end < call.start - 5
+            unheard = any(f.kind in ("isolate", "pause") and node in f.lost for f in lasting)
+            if not (dead or unheard) or any(node not in m for m in timeline.memberships(call.end)):
+                continue
+            if call.op == "pool" and node not in call.reply["missing_nodes"]:
+                yield f"{call} does not miss {node}, which had been lost for 5 s"
+            if call.op == "cluster" and call.reply["states"].get(node) != "down":
+                yield f"{call} does not show {node} as down, which had been lost for 5 s"
+        for node in call.reply.get("missing_nodes", []):
+            if timeline.settled(node, call.start, call.end):
+                yield f"{call} misses the sound node {node}"
+        for node, state in call.reply.get("states", {}).items():
+            if state != "up" and timeline.settled(node, call.start, call.end):
+                yield f"{call} shows the sound node {node} as {state}"
+
+
+@covers("P29")
+def slots(h: History) -> Iterator[str]:
+    """A closed request may take a moment to be seen as closed, so each is shortened a little."""
+    edges = [
+        edge
+        for r in h.record.requests
+        if r.end - r.start > 0.5
+        for edge in ((r.start, 1, r.server), (r.end - 0.5, -1, r.server))
+    ]
+    running: Counter[str] = Counter()
+    reloads = [f for f in h.record.faults if f.kind == "reload"]
+    for time, change, server in sorted(edges):
+        running[server] += change
+        if change > 0 and running[server] > h.plan.slots:
+            since = time - LONGEST_STEP_S
+            reloading = any(f.start < time and since < f.end for f in reloads)
+            if h.timeline.gentle(since, time) and not reloading:
+                yield f"{server} had {running[server]} requests at {time:.2f}"
+
+
+@covers("P56 P58")
+def steps_run_on(h: History) -> Iterator[str]:
+    for job in h.jobs if h.plan.lean else []:
+        alone = len(h.jobs_of[job.mark]) == 1 and job.erasable_from > h.sends[job.mark][-1].end
+        if job.body.get("priority") == "background" or not alone:
+            continue
+        for step, count in Counter(request.step for request in h.requests[job.mark]).items():
+            runs = [request for request in h.requests[job.mark] if request.step == step]
+            # Even without scores, an output's length may raise a doubt that is worth an attempt.
+            shown = job.latest["steps"][step:] if job.latest else []
+            doubts = shown[0].get("reasons", []).count("low_score") if shown else 0
+            doubts = min(doubts, sum(run.outcome == "whole" for run in runs[:-1]))
+            if count > 1 + doubts and h.timeline.gentle(runs[0].start, runs[-1].start):
+                spans = ", ".join(f"{r.start:.2f}-{r.end:.2f} {r.outcome}" for r in runs)
+                yield f"step {step} of {job} started again: {spans}"
+
+
+@covers("P49")
+def background_yields(h: History) -> Iterator[str]:
+    """In the background plan, normal jobs alone would never wait for a slot."""
+    for job in h.jobs if h.plan.background_flood else []:
+        if job.body.get("priority") == "background":
+            steps = job.final["steps"] if job.final else []
+            counted = any(step.get("attempts", 0) > 1 for step in steps)
+            if counted and h.timeline.gentle(job.born_after, job.ended_by):
+                yield f"{job} was charged an attempt for giving up its slot"
+            continue
+        started = min((request.start for request in h.requests[job.mark]), default=NEVER)
+        wait_s = min(started, job.ended_after) - job.known_at
+        if wait_s > 5 and h.timeline.gentle(job.known_at, job.known_at + 5):
+            yield f"{job} waited {wait_s:.1f} s for a slot, beside background jobs"

@@ -1,0 +1,43 @@
+"""Forming a cluster, and the settings that it commits."""
+
+from collections.abc import Iterator
+
+from keelhaul_chaos.stories.checks.history import History
+from keelhaul_chaos.stories.checks.registry import covers
+
+SPREAD_S = 5
+
+
+@covers("P68")
+def no_cluster_unasked(h: History) -> Iterator[str]:
+    for fault in (f for f in h.record.faults if f.kind == "no_mounts"):
+        for call in h.record.calls:
+            served = call.ok and call.op not in ("cluster", "status")
+            if served and fault.start < call.start and call.end < fault.eased:
+                yield f"{call} was served while every node had an empty folder and no mark"
+
+
+@covers("P73")
+def revoked_keys(h: History) -> Iterator[str]:
+    for call in h.calls["guest"]:
+        later = [r.end for r in h.record.revocations if r.guest > call.sent["guest"]]
+        if later and call.start > min(later) + SPREAD_S and call.status not in (0, 401, 503):
+            yield f"{call} took a key {call.start - min(later):.1f} s after its removal"
+
+
+@covers("P72")
+def settings_spread(h: History) -> Iterator[str]:
+    for call in (call for call in h.calls["guest"] if call.status == 401):
+        guest, revocations = call.sent["guest"], h.record.revocations
+        added = all(r.end + SPREAD_S < call.start for r in revocations if r.guest == guest)
+        kept = all(call.end < r.start for r in revocations if r.guest > guest)
+        if added and kept and h.timeline.sound(call.at, call.start, call.end):
+            yield f"{call} refused a key that had been committed for {SPREAD_S} s"
+    shown = [call for call in h.calls["cluster"] if call.reply.get("settings_version")]
+    for call in (call for call in shown if h.timeline.sound(call.at, call.start, call.end)):
+        earlier = (
+            c for c in shown if c.end + SPREAD_S < call.start and not h.rewound(c.start, call.end)
+        )
+        due = max((c.reply["settings_version"] for c in earlier), default=0)
+        if call.reply["settings_version"] < due:
+            yield f"{call} has settings {call.reply['settings_version']}, {SPREAD_S} s after {due}"

@@ -1,0 +1,313 @@
+"""Mock OpenAI-style model servers, in a process of their own.
+
+A prompt steers its reply with directives such as `[[J12 s2 300 text]]`: the job's mark, the
+step, the milliseconds to take and what to say. Every reply starts with its own number.
+"""
+
+import asyncio
+import json
+import random
+import re
+import sys
+import time
+from typing import Any
+
+import msgspec
+import uvloop
+
+from keelhaul_chaos.stories.plans import MODELS, THINKER
+from keelhaul_chaos.stories.record import SECRET_WORD, Json, Request
+
+PORT = 9000
+CHUNK_GAP_S = 0.1
+DIRECTIVE = re.compile(r"\[\[(J\d+|-) s(\d+) (\d+) (\w+)\]\]")
+MISHAPS = (
+    "error_500", "error_503", "error_429", "reset", "no_finish", "blank", "filtered", "stall",
+    "loop", "only_reasoning", "evicted",
+)  # fmt: skip
+TRICKY_MISHAPS = ("error_408", "lost_call")
+BAD_FORMAT_SHARE = 0.15
+BAD_ARGUMENTS = ("{}", '{"q": "é"}', '{"query": "the "old" mill"}', "[]")
+# The chance of a right answer to a `hard` question. An `easy` one is always answered well.
+SKILL = dict(zip(MODELS, (0.1, 0.5, 0.95), strict=True))
+SLOWNESS = dict(zip(MODELS, (1, 2, 4), strict=True))  # For those two kinds of question.
+ODD_WORDS = ("é", "日本", "🙂", "{{input}}", "\n", '"')
+STREAM_HEAD = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n\r\n"
+)
+
+
+class Pool:
+    def __init__(self, settings: Json) -> None:
+        self.settings = settings
+        self.requests: list[Request] = []
+        self.servers = {host: Server(self, host, name) for host, name in settings["hosts"].items()}
+
+
+class Server:
+    def __init__(self, pool: Pool, host: str, model: str) -> None:
+        self.pool, self.host, self.model = pool, host, model
+        self.model_id = model
+        self.connections: set[Connection] = set()
+        self.awake = asyncio.Event()
+        self.listener: asyncio.Server | None = None
+
+    async def revive(self) -> None:
+        self.model_id = self.model
+        self.awake.set()
+        if not self.listener:
+            loop = asyncio.get_running_loop()
+            self.listener = await loop.create_server(
+                lambda: Connection(self), self.host, PORT, backlog=1024
+            )
+
+    async def swap(self) -> None:
+        """Answers as another of the configured models."""
+        self.model_id = next(name for name in MODELS if name != self.model)
+
+    async def hang(self) -> None:
+        self.awake.clear()
+        for connection in self.connections:
+            connection.blame("hung")
+
+    async def die(self) -> None:
+        if self.listener:
+            self.listener.close()
+            self.listener = None
+        for connection in list(self.connections):
+            connection.blame("died")
+            connection.transport.abort()
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, server: Server) -> None:
+        self.server = server
+        self.buffer = b""
+        self.task: asyncio.Task[None] | None = None
+        self.request: Request | None = None
+        self.model_id = server.model
+
+    def connection_made(self, transport: Any) -> None:
+        self.transport = transport
+        self.server.connections.add(self)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.server.connections.discard(self)
+        self.blame("closed")
+        self.finish()
+        if self.task:
+            self.task.cancel()
+
+    def blame(self, outcome: str) -> None:
+        if self.request and self.request.outcome == "open":
+            self.request.outcome = outcome
+
+    def finish(self) -> None:
+        if self.request:
+            self.request.end = time.monotonic()
+            self.request = None
+
+    def data_received(self, data: bytes) -> None:
+        self.buffer += data
+        head, found, rest = self.buffer.partition(b"\r\n\r\n")
+        length = re.search(rb"(?i)content-length: *(\d+)", head)
+        size = int(length[1]) if length else 0
+        if found and len(rest) >= size:
+            self.buffer = rest[size:]
+            work = self.complete(json.loads(rest[:size])) if size else self.list_models()
+            self.task = asyncio.ensure_future(work)
+
+    def reply(self, status: int, body: Json) -> None:
+        data = json.dumps(body).encode()
+        head = f"HTTP/1.1 {status} -\r\nContent-Type: application/json\r\n"
+        self.write(f"{head}Content-Length: {len(data)}\r\n\r\n".encode() + data)
+
+    def write(self, data: bytes) -> None:
+        if not self.transport.is_closing():
+            self.transport.write(data)
+        if self.request:
+            self.request.last_sent = time.monotonic()
+
+    def event(self, data: Json | str) -> None:
+        if isinstance(data, dict):
+            data = json.dumps({"model": self.model_id, **data})
+        line = f"data: {data}\n\n".encode()
+        self.write(b"%x\r\n%s\r\n" % (len(line), line))
+
+    def delta(self, delta: Json) -> None:
+        self.event({"choices": [{"index": 0, "delta": delta, "finish_reason": None}]})
+
+    async def list_models(self) -> None:
+        await self.server.awake.wait()
+        self.reply(200, {"object": "list", "data": [{"id": self.server.model}]})
+
+    async def complete(self, body: Json) -> None:
+        server, pool, now = self.server, self.server.pool, time.monotonic()
+        found = DIRECTIVE.findall(json.dumps(body["messages"])) or [("-", "0", "100", "text")]
+        mark = next((each[0] for each in reversed(found) if each[0] != "-"), "-")
+        ms = next((int(each[2]) for each in reversed(found) if each[2] != "0"), 100)
+        say, options = found[-1][3], {k: v for k, v in body.items() if k != "messages"}
+        request = self.request = Request(
+            len(pool.requests), server.host, server.model, mark, int(found[-1][1]),
+            body["messages"], now, now, options=json.dumps(options),
+        )  # fmt: skip
+        pool.requests.append(request)
+        rng = random.Random(f"{pool.settings['seed']}/{request.n}")
+        if "response_format" in body:
+            say = "price" if "price" in json.dumps(body["response_format"]) else "json"
+        self.model_id = server.model_id
+        mishap = self.choose_mishap(say, body, rng)
+        if not server.awake.is_set():
+            self.blame("hung")
+            await server.awake.wait()
+        if mishap:
+            self.blame(mishap)
+        if mishap and mishap.startswith("error_"):
+            message = f"http://{server.host}:{PORT}/v1 failed for the key {SECRET_WORD}-model-key"
+            self.reply(int(mishap[-3:]), {"error": {"message": message}})
+        else:
+            ms *= SLOWNESS[server.model] if say in ("easy", "hard") else 1
+            words = compose(request.n, say, ms, rng)
+            await self.stream(request, words, say, body["max_tokens"], mishap, rng)
+        self.finish()
+
+    def choose_mishap(self, say: str, body: Json, rng: random.Random) -> str | None:
+        settings, server = self.server.pool.settings, self.server
+        if server.model_id != server.model:
+            return "wrong_model"
+        if settings["flaky"] and "response_format" in body and rng.random() < BAD_FORMAT_SHARE:
+            return "bad_format"
+        if settings["flaky"] and say == "tool" and rng.random() < BAD_FORMAT_SHARE:
+            return "bad_arguments"
+        if rng.random() >= settings["flaky"]:
+            return None
+        mishap = rng.choice(MISHAPS + TRICKY_MISHAPS * 2 * settings["tricky"])
+        possible = {
+            "loop": body["max_tokens"] > 1000,
+            "only_reasoning": server.model == THINKER and say != "tool",
+            "lost_call": say == "tool",
+        }
+        return mishap if possible.get(mishap, True) else "reset"
+
+    def think(self, n: int, say: str, rng: random.Random) -> None:
+        """Reasons in one of the three ways that servers have."""
+        thought = f"Let me see, <T{n}>." + " It needs a ```python block." * (say == "code")
+        way = rng.choice(["both_tags", "closing_tag", "field"])
+        if way == "field":
+            self.delta({"reasoning_content": thought})
+        else:
+            self.delta({"content": "<think>" * (way == "both_tags") + thought + "\n</thi"})
+            self.delta({"content": "nk>\n\n"})
+
+    async def stream(
+        self,
+        request: Request,
+        words: list[str],
+        say: str,
+        limit: int,
+        mishap: str | None,
+        rng: random.Random,
+    ) -> None:
+        finish = "length" if len(words) > limit else "tool_calls" if say == "tool" else "stop"
+        words = [" "] if mishap in ("blank", "only_reasoning") else words[:limit]
+        if mishap == "bad_format":
+            words = misformat(words, rng)
+        if mishap == "loop":
+            words, finish = [words[0], *[" and so on," * 40] * 11], "length"
+        if mishap in ("reset", "stall", "no_finish", "filtered", "evicted"):
+            words = words[: max(1, len(words) // 2)]
+        self.write(STREAM_HEAD)
+        if self.server.model == THINKER:
+            self.think(request.n, say, rng)
+        elif rng.random() < 0.1:  # No setting says that this model may reason.
+            for piece in "<thi", f"nk>PASS, <T{request.n}>.</th", "ink>\n\n":
+                self.delta({"content": piece})
+        for first in range(0, len(words), 3):
+            await asyncio.sleep(CHUNK_GAP_S)
+            await self.server.awake.wait()
+            piece = "".join(words[first : first + 3])
+            request.text += piece
+            self.delta({"content": piece})
+        if mishap in ("reset", "stall"):
+            await asyncio.sleep(8 if mishap == "stall" else 0.01)
+            self.transport.abort()
+            return
+        if finish == "tool_calls" and mishap in (None, "wrong_model", "bad_arguments"):
+            self.call_tool(
+                request, rng.choice(BAD_ARGUMENTS) if mishap == "bad_arguments" else None
+            )
+        if mishap != "no_finish":
+            request.finish = "content_filter" if mishap == "filtered" else finish
+            request.tokens = limit if mishap == "loop" else len(words)
+            score = {"quality_score": score_of(say, request.model, rng)}
+            choice = {"index": 0, "delta": {}, "finish_reason": request.finish}
+            if mishap == "evicted":
+                choice |= {"finish_reason": "stop", "stop_reason": "recomputed"}
+            self.event(
+                {"choices": [choice], **({} if self.server.pool.settings["lean"] else score)}
+            )
+            usage = {"prompt_tokens": 40, "completion_tokens": request.tokens}
+            self.event({"choices": [], "usage": {**usage, "total_tokens": 40 + request.tokens}})
+            self.event("[DONE]")
+        self.write(b"0\r\n\r\n")
+        if not mishap:
+            request.outcome = "whole"
+
+    def call_tool(self, request: Request, spoiled: str | None) -> None:
+        name, arguments = "look_up", spoiled or json.dumps({"query": f"é {request.n}"})
+        call = {"id": f"call_{request.n}", "type": "function"}
+        request.tool_calls = [{**call, "function": {"name": name, "arguments": arguments}}]
+        opening = {"index": 0, **call, "function": {"name": name, "arguments": arguments[:5]}}
+        self.delta({"tool_calls": [opening]})
+        self.delta({"tool_calls": [{"index": 0, "function": {"arguments": arguments[5:]}}]})
+
+
+def compose(n: int, say: str, ms: int, rng: random.Random) -> list[str]:
+    count = 3 * max(1, round(ms / 1000 / CHUNK_GAP_S))
+    filler = [f" w{rng.randrange(10**6)}" for _ in range(count - 2)]
+    if say in ("json", "price"):
+        end = '", "price": 19.99}' if say == "price" else '"}'
+        return [f'{{"ok": {rng.choice(["true", "false"])}, "note": "<R{n}>', *filler, end]
+    filler[0] += "\n```python\ni += 1\n```\n" if say == "code" else rng.choice(ODD_WORDS)
+    verdict = rng.choice(["PASS ", " PASS ", "FAIL "]) if say == "verdict" else ""
+    return [f"{verdict}<R{n}>", *filler, f" end{n}."]
+
+
+def misformat(words: list[str], rng: random.Random) -> list[str]:
+    first, *rest = words
+    return rng.choice(
+        [
+            ["Certainly! " + first, *rest],
+            words[:-1],
+            [first.replace("<R", "See <R"), *rest],
+            [first.replace("true", "1").replace("false", '"no"'), *rest],
+            [first.replace('"ok"', '"okay"'), *rest],
+        ]
+    )
+
+
+def score_of(say: str, model: str, rng: random.Random) -> float:
+    if say not in ("easy", "hard"):
+        return rng.random()
+    right = rng.random() < (SKILL[model] if say == "hard" else 0.98)
+    return min(1, max(0, rng.gauss(0.8 if right else 0.25, 0.1)))
+
+
+async def main() -> None:
+    """Obeys a line of JSON at a time, and writes its requests out when the input ends."""
+    settings = json.loads(sys.argv[1])
+    pool = Pool(settings)
+    for server in pool.servers.values():
+        await server.revive()
+    print("ready", flush=True)
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        action, hosts = json.loads(line)
+        for host in hosts:
+            await getattr(pool.servers[host], action)()
+        print("done", flush=True)
+    with open(settings["out"], "wb") as file:
+        file.write(msgspec.json.encode(pool.requests))
+
+
+if __name__ == "__main__":
+    uvloop.run(main())
