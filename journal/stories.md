@@ -1,0 +1,32 @@
+# Keeping the check of every promise in the project
+
+**The problem.** `keelhaul chaos` recorded digests of plain jobs. Chats, tools, templates, formats, reports, trials, moves to new machines
+and restores were checked under faults only by a separate recorder, which lay outside the project. It had not followed the
+last release, and its notes admitted three faults of its own.
+
+**What only that recorder checked.** Whole outputs against the servers' replies, prompts and options, formats, appends, chats, drafts, hang-ups,
+waits, filters of lists, the feed's promptness, reports, trials, tenants' shares, background jobs' slots, restarted steps, leaks in replies and logs,
+deleted text on disks, refused changes of nodes, and warnings.
+
+| option | verdict |
+| --- | --- |
+| Add those checks to the old record | It has one marker and one key for each job, fixed nodes, no text, and no way to say that a recovery may undo a span. Nearly every check and client would change. |
+| Move the old scenarios onto the new record | A light run of 870 jobs makes 11 MB, and lists and reports are checked in quadratic time. The full-scale runs have 300,000 jobs, and can be recorded on several machines. |
+| Keep both loads under one command | Chosen. Neither of the others was built. |
+
+**What that costs.** The promised times and the HTTP session are written once. About twenty core checks (lost jobs, keys, reads that go back and so on)
+still exist once for each record, and so do kills, cuts and disk faults. Merging the two stages is the cheaper half, and is still to do.
+
+**The recorder's own faults.**
+
+- A kill overwrote the time at which a removed node began to stop, so the documented race at an exit was reported. A life now has both times.
+- After a restore, a report was allowed no label of a job that nobody saw, and only one such job for each key. Both now follow the calls that were sent.
+- One plan expected a machine that a restore had left out to rejoin. It now runs on beside a recovered cluster, which must ignore it.
+
+**New checks** are P68 to P74 in `benchmarks/promises.md`. The mock servers also evict requests, empty or break a call's arguments, break a `pattern`, and
+think aloud with no setting. Clusters form with `init`, and never with `KEELHAUL_THROWAWAY`.
+
+**That each check can fail** is shown by spoiling a real record. A saved record would make that quick, but takes 870 KB even compressed, and goes stale. So one
+heavy test makes a new one. Six spoilers need long plans of their own, and run only with `KEELHAUL_STORIES`.
+
+Its small probes of origins, TLS, cursors, alerts and upgrades were left out, since ordinary tests cover those. The one with `strace` is now a test.
