@@ -11,6 +11,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from keelhaul.local.processes import KEELHAUL
 from keelhaul_chaos.stories import checks
@@ -37,7 +38,8 @@ def kept_job(h: History, condition=lambda job: True) -> Job:
         for job in h.jobs
         if job.final and job.final["status"] == "completed" and job.erasable_from == NEVER
         if len(job.views) > 1 and len(job.steps) > 1 and len(h.jobs_of[job.mark]) == 1
-        if not job.submission.chat and job.final["priority"] == "normal" and condition(job)
+        if not job.submission.chat and job.final["priority"] == "normal"
+        if not job.is_graph and condition(job)
     )
 
 
@@ -507,6 +509,31 @@ def queue_for_the_strongest(h):
 def leave_a_runner_idle(h):
     for call in h.calls["status"]:
         call.reply["runners_tokens"] = [0]
+
+
+def kept_graph(h):
+    graphs = (job for job in h.jobs if job.is_graph and job.erasable_from == NEVER)
+    return next(j for j in graphs if j.final.get("output") and j.final["steps"][1]["items"][1:])
+
+
+@spoils("items_and_rounds")
+def exchange_two_items(h):
+    step = kept_graph(h).final["steps"][1]
+    step["items"].reverse()
+    step["output"] = json.dumps([item["output"] for item in step["items"]])
+
+
+@spoils("items_and_rounds")
+def show_a_discarded_round(h):
+    job = kept_graph(h)
+    stray = replace(h.requests[job.mark][-1], messages=[{"role": "user", "content": "<R0>"}])
+    h.record.requests.append(stray)
+
+
+@spoils("items_and_rounds")
+def misreport_a_loops_end(h):
+    step = kept_graph(h).final["steps"][4]
+    step["exhausted"] = not step.get("exhausted")
 
 
 @spoils("late_submits")

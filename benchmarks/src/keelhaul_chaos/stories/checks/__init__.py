@@ -8,6 +8,7 @@ from keelhaul_chaos.stories.checks import (
     answers,
     cluster,
     contents,
+    graphs,
     lifetimes,
     operators,
     reads,
@@ -21,8 +22,8 @@ from keelhaul_chaos.stories.checks.registry import CHECKS
 from keelhaul_chaos.stories.record import Record, Rewind
 
 __all__ = [
-    "CHECKS", "answers", "cluster", "contents", "lifetimes", "operators", "reads", "results",
-    "settings", "shares", "streams", "violations",
+    "CHECKS", "answers", "cluster", "contents", "graphs", "lifetimes", "operators", "reads",
+    "results", "settings", "shares", "streams", "violations",
 ]  # fmt: skip
 NEED_THE_END = ("jobs_end", "text_leaves_disks")
 

@@ -152,7 +152,7 @@ def slots(h: History) -> Iterator[str]:
 def steps_run_on(h: History) -> Iterator[str]:
     for job in h.jobs if h.plan.lean else []:
         alone = len(h.jobs_of[job.mark]) == 1 and job.erasable_from > h.sends[job.mark][-1].end
-        if job.body.get("priority") == "background" or not alone:
+        if job.body.get("priority") == "background" or job.is_graph or not alone:
             continue
         for step, count in Counter(request.step for request in h.requests[job.mark]).items():
             runs = [request for request in h.requests[job.mark] if request.step == step]

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from keelhaul_chaos.stories.checks.history import History, Job
-from keelhaul_chaos.stories.checks.reads import committed
+from keelhaul_chaos.stories.checks.reads import committed, committed_parts
 from keelhaul_chaos.stories.checks.registry import covers
 from keelhaul_chaos.stories.plans import MODELS
 from keelhaul_chaos.stories.record import Call, Json, Request
@@ -41,7 +41,7 @@ def should_skip(test: Json | None, outputs: dict[str, str]) -> bool:
 @covers("P4 P6 P7 P13 P37")
 def outputs_are_replies(h: History) -> Iterator[str]:
     users: dict[int, str] = {}
-    for job in (job for job in h.jobs if job.latest):
+    for job in (job for job in h.jobs if job.latest and not job.is_graph):
         outputs, done = outputs_by_name(job), committed(job.latest)
         for index, (sent, step) in enumerate(zip(job.steps, done, strict=False)):
             where = f"step {index} of {job}"
@@ -81,7 +81,7 @@ def other_models(h: History) -> Iterator[str]:
     """A server's first reply since the last reload gives its name for its model."""
     reloads = [f.end for f in h.record.faults if f.kind == "reload"]
     for job in (job for job in h.jobs if job.latest):
-        for reply in filter(None, map(h.reply_in, committed(job.latest))):
+        for reply in filter(None, map(h.reply_in, committed_parts(job.latest).values())):
             if reply.outcome != "wrong_model":
                 continue
             since = max((time for time in reloads if time < reply.end + 2), default=0)
@@ -132,7 +132,7 @@ def options_arrive(h: History) -> Iterator[str]:
 @covers("P5 P36 P37")
 def prompts(h: History) -> Iterator[str]:
     for mark, requests in h.requests.items():
-        jobs = [job for job in h.jobs_of[mark] if job.latest]
+        jobs = [job for job in h.jobs_of[mark] if job.latest and not job.is_graph]
         if requests and mark not in h.sends:
             yield f"request {requests[0].n} belongs to no submission"
         # A body that was sent again after its job's deletion may have had a job that nobody saw.

@@ -40,6 +40,10 @@ class Job:
     def body(self) -> Json:
         return self.submission.job
 
+    @property
+    def is_graph(self) -> bool:
+        return "output_from" in self.body
+
     @cached_property
     def views(self) -> list[Json]:
         """Its distinct whole states, oldest first."""

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from keelhaul_chaos.stories.checks.history import RANK, History, Job
 from keelhaul_chaos.stories.checks.registry import covers
-from keelhaul_chaos.stories.record import NEVER, Call, Json, has_ended
+from keelhaul_chaos.stories.record import NEVER, Call, Json, has_ended, parts_of
 
 FIXED_FIELDS = ("id", "tenant", "workflow", "metadata", "tags", "priority", "trial", "created_at")
 WAKE_S = 10
@@ -14,6 +14,16 @@ WAKE_S = 10
 
 def committed(view: Json) -> list[Json]:
     return [step for step in view["steps"] if step["status"] in ("completed", "skipped")]
+
+
+def committed_parts(view: Json) -> dict[tuple[int, int], Json]:
+    """By the step's place, and the item's or round's."""
+    return {
+        (index, place): part
+        for index, step in enumerate(view["steps"])
+        for place, part in enumerate(parts_of(step))
+        if part["status"] != "pending"
+    }
 
 
 def state(view: Json) -> Json:
@@ -37,7 +47,7 @@ def reads_never_go_back(h: History) -> Iterator[str]:
                 yield f"{later.call} showed {job} as {shown}, after version {version}, rank {rank}"
 
 
-@covers("P3 P15")
+@covers("P3 P15 P75")
 def one_history(h: History) -> Iterator[str]:
     for job in h.jobs:
         for old, new in pairwise(job.views):
@@ -45,7 +55,7 @@ def one_history(h: History) -> Iterator[str]:
             if old["version"] == new["version"] or has_ended(old):
                 if changed := [k for k, value in state(old).items() if value != state(new).get(k)]:
                     yield f"{versions} differ in {changed}"
-            elif committed(old) != committed(new)[: len(committed(old))]:
+            elif not committed_parts(old).items() <= committed_parts(new).items():
                 yield f"a committed step changed between {versions}"
             elif any(old[name] != new[name] for name in FIXED_FIELDS):
                 yield f"what was submitted changed between {versions}"
@@ -60,11 +70,15 @@ def job_shape(h: History) -> Iterator[str]:
             done, status = committed(view), view["status"]
             all_done = len(done) == len(view["steps"])
             rules = {
-                "steps commit in order": done == view["steps"][: len(done)],
+                "steps commit in order": job.is_graph or done == view["steps"][: len(done)],
                 "accepted means no step": has_ended(view) or (status == "accepted") != bool(done),
                 "completed means every step": status != "completed" or all_done,
                 "the output is the last step's": view["output"]
-                == (view["steps"][-1].get("output") if status == "completed" else None),
+                == (
+                    view["steps"][3 if job.is_graph else -1].get("output")
+                    if status == "completed"
+                    else None
+                ),
                 "failed has an error": (status == "failed") == bool(view["error"]),
                 "waiting means idle": view["waiting"] == (all_done and not has_ended(view)),
                 "only open jobs wait": job.body.get("open") or not view["waiting"],

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from keelhaul_chaos.stories.checks.contents import allowed_models
 from keelhaul_chaos.stories.checks.history import History, Job
-from keelhaul_chaos.stories.checks.reads import committed
+from keelhaul_chaos.stories.checks.reads import committed, committed_parts
 from keelhaul_chaos.stories.checks.registry import covers
 from keelhaul_chaos.stories.plans import TRIAL
 from keelhaul_chaos.stories.record import NEVER, Call, has_ended
@@ -145,7 +145,7 @@ def report_bounds(h: History, call: Call) -> tuple[Figures, Figures]:
             most.update(anything_from(h, job.mark))
             continue
         name, figures = job.final[call.sent["by"]], Counter(ended=1)
-        for step in committed(job.final):
+        for step in committed_parts(job.final).values():
             if step["status"] == "completed" and step["model"]:
                 figures[step["model"]] += step["output_tokens"]
         graded = [c for c in job.own("feedback") if not c.did_nothing]

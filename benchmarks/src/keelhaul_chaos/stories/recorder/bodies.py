@@ -4,7 +4,7 @@ import random
 from collections.abc import Mapping
 from typing import Any, TypeVar
 
-from keelhaul_chaos.stories.plans import MODELS, Plan
+from keelhaul_chaos.stories.plans import MODELS, ROUNDS, Plan
 from keelhaul_chaos.stories.record import Json
 
 T = TypeVar("T")
@@ -130,6 +130,23 @@ class Author:
             self.step(5),
         ]
         return self.job(steps[: self.rng.randint(3, 6)])
+
+    def graph(self, **fields: Any) -> Json:
+        """A list whose items run beside another step, then a loop, and then a last step."""
+        loop = {"from": "merge", "until": {"starts_with": "PASS"}, "max": ROUNDS}
+        steps: list[Json] = [
+            {"name": "list", "needs": [], "instruction": self.directive(0, "array")},
+            {
+                "name": "each",
+                "for_each": {"step": "list"},
+                "prompt": "{{item}} " + self.directive(1),
+            },
+            {"name": "side", "needs": [], "instruction": self.directive(2)},
+            {"name": "merge", "needs": ["each", "side"], "instruction": self.directive(3)},
+            {"name": "check", "instruction": self.directive(4, "strict"), "repeat": loop},
+            {"name": "last", "instruction": self.directive(5)},
+        ]
+        return self.job(steps, output_from="merge", **fields)
 
     def chat(self) -> tuple[str, Json, Json]:
         """Gives the path, the body, and the job that the body stands for."""

@@ -13,7 +13,7 @@ import msgspec
 from yarl import URL
 
 from keelhaul_chaos.clients.caller import new_session
-from keelhaul_chaos.stories.record import SECRET_WORD, Call, Json, Record
+from keelhaul_chaos.stories.record import SECRET_WORD, Call, Json, Record, parts_of
 from keelhaul_chaos.stories.recorder import chat_replies
 from keelhaul_chaos.stories.recorder.cluster import SERVER_BLOCK, Cluster, token
 
@@ -169,7 +169,7 @@ class Client:
 
     def take_view(self, call: Call, job: Json) -> None:
         """Keeps each distinct state once, with a digest in place of each step's long record."""
-        for step in job["steps"]:
+        for step in [*job["steps"], *(p for s in job["steps"] for p in parts_of(s) if p is not s)]:
             if attempts := step.get("routing"):
                 shared = [{**attempt, "server": None} for attempt in attempts]
                 step["reasons"] = [attempt["reason"] for attempt in attempts]

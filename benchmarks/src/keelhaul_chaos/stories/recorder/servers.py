@@ -265,11 +265,15 @@ class Connection(asyncio.Protocol):
 def compose(n: int, say: str, ms: int, rng: random.Random) -> list[str]:
     count = 3 * max(1, round(ms / 1000 / CHUNK_GAP_S))
     filler = [f" w{rng.randrange(10**6)}" for _ in range(count - 2)]
+    if say == "array":
+        items = [f"<R{n}> item {i}" for i in range(rng.randint(1, 5))]
+        return list(json.dumps(items).partition(" "))
     if say in ("json", "price"):
         end = '", "price": 19.99}' if say == "price" else '"}'
         return [f'{{"ok": {rng.choice(["true", "false"])}, "note": "<R{n}>', *filler, end]
     filler[0] += "\n```python\ni += 1\n```\n" if say == "code" else rng.choice(ODD_WORDS)
     verdict = rng.choice(["PASS ", " PASS ", "FAIL "]) if say == "verdict" else ""
+    verdict = rng.choice(["PASS ", "FAIL ", "FAIL "]) if say == "strict" else verdict
     return [f"{verdict}<R{n}>", *filler, f" end{n}."]
 
 

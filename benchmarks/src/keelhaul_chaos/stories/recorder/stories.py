@@ -15,7 +15,7 @@ from keelhaul_chaos.stories.recorder.client import Client
 
 STORIES = {
     "plain": 30, "branching": 8, "cancelled": 5, "timed_out": 4, "open_job": 10, "chat": 25,
-    "shared_key": 8, "batch_member": 10, "by_workflow": 8,
+    "shared_key": 8, "batch_member": 10, "by_workflow": 8, "graph": 8,
 }  # fmt: skip
 RIVALS = {"acme": 10, "birch": 10, "cedar": 0.5}  # Shares of the load in `compete`.
 SHARED_KEYS = {"nightly": 10, "hourly": 3, "weekly": 1}
@@ -202,6 +202,10 @@ class Story:
 
     async def branching(self) -> None:
         await self.see_through(self.register(self.author.branching(), self.own_key()))
+
+    async def graph(self) -> None:
+        fields = {"timeout_s": self.rng.randint(1, 3)} if self.chance(0.15) else {}
+        await self.see_through(self.register(self.author.graph(**fields), self.own_key()))
 
     async def by_workflow(self) -> None:
         """Repeats its key long afterwards, when the workflow may have been edited or removed."""
