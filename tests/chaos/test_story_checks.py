@@ -8,6 +8,7 @@ import os
 import random
 import re
 import subprocess
+from functools import cache
 from pathlib import Path
 
 import pytest
@@ -612,16 +613,20 @@ def record_of(tmp_path_factory):
     return load
 
 
+@cache
+def unspoiled(record_of, plan):
+    return checks.violations(record_of(plan))
+
+
 @pytest.mark.heavy
 @pytest.mark.xdist_group("stories")
 @pytest.mark.timeout(600)
 class TestOnARealRun:
     def test_every_promise_holds_through_changes_of_settings(self, record_of):
-        assert checks.violations(record_of("reloads")) == {}
+        assert unspoiled(record_of, "reloads") == {}
 
     @pytest.mark.parametrize(("check", "plan", "spoil"), SPOILERS)
     def test_a_spoiled_record_is_noticed(self, record_of, check, plan, spoil):
-        record = record_of(plan)
-        before = checks.violations(record, check).get(check, [])
+        record, before = record_of(plan), unspoiled(record_of, plan).get(check, [])
         spoil(History(record))
         assert set(checks.violations(record, check).get(check, [])) - set(before)
