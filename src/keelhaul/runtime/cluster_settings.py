@@ -20,6 +20,7 @@ from keelhaul.config.schema import Config
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Problem, conflict, in_doubt, invalid, unavailable
 from keelhaul.jobs.records import Document
+from keelhaul.leader.protocol import Profile
 from keelhaul.peers.requests import Amend, ReadDocuments, Request
 from keelhaul.settings.changes import applied
 from keelhaul.settings.copy import Copy, News, Refusal, known
@@ -52,7 +53,7 @@ class Sources(Protocol):
 
 class ClusterSettings:
     def __init__(
-        self, file: Config, *, is_exposed: bool, is_runner: bool, on_change: Callable[[], None]
+        self, file: Config, profile: Profile, *, is_exposed: bool, on_change: Callable[[], None]
     ) -> None:
         """`is_exposed` says that the API listens beyond loopback."""
         # The last that this process heard of, and None until they are this cluster's.
@@ -65,7 +66,7 @@ class ClusterSettings:
         self.starting: Callable[[], str] = str
         # Called after `apply` and a node's reload, even if those change nothing.
         self.on_operators_word: Callable[[], None] = lambda: None
-        self._is_exposed, self._is_runner, self._on_change = is_exposed, is_runner, on_change
+        self._profile, self._is_exposed, self._on_change = profile, is_exposed, on_change
         self._copy = Copy()
         self._nonce: int | None = None
         self._cluster = b""
@@ -123,9 +124,11 @@ class ClusterSettings:
 
     async def confirm(self) -> None:
         """Returns once the settings are current, or raises 503."""
+        # A further worker is about to join, and its machine may already be ready.
+        is_worth_waiting = self._sources is not None or self._profile.worker > 0
         with suppress(TimeoutError):
             async with asyncio.timeout(_PATIENCE_S):
-                while self._sources and not (self.is_current or self._refusal):
+                while is_worth_waiting and not (self.is_current or self._refusal):
                     await self._heard.wait()
         if not self.is_current:
             raise unavailable(self.trouble(), self._refusal[1] if self._refusal else None)
@@ -145,7 +148,8 @@ class ClusterSettings:
         questions: list[set[asyncio.Task[None]]] = [set() for _ in asks]
         async with asyncio.TaskGroup() as tasks:
             while True:
-                wanted = not self._look_at_hand(), not self._is_runner and self.needs_others()
+                is_node = not self._profile.is_runner
+                wanted = not self._look_at_hand(), is_node and self.needs_others()
                 for ask, is_wanted, unanswered in zip(asks, wanted, questions, strict=True):
                     if is_wanted and len(unanswered) < _MOST_OPEN_QUESTIONS:
                         unanswered.add(task := tasks.create_task(self._ask(ask, ask is asks[0])))

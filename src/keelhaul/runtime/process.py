@@ -69,8 +69,8 @@ class Process(ABC):
         """Worker 0 decides how many `workers` there are, and tells the others."""
         self._settings = ClusterSettings(
             config,
+            profile,
             is_exposed=not is_loopback(split_address(own.api)[0]),
-            is_runner=profile.is_runner,
             on_change=self._configure,
         )
         self._discovery = Discovery()
