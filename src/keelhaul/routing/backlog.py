@@ -118,6 +118,11 @@ class Backlog:
         return self._active >= CROWDED * self.slots
 
     @property
+    def room(self) -> float:
+        """From 1 while there are far more slots than jobs, down to 0 once the pool is crowded."""
+        return min(max(2 * (CROWDED - self._active / max(self.slots, 1)), 0.0), 1.0)
+
+    @property
     def is_nearly_full(self) -> bool:
         return sum([model.taken for model in self._models]) >= NEARLY_FULL * self.slots
 

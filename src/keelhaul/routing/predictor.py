@@ -75,6 +75,7 @@ class Predictor:
         )
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = self._turn = 0
+        self._is_blind = False
         # The bulks and consequences of each list of steps that was seen in the last few ticks.
         self._shapes: dict[object, tuple[list[float], list[tuple[float, float]]]] = {}
         self._table.on_eviction.append(self._shapes.clear)
@@ -95,6 +96,7 @@ class Predictor:
         noise = self.quality.split_noise(ease)
         tenant = task.request.tenant or DEFAULT_TENANT
         forecast = Forecast(features, size, ease, noise, *shape, topics, tenant)
+        forecast.is_blind = self._is_blind
         if has_labels:
             forecast.unlabelled = msgspec.structs.replace(forecast, ease=ease.copy())
             forecast.own_topics = self.quality.own_topics(features, self._models)
@@ -137,6 +139,8 @@ class Predictor:
 
     def tick(self, now: float) -> None:
         self._ticks += 1
+        is_scored = any(model.scored or model.scale.total for model in self._models)
+        self._is_blind = not is_scored and any(model.speed.samples for model in self._models)
         self._table.make_room([model.position for model in self._models])
         for model in self._models:
             model.sampler.tick()

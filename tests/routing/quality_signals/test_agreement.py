@@ -72,9 +72,10 @@ def test_agreement_sends_the_doubtful_steps_to_the_strongest_model(repeats_itsel
     steps = [task.results[0] for task in tasks]
     twins = [s for s in steps if s.attempts > 1 and s.routing[0].model == s.routing[1].model]
     assert not repeats_itself or len(twins) < 0.02 * len(steps)
-    first, second, third = next(step.routing for step in steps if step.attempts == 3)
-    assert (second.reason, third.reason) == ("agreement", "disagreement")
-    assert first.answer != second.answer
+    thrice = [step.routing for step in steps if step.attempts == 3]
+    split = [routing for routing in thrice if routing[0].answer != routing[1].answer]
+    assert len(split) > 0.7 * len(thrice)
+    assert (split[0][1].reason, split[0][2].reason) == ("agreement", "disagreement")
 
 
 @pytest.mark.parametrize(
@@ -186,3 +187,24 @@ def test_a_hopeless_model_does_not_hide_that_the_others_agree():
     pool.work(100)
     _, requests = pool.work(60)
     assert reasons(run for run in requests if run.model == "medium")["agreement"] > 200
+
+
+def test_models_that_share_their_mistakes_do_not_pass_for_the_strongest():
+    pool = QuizPool(models(2, 16, ("small", "medium", "large")))
+
+    def text(attempt):
+        question = random.Random(attempt.task.id)
+        truth, difficulty = question.randrange(1000), question.gauss(0, 1)
+        rng = random.Random(f"{attempt.task.id} {attempt.model == 'large'}")
+        margin = 1.28 if attempt.model == "large" else 0.6
+        is_right = 0.7 * difficulty + 0.71 * rng.gauss(0, 1) < margin
+        answer = truth if is_right else truth + rng.randint(1, 4)
+        return f"{attempt.model}: {WORKING[:120]}. So the answer is {answer}."
+
+    pool.text = text
+    for url in ("large-0", "large-1"):
+        pool.servers[url].tokens_per_s = 40
+    pool.run(200, 14, deadline_s=30)
+    pool.completed.clear()
+    pool.run(100, 6, deadline_s=30)
+    assert pool.share_wrong(pool.completed) < 0.18

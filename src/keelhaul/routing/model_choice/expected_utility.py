@@ -22,6 +22,8 @@ EARLIER_RISK = 0.65
 CLUSTERING = 0.25
 # Added to the variance of the logarithm of a job's length, for all else that changes its time.
 TIME_VARIANCE = 0.05
+# With no scores there are few second attempts to save time for, so a far deadline is feared less.
+BLIND_STEEPNESS = 1.6
 NO_TIME_S = 1e-6
 
 
@@ -38,6 +40,8 @@ class ExpectedUtility:
         self._for_punctuality = job.weight - self._if_late
         # A log-logistic curve stands in for the log-normal, whose median lies below its mean.
         self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE)
+        if job.forecast.is_blind:
+            self._steepness *= BLIND_STEEPNESS
         self._slack_s = max(job.due_at - now, NO_TIME_S) * math.exp(variance / 2)
         # The job's chance of ending right if this step is wrong, and how much higher if it is not.
         self.if_wrong, self.stake = job.forecast.stakes(

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from keelhaul.routing.model_choice.expected_utility import LEAST_GAIN, ExpectedUtility
 from keelhaul.routing.model_choice.opinions import Opinions, SecondOpinions
-from keelhaul.routing.pool.work import Choice, Draft, Step
+from keelhaul.routing.pool.work import Choice, Draft, RoutedJob, Step
 from keelhaul.routing.quality_signals.agreement import repetition
 from keelhaul.routing.queueing.pacing import Pacing
 from keelhaul.routing.state import RouterState
@@ -39,6 +39,8 @@ class Planner(Pacing):
                 step.job.forecast, step.index
             )
         utility, comparison = self._look(now, step, choices), step.comparison
+        if not step.options and not step.index:
+            self._note_slack(now, step.job, choices)
         hopes, opinions = [], None
         if comparison is not None and comparison.is_trusted and is_normal and not step.attempts:
             opinions = SecondOpinions(comparison, choices, utility)
@@ -111,6 +113,14 @@ class Planner(Pacing):
             if worth > most:
                 best, most = choice, worth
         return best
+
+    def _note_slack(self, now: float, job: RoutedJob, choices: Sequence[Choice]) -> None:
+        """With scores, a deadline's slack is better spent on second attempts than in a queue."""
+        may_queue = job.forecast.is_blind and job.task.request.prefer != "speed"
+        allowed_s = may_queue * (job.due_at - now) / len(job.step_tokens)
+        for choice in choices:
+            if choice.model.rank:
+                self.prices.note_slack(choice.model, allowed_s - 2 * choice.seconds)
 
     def _look(self, now: float, step: Step, choices: Sequence[Choice]) -> ExpectedUtility:
         """Fill in each choice's price and wait, and plan the rest of the job on those terms."""

@@ -24,6 +24,9 @@ from keelhaul.routing.statistics.weight_table import MARGIN_PRIOR, Table
 WEAKEST_MARGIN = 0.5
 MARGIN_RANGE = 1.3
 MOST_MARGIN = 3.2
+# With no scores, little can show that a pool errs more than was thought, and hoping for too much
+# costs more than fearing it. So its margins are this much lower.
+BLIND_DOUBT = 0.4
 # The part of a step's noise that all models share. Scores cannot tell it from a model's skill.
 SHARED_NOISE = 0.4
 # Until scores say otherwise, long jobs and the longer steps of a job are taken to be harder.
@@ -143,6 +146,8 @@ class Quality:
             total = shared + job_own + step_own + fresh
             deviation = sqrt(total)
             margin = (model.margin + learned + job_mean + step_mean) / deviation
+            if forecast.is_blind:
+                margin -= BLIND_DOUBT / deviation
             if abs(margin) > MOST_MARGIN:
                 margin = math.copysign(MOST_MARGIN, margin)
             prospects[model] = Prospect(

@@ -50,7 +50,7 @@ class _Habits(NamedTuple):
 
 class Agreement:
     def __init__(self, models: Sequence[ModelState], table: Table, regression: Regression) -> None:
-        self._models = models
+        self.models = models
         self._table = table
         self._regression = regression
         self._rates = lru_cache(CACHED)(self._locate_rates)
@@ -80,10 +80,10 @@ class Agreement:
             return None
         collision = round(COLLISION + (1 - COLLISION) * coinciding, 1)
         # A hopeless model agrees with nobody, which must not hide that the others do.
-        agreeing = max([self._rate(self._agreeing(kind, rates, t.position)) for t in self._models])
+        agreeing = max([self._rate(self._agreeing(kind, rates, t.position)) for t in self.models])
         is_trusted = agreeing - coinciding > LEAST_KAPPA * (1 - coinciding)
         is_reworded, repeats = weights[rates.reworded] > LEAST_REWORDED, {}
-        for model in self._models:
+        for model in self.models:
             repeat = USUAL_REPETITION + sum(
                 [weights[at] for at in self._habits(kind, model.position).repeating]
             )

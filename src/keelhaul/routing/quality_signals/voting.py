@@ -37,6 +37,11 @@ REVEALED = 0.5
 ANCHOR = 0.15
 # The pull stops growing at this distance, so that clear evidence overcomes it.
 ANCHOR_REACH = 0.3
+# Models that share their mistakes agree as if they were right, and all would soon pass for
+# faultless. So without scores, a margin that has risen this far is pulled back, with this weight.
+# They would also outvote the strongest model, which is as firmly kept from falling behind them.
+MOST_RISE = 0.2
+CEILING = 3.0
 
 
 class Voting:
@@ -182,6 +187,11 @@ class Voting:
             rise = log_ratio(collision, pattern, n, 1) - log_ratio(collision, pattern, n, -1)
             curvature = REVEALED * probability.information(prospect.margin)
             pull = ANCHOR * curvature * probability.bounded(prospect.learned - level, ANCHOR_REACH)
+            if not model.scored:
+                excess = max(prospect.learned - MOST_RISE, 0.0)
+                if model is self._agreement.models[-1]:
+                    excess = min(prospect.learned - level, excess)
+                pull += CEILING * curvature * excess
             deviation = prospect.deviation
             lesson = (rise * PARTS / 2 - pull) / deviation, curvature / deviation**2
             self._quality.learn(forecast, step.index, model, lesson)

@@ -59,6 +59,8 @@ class Pacing(Policy):
     def refusal(self, now: float, job: RoutedJob, restricted_s: float) -> Refusal | None:
         backlog, shedding = self.state.backlog, self._shedding
         shedding.note_offer(job)
+        # Thousands of jobs may come within one tick.
+        self.prices.room = backlog.room
         job.weight = backlog.tenants.worth(job.tenant)
         turn, wait_s = self._turn(job) + shedding.delay_s(job), restricted_s
         if backlog.is_crowded:
@@ -125,6 +127,7 @@ class Pacing(Policy):
         self._shedding.update(now, elapsed_s)
         # The jobs that a step holds back are those of the tenant that floods.
         floor = self._shedding.price(self._step_tokens) * backlog.tenants.least_worth
+        self.prices.room = backlog.room
         self.prices.update(elapsed_s, step_s, floor)
         if now - self._counted_at >= TENANTS_S:
             backlog.tenants.update(now - self._counted_at, backlog.slots)

@@ -37,6 +37,10 @@ SETTLING_STEPS = 1.7
 # The share of a full server's time for a token that is due to the other requests on it.
 CROWDING = 0.4
 HASTE_RATE = 0.02
+# A queue keeps a strong model busy through lulls, and for the steps that gain most. It may take
+# this part of their slack, which counts up to this many steps' time.
+SLACK_QUEUED = 0.25
+MOST_SLACK_STEPS = 8.0
 
 # By model: the level, step time and haste of its market.
 Levels = dict[str, tuple[float, float, float]]
@@ -52,6 +56,8 @@ class _Market:
     target: float = 0.0
     width: float = 1.0
     slots: int = 0
+    # How long the steps that might run there could each wait, in the mean.
+    slack_s: float = 0.0
 
     def aim(self, slots: int, fullness: float) -> None:
         """The dearer an idle slot is beside a waiting step, the fuller the model is kept.
@@ -64,18 +70,25 @@ class _Market:
         backlog = max(SWING * root * swings, -MOST_IDLE * slots)
         self.target = slots + backlog + fullness * max(FULL_BACKLOG * slots - backlog, 0.0)
 
+    def pressure(self, load: float, room: float) -> float:
+        """How many widths the load is over its target."""
+        queue = room * SLACK_QUEUED * self.slots * self.slack_s / self.step_s
+        return (load - self.target - queue) / (self.width + queue / 2)
+
 
 class Prices:
     def __init__(self) -> None:
         self._markets = defaultdict[str, _Market](_Market)
         self._floor = self._fullness = 0.0
+        # The part of the queues for stronger models that the pool can afford.
+        self.room = 0.0
 
     def quote(self, model: ModelState) -> float:
         """The price of a model that has slots."""
         market = self._markets[model.name]
         if market.slots != model.slots:
             market.aim(model.slots, self._fullness)
-        pressure = (model.load - market.target) / market.width
+        pressure = market.pressure(model.load, self.room)
         price = self._floor + market.level * math.exp(pressure if pressure < 8 else 8.0)
         crowding = model.taken / (market.slots / CROWDING - model.taken)
         return (
@@ -96,6 +109,11 @@ class Prices:
         market = self._markets[model.name]
         market.haste += min(HASTE_RATE * seconds / market.step_s, 0.2) * (haste - market.haste)
 
+    def note_slack(self, model: ModelState, slack_s: float) -> None:
+        market = self._markets[model.name]
+        slack_s = min(max(slack_s, 0.0), MOST_SLACK_STEPS * market.step_s)
+        market.slack_s += HASTE_RATE * (slack_s - market.slack_s)
+
     def update(self, elapsed_s: float, step_s: dict[ModelState, float], floor: float) -> None:
         """`step_s` is a typical step's time on each model that has slots.
 
@@ -110,6 +128,6 @@ class Prices:
             market.aim(model.slots, self._fullness)
             rate = min(elapsed_s / (SETTLING_STEPS * market.step_s), 0.2)
             # Slots that are really taken correct any bias in the predicted tokens.
-            pressure = (model.taken + len(model.waiting) - market.target) / market.width
+            pressure = market.pressure(model.taken + len(model.waiting), self.room)
             market.level *= math.exp(rate * bounded(pressure, 1.5))
             market.level = min(max(market.level, LEAST_PRICE), MOST_PRICE)

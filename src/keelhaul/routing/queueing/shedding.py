@@ -46,8 +46,8 @@ SURGE_WORTH, LASTING_WORTH = 0.08, 0.9
 MOST_STEP_PRICE = 0.3
 # Once an overload has lasted, a job must be shorter than the cut-off by this factor to be let in.
 # One of unsure length gets the benefit of the doubt, by this many times its log variance.
-MARGIN = 1.15
-DOUBT = 3.5
+MARGIN = 1.3
+DOUBT = 8.0
 # Jobs with no deadline are promised that this spares them for so long.
 PROMISED_S = 60.0
 # So does a tenant's having fewer jobs than this for each of its assured slots.
@@ -55,6 +55,8 @@ JOBS_A_SLOT = 1.6
 # These parts of the pool go to jobs that would be refused and to those that would be left behind,
 # whatever their length. So a job that is retried succeeds at last.
 LONG_SHARE, LATE_SHARE = 0.03, 0.01
+# Such a job counts as at most this part of the cut-off.
+SPARED_LENGTH = 0.87
 MEAN_OF_JOBS = 300
 
 
@@ -96,8 +98,8 @@ class Shedding:
     def delay_s(self, job: RoutedJob) -> float:
         """How much later than by its deadline the job takes its turn."""
         tokens = _tokens(job)
-        if job.is_spared and MARGIN * tokens * self._scarcity > 1:
-            tokens = 1 / (MARGIN * self._scarcity)
+        if job.is_spared and tokens * self._scarcity > SPARED_LENGTH:
+            tokens = SPARED_LENGTH / self._scarcity
         return self._token_delay_s * tokens
 
     def late_turn(self, now: float, job: RoutedJob, turn: float) -> float:

@@ -38,6 +38,8 @@ class Forecast(msgspec.Struct):
     noise: Effect | None = None
     # The chance that the steps committed so far leave it on course for a right answer.
     sound: float = 1.0
+    # Whether the pool has given outputs, and none had a score.
+    is_blind: bool = False
 
     def copy(self) -> "Forecast":
         size, ease, wordiness = self.size.copy(), self.ease.copy(), self.wordiness.copy()
