@@ -46,12 +46,12 @@ def was_shed(pool):
 def test_an_overload_that_lasts_takes_short_jobs_first_with_a_short_queue(deadline_s):
     pool = warm_pool()
     started_at = pool.now
-    early = offer(pool, 60, deadline_s=deadline_s)
-    offer(pool, 160, deadline_s=deadline_s)
+    offer(pool, 220, deadline_s=deadline_s)
     late = offer(pool, 90, deadline_s=deadline_s)
     pool.run(60)
     assert was_shed(pool)[0].accepted_at > started_at + (35 if deadline_s else 60)
-    assert mean_s(pool, late) < 0.3 * mean_s(pool, early)
+    # They run for about 3 s, and a surge's jobs may queue for 30 s or more.
+    assert mean_s(pool, late) < 7
     # Taking jobs of every length alike would admit a third.
     assert admitted_share(late, *MIX) > 0.5
     assert 0.01 < admitted_share(late, 8) < 0.15

@@ -35,7 +35,7 @@ def test_by_default_a_slow_strong_model_is_used_if_the_deadline_allows():
 
 def test_quality_risks_lateness_for_a_model_that_is_too_slow_for_the_default():
     balanced, quality = (
-        fmean(large_share(4, 400, seed, deadline_s=300, prefer=prefer) for seed in (1, 2))
+        fmean(large_share(3, 400, seed, deadline_s=300, prefer=prefer) for seed in (1, 2))
         for prefer in ("balanced", "quality")
     )
     assert quality > balanced + 0.15

@@ -89,11 +89,11 @@ class Prices:
         if market.slots != model.slots:
             market.aim(model.slots, self._fullness)
         pressure = market.pressure(model.load, self.room)
-        price = self._floor + market.level * math.exp(pressure if pressure < 8 else 8.0)
+        price = market.level * math.exp(pressure if pressure < 8 else 8.0)
+        # The floor is outside the limit, or in an overload a long queue could not deter anyone.
+        price = self._floor + (price if price < MOST_PRICE else MOST_PRICE)
         crowding = model.taken / (market.slots / CROWDING - model.taken)
-        return (
-            price if price < MOST_PRICE else MOST_PRICE
-        ) / market.step_s + market.haste * crowding
+        return price / market.step_s + market.haste * crowding
 
     def levels(self) -> Levels:
         return {name: (m.level, m.step_s, m.haste) for name, m in self._markets.items()}
