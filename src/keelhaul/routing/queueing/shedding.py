@@ -50,8 +50,10 @@ MARGIN = 1.3
 DOUBT = 8.0
 # Jobs with no deadline are promised that this spares them for so long.
 PROMISED_S = 60.0
-# So does a tenant's having fewer jobs than this for each of its assured slots.
+# A tenant that has fewer jobs than this for each of its assured slots may have longer ones: by e to
+# the power `FAVOUR` at half that many.
 JOBS_A_SLOT = 1.6
+FAVOUR = 12.0
 # These parts of the pool go to jobs that would be refused and to those that would be left behind,
 # whatever their length. So a job that is retried succeeds at last.
 LONG_SHARE, LATE_SHARE = 0.03, 0.01
@@ -141,12 +143,11 @@ class Shedding:
         else:
             is_early = self._age_s < _even_age_s(job.deadline_s)
             tokens = _tokens(job) * math.exp(-DOUBT * job.forecast.size.variance)
-        if is_early or MARGIN * self._scarcity * tokens <= 1:
+        excess = MARGIN * self._scarcity * tokens
+        if is_early or excess <= 1:
             return True
-        is_within_share = tenants.jobs[job.tenant] + 1 < JOBS_A_SLOT * tenants.assured_slots(
-            job.tenant
-        )
-        job.is_spared = is_within_share or self._for_long.take(job)
+        room = JOBS_A_SLOT * tenants.assured_slots(job.tenant) / (tenants.jobs[job.tenant] + 1)
+        job.is_spared = math.log(excess) < FAVOUR * (room - 1) or self._for_long.take(job)
         return job.is_spared
 
     def update(self, now: float, elapsed_s: float) -> None:
