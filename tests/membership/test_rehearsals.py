@@ -5,7 +5,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 from support.machines import machines_in
-from support.reconfiguring import change_to, statuses, voters
+from support.reconfiguring import change_to, reconfigure, statuses, voters, why_unready
 from support.recovering import back_up, restore
 from support.waiting import within
 
@@ -51,3 +51,16 @@ def test_a_false_vouch_for_copied_disks_costs_the_live_cluster_nothing(tmp_path)
             {200},
             {404},
         )
+
+
+def test_callers_that_are_adding_a_node_are_not_taken_for_one(tmp_path):
+    """After a vouch, the only member that the new nodes' file lists is dead."""
+    with machines_in(tmp_path, 3) as m:
+        m.kill(*m.founders)
+        m.start(*m.founders, vouch=True)
+        m.wait_ready(*m.founders)
+        m.kill("n3")
+        m.start("n4", "n5", file=(file := m.file(["n3", "n4", "n5"], "new")))
+        assert within(20, lambda: why_unready(m, "n4") and why_unready(m, "n5"))
+        done = reconfigure(m, file, "n1")
+        assert done.returncode == 0, done.stderr

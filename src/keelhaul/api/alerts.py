@@ -144,7 +144,7 @@ def _about_refusals(recent: Counters) -> Iterator[Alert]:
         if count > _REFUSED_SHARE * recent.jobs_accepted:
             message = (
                 f"In the last minute {_counted(count, 'request')} got `{code}`, and "
-                f"{_counted(recent.jobs_accepted, 'job')} were accepted."
+                f"the cluster accepted {_counted(recent.jobs_accepted, 'job')}."
             )
             yield Alert("requests_refused", "page", message, (code,))
     if count := recent.requests_refused.get("internal", 0):
