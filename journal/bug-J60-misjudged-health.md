@@ -8,17 +8,20 @@ A proxy beside a dead server says 503, which was taken for load (J60). vLLM's fr
 probe failed within 3 s (J61). Silence was never counted at all (J62).
 
 **One rule now.** Each of these is a loss, which stands until the server sends output or its time is up. A step whose crashes and standing losses make four goes to no other server.
-The kinds differ only in that time: 0.5 s for a 503, 3 s for a dropped connection, 7 s for an error and 10 minutes for silence. A request that came after another's loss,
+The kinds differ only in that time: 0.5 s for a 503, 7 s for an error or a dropped connection, and 10 minutes for silence. An error's loss also lasts that long if the server was still working
+after the request came, and has failed another job's since. A request that came after another's loss,
 and got no output, is not a suspect.
 
 | other options | why not |
 | --- | --- |
 | Ask a doubted server for one token | It would tell all three apart at once. But it is a request that no job made, which a hosted model bills, and a full server would queue it. Not tried. |
 | Wait 10 s after an error | Tried. A job that every server fails with 500 then took over 10 s to fail, which a test forbids. |
+| Let any loss last once the server fails another job | Tried. When six servers of eight broke together, a sound job that was the first to meet four of them failed. |
 | Fail a job at its fourth hang | A model that thinks unseen for minutes looks the same. So the job keeps its oldest request, and ends at its time-out, which names the cause. |
 | Count a 503 only for a step that has crashed before | Tried. With probes that take 2 s to fail, the job reached six or seven servers. |
 
-**Limits.** Losses that still stand are not replicated, so a hanging job that moves to another executor may hang four more. A front end that outlives its engine by over 7 s hides the crash.
+**Limits.** Losses that still stand are not replicated, so a hanging job that moves to another executor may hang four more. A front end that outlives its engine by over 7 s hides the crash
+on an idle pool, or if the job kills it before any output. An independent tester's mocks of that kind (a model's) lost all ten servers. Such a job looks just like a sound one that meets an outage first.
 
 ## Sound servers were called failing
 

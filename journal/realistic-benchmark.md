@@ -21,5 +21,8 @@ Tests, the demo and the older scenarios keep 16 tokens an event. The older figur
 | `real`: a chat's longest pause, p50, ms | 49, 51, 61 | 51, 74, 58 |
 | The simulated servers' cores, `today`; `real` | 0.20 to 0.22; 0.55 to 0.63 | 0.19 to 0.22; 0.56 to 0.60 |
 
+`real` looked 5 to 18% dearer than on 0.5.0, so it was run again on a later commit: 11.8, 12.7, 12.3 ms against 11.6, 13.1, 12.0. Reading 300 events in one process took
+594 and 604 µs against 581 and 586 (a first pair was disturbed). So the new checks cost a few percent of the reading, and the rest is within this machine's noise.
+
 **Limits.** Inputs are drawn from 500 sentences for each topic, so they compress better than real text, and they share no prefix. A server's writes fall on a grid of 10 ms, so the fastest
 model sometimes puts two events in one segment. A chat that is still streaming when the drain ends counts as unanswered.

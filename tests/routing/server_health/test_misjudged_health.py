@@ -56,6 +56,31 @@ def test_a_crash_counts_though_a_front_end_hides_it(failure, lingers_s, jobs_per
     assert (pool.failures, len(ruined)) == ({poison: "attempts_exhausted"}, 4)
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("later", [Fault.BROKEN, Fault.DISCONNECTED, Fault.OVERLOADED])
+def test_other_jobs_failures_show_a_dead_engine_whose_front_end_never_exits(later, seed):
+    def ruin(server, since_s):
+        fail_all(pool, server, Failure(later, "no") if since_s else ENGINE_DEAD)
+
+    pool = one_model(12, seed=seed)
+    poison, ruined = poisoned(pool, 120, 10, 0.2, ruin)
+    assert len(ruined) == 4 and set(pool.failures) <= {poison}
+
+
+def test_the_first_job_to_meet_an_outage_goes_on_after_it():
+    pool = one_model(4)
+    pool.fault = lambda attempt: ENGINE_DEAD
+    first = pool.submit()
+    pool.run(2)
+    others = [pool.submit() for _ in range(8)]
+    pool.run(8)
+    for task in others:
+        pool.router.drop(pool.now, task)
+    pool.fault = lambda attempt: None
+    pool.run(10)
+    assert first in pool.completed
+
+
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("jobs_per_s", [0, 10])
 @pytest.mark.parametrize("fuse_s", [0, 0.5])

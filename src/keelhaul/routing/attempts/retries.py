@@ -167,7 +167,7 @@ class Retries:
 
     def _await_verdicts(self, now: float, step: Step) -> float:
         """When a step that may be crashing servers can be retried: once their fate is known."""
-        pending = [loss.at for loss in step.open_losses(now) if not loss.is_silence]
+        pending = [loss.at for loss in step.open_losses(now) if not loss.is_lasting]
         if len(pending) + len(step.history.crashes) < ISOLATING_CRASHES:
             return now
         step.history.needs_life_after = max([step.history.needs_life_after, *pending])

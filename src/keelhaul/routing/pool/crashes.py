@@ -15,7 +15,7 @@ ISOLATING_CRASHES = 2
 # A server that goes down within this time of losing a request, with no output in between, is taken
 # to have crashed then. Probes prove nothing meanwhile. A front end that reports an error may
 # outlive its engine, as vLLM's does by up to 5 s, and one whose engine hangs lasts until a restart.
-CRASH_WINDOW_S, ERROR_WINDOW_S, SILENCE_WINDOW_S = 3.0, 7.0, 600.0
+CRASH_WINDOW_S, SILENCE_WINDOW_S = 7.0, 600.0
 # A 503 is nearly always a full server's. A proxy whose server has died says it to probes too.
 REFUSAL_WINDOW_S = 0.5
 # Suspects take turns, so a step is one only for this long, or for this many times its age at the
@@ -34,13 +34,18 @@ class Loss(msgspec.Struct, gc=False):
     # Set if the server crashed and no other suspect was there.
     alone: bool = False
     window_s: float = CRASH_WINDOW_S
+    # Whether the server sent output after this request came. If it then fails a later one too, it
+    # broke under this one, and the loss lasts as long as a silence.
+    was_working: bool = False
+    is_confirmed: bool = False
 
     def stands(self, now: float) -> bool:
-        return now - self.at < self.window_s
+        return now - self.at < (SILENCE_WINDOW_S if self.is_confirmed else self.window_s)
 
     @property
-    def is_silence(self) -> bool:
-        return self.window_s == SILENCE_WINDOW_S
+    def is_lasting(self) -> bool:
+        """Whether it is of a kind that no probe is likely to settle."""
+        return self.is_confirmed or self.window_s == SILENCE_WINDOW_S
 
 
 def is_poison(crashes: Sequence[Loss]) -> bool:

@@ -127,7 +127,7 @@ class Server:
 
     @property
     def may_be_crashing(self) -> bool:
-        return bool(self.lost) and not all(loss.is_silence for loss in self.lost.values())
+        return bool(self.lost) and not all(loss.is_lasting for loss in self.lost.values())
 
     def suspects_beside(self, now: float, step: Step) -> list[Step]:
         """The other steps here that may have crashed a server."""
@@ -141,7 +141,8 @@ class Server:
         if now < step.history.refused_until.get(self, now):
             return False
         if step.awaits_verdicts(now):
-            return False
+            # One that fails everyone has nothing more to lose, and may have recovered.
+            return step in self.lost and self.lost[step].is_confirmed
         if step.history.suspected_until <= now:
             return True
         return self.alive_at >= step.history.needs_life_after and all(
@@ -247,11 +248,11 @@ class Server:
         self.lost = {step: loss for step, loss in self.lost.items() if loss.at > until}
 
     def expire_losses(self, probed_at: float) -> None:
-        """It answered that probe. A silence is not kept for long after its step has ended."""
+        """It answered that probe. A lasting loss is not kept after its step has ended."""
         self.lost = {
             step: loss
             for step, loss in self.lost.items()
-            if loss.stands(probed_at) and (step.job.step is step or not loss.is_silence)
+            if loss.stands(probed_at) and (step.job.step is step or not loss.is_lasting)
         }
 
     def succeed(self, now: float, run: Run) -> None:

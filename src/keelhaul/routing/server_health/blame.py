@@ -4,7 +4,6 @@ from keelhaul.routing.interface import Failure, Fault, Probe
 from keelhaul.routing.pool.breaker import WITNESSES
 from keelhaul.routing.pool.crashes import (
     CRASH_WINDOW_S,
-    ERROR_WINDOW_S,
     ISOLATING_CRASHES,
     MAX_CRASHES,
     REFUSAL_WINDOW_S,
@@ -21,6 +20,8 @@ LOST_PROBE_S = 6.0
 LONGEST_RETRY_AFTER_S = 300.0
 # How long a slot is left empty after a full server has refused its request.
 FULL_S = 1.0
+# What a front end whose engine has died may do with the next request.
+_BREAKDOWNS = (Fault.BROKEN, Fault.DISCONNECTED, Fault.OVERLOADED)
 _LOSSES = (Fault.BROKEN, Fault.DISCONNECTED)
 
 
@@ -34,6 +35,10 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
     if failure.is_blameless:
         return
     step, server, fault = run.step, run.host, failure.fault
+    if run.last_heard_at is None and fault in _BREAKDOWNS:
+        for other, loss in server.lost.items():
+            is_earlier = other is not step and loss.at < run.started_at and loss.stands(now)
+            loss.is_confirmed |= is_earlier and loss.was_working
     if (window_s := _window_s(failure)) is not None:
         _note_loss(state, now, run, _loss(run, now, window_s))
     elif fault is Fault.UNREACHABLE and server.probed_at is None:
@@ -130,9 +135,7 @@ def note_silence(state: RouterState, now: float, run: Run) -> None:
 
 def _window_s(failure: Failure) -> float | None:
     """For a failure after which the server may be crashing, perhaps of this very request."""
-    if failure.fault is Fault.BROKEN:
-        return ERROR_WINDOW_S
-    if failure.fault is Fault.DISCONNECTED:
+    if failure.fault in _LOSSES:
         return CRASH_WINDOW_S
     return REFUSAL_WINDOW_S if failure.status == 503 and not failure.retry_after_s else None
 
@@ -143,15 +146,16 @@ def _note_loss(state: RouterState, now: float, run: Run, loss: Loss) -> None:
     if run.has_crashed or server.down_at is not None or server.url not in state.servers:
         return
     if run.last_heard_at is None and any(
-        other is not step and earlier.window_s == loss.window_s and earlier.at < run.started_at
+        earlier.is_confirmed or (other is not step and earlier.window_s == loss.window_s)
         for other, earlier in server.lost.items()
+        if earlier.at < run.started_at
     ):
         return  # It came to a server that was in this state already.
-    if not (loss.is_silence or server.may_be_crashing) and server.probed_at is None:
+    if not (loss.is_lasting or server.may_be_crashing) and server.probed_at is None:
         probe(state, now, server)
     server.lost[step] = step.history.lost_on[server] = loss
     step.history.avoided.setdefault(server, now)
-    step.history.suspected_until = max(step.history.suspected_until, now + CRASH_WINDOW_S)
+    step.history.suspected_until = max(step.history.suspected_until, now + SILENCE_S)
 
 
 def is_crowded_out(run: Run, failure: Failure) -> bool:
@@ -172,4 +176,8 @@ def _is_full(run: Run) -> bool:
 
 
 def _loss(run: Run, at: float, window_s: float = CRASH_WINDOW_S) -> Loss:
-    return Loss(at, at - run.started_at, run.streamed_chars, window_s=window_s)
+    was_working = window_s != REFUSAL_WINDOW_S and (
+        run.last_heard_at is not None or run.host.last_output_at() > run.started_at
+    )
+    age_s = at - run.started_at
+    return Loss(at, age_s, run.streamed_chars, window_s=window_s, was_working=was_working)
