@@ -36,8 +36,8 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         return
     step, server, fault = run.step, run.host, failure.fault
     if run.last_heard_at is None and fault in _BREAKDOWNS:
-        for other, loss in server.lost.items():
-            is_earlier = other is not step and loss.at < run.started_at and loss.stands(now)
+        for loser, loss in server.lost.items():
+            is_earlier = loser is not step and loss.at < run.started_at and loss.stands(now)
             loss.is_confirmed |= is_earlier and loss.was_working
     if (window_s := _window_s(failure)) is not None:
         _note_loss(state, now, run, _loss(run, now, window_s))
