@@ -49,6 +49,9 @@ _TOLERATED_S, _MOST_DEBT_S = 0.04, 0.4
 # The first limit is this many times the jobs in flight. That stops a flood at once, but does not
 # yet refuse a steady load. In a rush it is the second, since jobs then pile up for a few seconds.
 _HEADROOM, _RUSH_HEADROOM = 1.15, 1.3
+# Calls of sessions that have begun may pass the limit by this factor, so new sessions are refused
+# first. It is not unbounded, since a session may make many calls at once.
+_BEGUN_HEADROOM = 2.0
 # While processes are late, each job that ends makes room for (target lateness / lateness) to this
 # power of a new one.
 _REPLACED_POWER = 0.5
@@ -86,6 +89,7 @@ class Demand(NamedTuple):
     stays_open: bool = False
     # Set for an append, and None for a new job.
     standing: Standing | None = None
+    continues_a_session: bool = False
 
     def fits(self, held: float, used: float) -> bool:
         """`held` and `used` are the parts of a limit that the tenant and all tenants have."""
@@ -203,6 +207,8 @@ class Controller:
         if demand.standing is not None:
             # The job has counted toward the limit since it was accepted.
             return None
+        if demand.continues_a_session:
+            limit *= _BEGUN_HEADROOM
         if account.total_jobs < limit or account.jobs[tenant] + 1 <= account.share(tenant) * limit:
             return None
         if account.total_jobs < _FEW_SMALL_JOBS and account.text_bytes[tenant] < _SMALL_TEXT_BYTES:

@@ -51,6 +51,7 @@ def likeness(request: JobRequest) -> Hashable:
     return (
         bounds,
         request.live,
+        request.continues_a_session,
         has_deadline,
         has_format,
         *[int(size).bit_length() for size in sizes],

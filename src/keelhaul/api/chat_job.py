@@ -14,6 +14,7 @@ from keelhaul.api.chat_request import ChatRequest, decode_chat, to_earlier_job, 
 from keelhaul.api.jobs import check_models
 from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.protocols import ClientProtocol, Fields
+from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
 from keelhaul.api.submitting import all_rounds, find, submit_keyed
 from keelhaul.api.workflows import chat_workflows, no_such_model, placeholder
 from keelhaul.jobs.problem import TURNED_AWAY, Problem, in_doubt, outcome_unknown
@@ -125,6 +126,13 @@ def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatR
     request = replace(request, body_digest=digest, traceparent=call.traceparent())
     check_steps(request)
     check_models(request.steps, config)
+    if (headers := SessionHeaders.of(call.http.headers)) is not None:
+        request = headers.apply(
+            request,
+            has_deadline=chat.deadline_s is not None,
+            has_workflow=chat.model != "auto",
+            unnamed=unnamed_in_workflow(request),
+        )
     return chat, request
 
 

@@ -9,6 +9,7 @@ import msgspec
 from keelhaul.api import limits
 from keelhaul.api.route import Route
 from keelhaul.api.shapes import NamedTagQuery, ProblemDetails
+from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_TIMEOUT_S
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
 
 _Json = dict[str, Any]
@@ -33,9 +34,14 @@ _MEANINGS = {
     503: "`busy` or `unavailable`. This request did nothing.",
     504: "`outcome_unknown`: repeat the request, with the same key if it has one.",
 }
+_LABEL = {"type": "string", "minLength": 1, "maxLength": MAX_LABEL_CHARS}
 _HEADERS = {
     "Idempotency-Key": {"type": "string", "minLength": 1, "maxLength": limits.KEY_CHARS},
     "Keelhaul-Follows": {"type": "string", "pattern": "^[0-9]{1,15}$"},
+    "Keelhaul-Session": _LABEL,
+    "Keelhaul-Deadline": {"type": "number", "exclusiveMinimum": 0, "maximum": MAX_TIMEOUT_S},
+    "Keelhaul-Workflow": _LABEL,
+    "Keelhaul-Step": _LABEL,
     "If-None-Match": {"type": "string"},
     "Last-Event-ID": {"type": "string", "pattern": "^[0-9]{0,18}$"},
 }

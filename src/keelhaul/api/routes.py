@@ -17,6 +17,7 @@ from keelhaul.api import (
     metrics,
     replies,
     results,
+    session_headers,
     settings,
     tags,
 )
@@ -62,7 +63,7 @@ def _encoded_schema() -> bytes:
     return msgspec.json.encode(describe(ROUTES))
 
 
-_KEYED = ("Idempotency-Key", "Keelhaul-Follows")
+_KEYED = ("Idempotency-Key", "Keelhaul-Follows", *session_headers.NAMES)
 
 # fmt: off
 ROUTES = (

@@ -27,6 +27,9 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
         print_json(job)
         return
     click.echo(headline(job))
+    if job.session is not None:
+        due = "" if job.deadline_s is None else f", with {job.deadline_s:g} s left"
+        click.echo(f"Session: {one_line(job.session)}{due}")
     request = job.request or {}
     if asked := request.get("input") or request.get("messages", [{}])[-1].get("content"):
         click.echo(f"Input: {_start_of(asked)}")

@@ -13,6 +13,7 @@ from keelhaul.jobs.view import Status
 @click.option("--tenant", help="Only this tenant's jobs.")
 @click.option("--status", type=click.Choice(get_args(Status)), help="Only jobs in this state.")
 @click.option("--tag", help="Only jobs with this tag.")
+@click.option("--session", help="Only this session's calls.")
 @click.option("--workflow", help="Only this workflow's jobs.")
 @click.option("--since", type=click.DateTime(), help="Only jobs created from this local time on.")
 @click.option("--before", type=click.DateTime(), help="Only jobs created before this local time.")

@@ -12,6 +12,7 @@ from rich.progress import MofNCompleteColumn, Progress
 from keelhaul.cli._job_files import read_jobs
 from keelhaul.cli._remote import headline, one_line, print_job, print_json, remote
 from keelhaul.client import AsyncClient, Denied, Job, KeelhaulError, OutcomeUnknown, Unavailable
+from keelhaul.jobs.request import MAX_TIMEOUT_S
 
 
 class _Hopeless(KeelhaulError):
@@ -36,6 +37,13 @@ _HOPELESS = (Denied, Unavailable, _Hopeless)
     metavar="NAME",
     help="Name this run. Running the same file under the same name repeats no job.",
 )
+@click.option("--session", metavar="ID", help="Send the jobs as calls of this session.")
+@click.option(
+    "--session-deadline",
+    type=click.FloatRange(0, MAX_TIMEOUT_S, min_open=True),
+    metavar="SECONDS",
+    help="For the whole session, from its first call.",
+)
 @remote(patience_s=60.0)
 async def command(
     client: AsyncClient,
@@ -43,6 +51,8 @@ async def command(
     wait: bool,
     concurrency: int,
     idempotency_key: str | None,
+    session: str | None,
+    session_deadline: float | None,
     as_json: bool,
 ) -> None:
     """Run the jobs in FILE: JSON or JSON Lines, or - for standard input.
@@ -57,6 +67,10 @@ async def command(
 
     if idempotency_key == "":
         raise click.BadParameter("It must not be empty.", param_hint="--idempotency-key")
+    if session is None and session_deadline is not None:
+        raise click.BadParameter("It needs --session.", param_hint="--session-deadline")
+    for request in requests:
+        request |= {"session": session, "session_deadline_s": session_deadline}
     name = secrets.token_hex(16) if idempotency_key is None else idempotency_key
 
     async def run(number: int) -> Job:

@@ -34,6 +34,7 @@ from keelhaul.gateway.listing import newest
 from keelhaul.gateway.naming import hash_key, key_hash_of_id, partition_of, random_key_hash
 from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
+from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.summing import add_up, report_rows
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
 from keelhaul.jobs.problem import Problem, not_found, unavailable
@@ -77,6 +78,17 @@ class NodeService(Generic[_Worker]):
 
     async def submit(
         self, request: JobRequest, key: str | None, follows: int = 0
+    ) -> tuple[Rendered, bool]:
+        if request.session is None:
+            return await self._submit(request, key, follows)
+        layout = self._started().layout
+        name = hash_key(layout.key_id, request.tenant or DEFAULT_TENANT, request.session.id)
+        ask_home = partial(self._ask, partition_of(name, layout.partitions), result=object)
+        submit = partial(self._submit, key=key, follows=follows)
+        return await submit_call(request, submit, ask_home, self.read)
+
+    async def _submit(
+        self, request: JobRequest, key: str | None, follows: int
     ) -> tuple[Rendered, bool]:
         worker = self._started()
         tenant = request.tenant or DEFAULT_TENANT

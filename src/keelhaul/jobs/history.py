@@ -136,19 +136,23 @@ class JobState:
             error=self.error,
             metadata=request.metadata or {},
             created_at=self.accepted.created_at,
-            deadline_s=request.deadline_s,
+            # A call that came after its session's deadline has less than none.
+            deadline_s=request.deadline_s and max(request.deadline_s, 0.0),
             duration_s=round(self.changed_s - self.accepted_s, 3) if ended else None,
             truncated=any(result.finish_reason == "length" for result in progress.outputs.values()),
             waiting=self.waiting,
             tags=request.tags,
             priority=request.priority,
             trial=request.trial.name if request.trial else None,
+            session=request.session.id if request.session else None,
             correct=self.correct,
             late_s=math.ceil(1000 * self.late_s) / 1000 or msgspec.UNSET,
             output_from=request.output_from or msgspec.UNSET,
         )
         if with_request:
-            fields = msgspec.to_builtins(replace(self.submitted, steps=request.steps))
+            fields = msgspec.to_builtins(
+                replace(self.submitted, steps=request.steps).without_headers()
+            )
             job.request = {
                 name: fields[name] for name in JobFields.__struct_fields__ if name in fields
             }

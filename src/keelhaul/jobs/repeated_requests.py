@@ -32,6 +32,7 @@ def is_repeat(request: JobRequest, stored: JobRequest) -> bool:
     """It is if the client sent the same body, or one that makes the same job."""
     if request.body_digest is not None and request.body_digest == stored.body_digest:
         return True
+    request, stored = request.without_headers(), stored.without_headers()
     if stored.messages is None and request.format_1_digest is not None:
         request = _as_in_format_1(request)
     ignored: tuple[str, ...] = (*_INCIDENTAL, "format_1_digest")

@@ -6,9 +6,11 @@ from typing import Annotated, Any, Literal, Protocol
 
 import msgspec
 from msgspec import UNSET, Meta
+from msgspec.structs import replace
 
 from keelhaul.jobs.messages import Message, last_user_message
 from keelhaul.jobs.sampling import extra_options
+from keelhaul.jobs.sessions import BeforeHeaders, SessionCall, session_tag
 from keelhaul.jobs.trials import Trial
 
 MAX_STEPS = 32
@@ -211,3 +213,30 @@ class JobRequest(JobFields, frozen=True):
     # For the submit and each append that names a model: the index of its first step, and the models
     # that it was accepted with. A name may mean another model by the time that the step runs.
     model_lists: tuple[tuple[int, ModelList], ...] = ()
+    session: SessionCall | None = None
+    before_headers: BeforeHeaders | None = None
+
+    @property
+    def continues_a_session(self) -> bool:
+        return self.session is not None and self.session.has_begun
+
+    @property
+    def listed_tags(self) -> tuple[str, ...]:
+        """What lists find it by."""
+        if (session := self.session) is None:
+            return self.tags
+        return *self.tags, *[session_tag(session.id, tag) for tag in (None, *self.tags)]
+
+    def without_headers(self) -> "JobRequest":
+        """As its body alone would have made it."""
+        if (before := self.before_headers) is None:
+            return self
+        steps = [replace(s, kind=kind) for s, kind in zip(self.steps, before.kinds, strict=False)]
+        return replace(
+            self,
+            workflow=before.workflow,
+            deadline_s=before.deadline_s,
+            steps=(*steps, *self.steps[len(steps) :]),
+            session=None,
+            before_headers=None,
+        )

@@ -113,6 +113,7 @@ class Job(msgspec.Struct):
     tags: tuple[str, ...] = ()
     priority: Priority = "normal"
     trial: str | None = None
+    session: str | None = None
     # Its first feedback.
     correct: bool | None = None
     # Only if it ended after its deadline: by how much.

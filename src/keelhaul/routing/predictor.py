@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import msgspec
 
 from keelhaul.jobs.request import DEFAULT_TENANT
+from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Completion, Task
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.speed import Speed
@@ -105,6 +106,9 @@ class Predictor:
                 for model in self._models
             }
         return forecast
+
+    def recall(self, forecast: Forecast, results: Sequence[StepResult]) -> None:
+        self._labels.recall(forecast, results, {model.name: model for model in self._models})
 
     def read(
         self, now: float, run: Run, completion: Completion, woke_at: float, *, is_timed: bool

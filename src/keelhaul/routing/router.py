@@ -39,6 +39,7 @@ from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.server_health import blame
+from keelhaul.routing.sessions import Sessions, with_earlier_calls
 from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics.forecast import Forecast
 
@@ -66,6 +67,7 @@ class PolicyRouter:
         self._dispatcher = Dispatcher(state, self.policy)
         self._skips = Skips()
         self._outlook = Outlook()
+        self._sessions = Sessions(state.predictor)
         self._retries = Retries(state, self._dispatcher)
         self._watch = Watchdog(state, self._dispatcher, self._retries)
         # This is true until the router first hears from another that has slots.
@@ -104,7 +106,7 @@ class PolicyRouter:
     def admit(self, now: float, task: Task) -> Refusal | None:
         if task.is_background:
             return None
-        job = self._new_job(task, is_whole=True)
+        job = self._new_job(now, task, is_whole=True)
         refusal = admission.refusal(now, job, self.state, self.policy)
         if refusal is None:
             self.state.backlog.enter(job)
@@ -114,7 +116,7 @@ class PolicyRouter:
         backlog = self.state.backlog_of(task)
         job = backlog.jobs.get(task)
         if job is None:
-            job = self._new_job(task)
+            job = self._new_job(now, task)
             backlog.enter(job)
             if task.is_background:
                 self._dispatcher.room.open(now)
@@ -133,12 +135,14 @@ class PolicyRouter:
                 self._dispatcher.sides.cancel(now, task)
             self._dispatcher.forget(now, job)
             return
+        if is_first and request.session is not None and not (task.step or request.open):
+            self._sessions.calls_left.observe(now, request)
         if not task.progress.is_chain:
             if is_first:
                 # It may have stood for the whole job until now.
                 job.most_remaining_tokens = 0.0
             backlog.revise(job, *self._ahead(task, job.forecast))
-        elif done := len(job.step_tokens) - (len(request.steps) - index):
+        elif done := len(job.step_tokens) - (len(request.steps) + len(job.forecast.later) - index):
             backlog.revise(job, job.step_tokens[done:])
         if request.steps[index].skip_if is not None:
             # It is known by now to run.
@@ -228,7 +232,8 @@ class PolicyRouter:
             self._watch.probed(now, known, alive)
 
     def feedback(self, now: float, task: Task, correct: bool) -> None:
-        self.state.predictor.feedback(task, correct)
+        whole = task if task.request.session is None else with_earlier_calls(task)
+        self.state.predictor.feedback(whole, correct)
 
     def tick(self, now: float) -> None:
         self._watch.tick(now)
@@ -381,8 +386,14 @@ class PolicyRouter:
             return
         job.prefix = Prefix(job.task) if prompt_chars <= LONGEST_PROMPT_CHARS else None
 
-    def _new_job(self, task: Task, *, is_whole: bool = False) -> RoutedJob:
-        forecast = self.state.predictor.forecast(task)
+    def _new_job(self, now: float, task: Task, *, is_whole: bool = False) -> RoutedJob:
+        if task.request.session is None:
+            return self._job_of(task, self.state.predictor.forecast(task), is_whole=is_whole)
+        job = self._job_of(task, self._sessions.forecast(now, task), is_whole=is_whole)
+        self._sessions.pace(now, job)
+        return job
+
+    def _job_of(self, task: Task, forecast: Forecast, *, is_whole: bool) -> RoutedJob:
         if task.progress.is_chain or task.step == NO_STEP:
             tokens = self._step_tokens(task, forecast, min(task.index, len(task.request.steps)))
             return RoutedJob(task, forecast, tokens)
@@ -394,4 +405,6 @@ class PolicyRouter:
 
     def _step_tokens(self, task: Task, forecast: Forecast, first: int) -> list[float]:
         tokens = self.state.predictor.lengths.step_tokens(forecast, task.request.steps, first)
-        return self._skips.expected(task.request, first, tokens) if task.has_local_steps else tokens
+        if task.has_local_steps:
+            tokens = self._skips.expected(task.request, first, tokens)
+        return tokens + self._sessions.later_tokens(task, forecast) if forecast.later else tokens

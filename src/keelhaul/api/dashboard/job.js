@@ -73,9 +73,9 @@ function age({ created_at, duration_s, deadline_s, late_s }) {
   ];
 }
 
-function headline({ status, created_at, tenant, workflow, error, truncated, waiting, priority, trial, tags, correct }) {
+function headline({ status, created_at, tenant, workflow, error, truncated, waiting, priority, trial, session, tags, correct }) {
   const isBackground = priority === "background";
-  const labels = [tenant, workflow, isBackground && "background", trial && `trial ${trial}`, ...tags.map((tag) => `tag ${tag}`)];
+  const labels = [tenant, workflow, isBackground && "background", trial && `trial ${trial}`, session && `session ${session}`, ...tags.map((tag) => `tag ${tag}`)];
   return [
     span(status, status.replace("_", " ")),
     el("span", { id: "job-age" }),

@@ -82,7 +82,7 @@ class Lengths:
         weights, size, tokens = self.regression.weights, forecast.size, []
         variance = self.variances.step + size.variance + size.own_variance
         log_mean = GUESSED_LOG_TOKENS + weights[OVERALL.start] + size.mean + variance / 2
-        labels = forecast.features.steps[first:]
+        labels = forecast.features.steps[first : len(steps)]
         for (_, kind, detail), step in zip(labels, steps[first:], strict=True):
             mean = 1 + math.exp(log_mean + weights[kind] + weights[detail])
             limit = step.max_tokens or DEFAULT_MAX_TOKENS

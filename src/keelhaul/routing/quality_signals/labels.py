@@ -78,11 +78,7 @@ class Labels:
         models: Mapping[str, ModelState],
         correct: bool,
     ) -> None:
-        steps = [
-            self._judge_again(forecast, index, result, models)
-            for index, result in enumerate(results)
-            if result.model in models
-        ]
+        steps = self.recall(forecast, results, models)
         chance = LABEL_NOISE + (1 - 2 * LABEL_NOISE) * forecast.sound
         error, variance = correct - chance, chance * (1 - chance)
 
@@ -111,6 +107,16 @@ class Labels:
             self._quality.learn_apart(forecast, index, model, in_margin)
             forecast.ease.learn(model.position, in_margin)
             lasting *= 1 - harm * (1 - confidence) - repair * confidence
+
+    def recall(
+        self, forecast: Forecast, results: Sequence[StepResult], models: Mapping[str, ModelState]
+    ) -> list[_Judged]:
+        """Bring a new forecast past its first steps, from their records. This teaches nothing."""
+        return [
+            self._judge_again(forecast, index, result, models)
+            for index, result in enumerate(results)
+            if result.model in models
+        ]
 
     def _judge_again(
         self, forecast: Forecast, index: int, result: StepResult, models: Mapping[str, ModelState]

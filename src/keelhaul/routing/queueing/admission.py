@@ -17,6 +17,8 @@ MAX_JOBS_WITHOUT_SERVERS = 256
 MAX_STRANDED_JOBS = 1000
 # While every server fails, a tenant may have this many jobs waiting, and then adds one this often.
 OUTAGE_JOBS, OUTAGE_DOUBT_S = 32, 1.0
+# Past this, the overlapping calls of a tenant that crowds others are judged like new jobs.
+FLOOD_JOBS_A_SLOT = 16
 
 
 def refusal(now: float, job: RoutedJob, state: RouterState, policy: Policy) -> Refusal | None:
@@ -31,9 +33,19 @@ def refusal(now: float, job: RoutedJob, state: RouterState, policy: Policy) -> R
         return Refusal("No server of a model that the job needs is working.", 2.0, over_share)
     if state.slow_checks.is_backed_up(job.tenant) and _has_format(job):
         return Refusal(SLOW_CHECKS, 5.0, over_share=True)
+    if job.task.request.continues_a_session and not (over_share and _is_flooding(job, backlog)):
+        # Refusing it would waste the session's earlier calls. Its tenant's share limits its turns.
+        job.weight = backlog.tenants.worth(job.tenant)
+        return None
     if verdict := policy.refusal(now, job, _restricted_wait_s(now, job, state)):
         verdict.over_share = over_share
     return verdict
+
+
+def _is_flooding(job: RoutedJob, backlog: Backlog) -> bool:
+    call = job.task.request.session
+    is_many = backlog.tenants.jobs[job.tenant] > FLOOD_JOBS_A_SLOT * backlog.slots
+    return call is not None and call.overlaps and is_many
 
 
 def _is_full(backlog: Backlog, tenant: str, limit: int) -> bool:
@@ -67,7 +79,7 @@ def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:
 def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
     request, models, wait_s = job.task.request, state.models, 0.0
-    lengths = job.step_tokens
+    lengths = job.step_tokens[: len(request.steps)]
     if not job.task.progress.is_chain:
         lengths = state.predictor.lengths.step_tokens(job.forecast, request.steps, 0)
     written, named = 0, dict[str, int]()

@@ -34,6 +34,8 @@ class Forecast(msgspec.Struct):
     # The bias in this job's scores, right or wrong, in standard deviations of a score's noise.
     favour: float = 0.0
     favour_variance: float = 0.09
+    # For a call of a session: how much of a step is expected of each after the call's own.
+    later: tuple[float, ...] = ()
     # The noise of the current step, once one of its outputs has lost to another.
     noise: Effect | None = None
     # The chance that the steps committed so far leave it on course for a right answer.

@@ -1,0 +1,154 @@
+"""Agents that drive their own loops, so that each job reaches the routers as a call for each step.
+
+Each call goes to any router, and the routers share nothing, as if each had a partition of its own.
+"""
+
+from dataclasses import dataclass
+from random import Random
+from typing import Any, cast
+
+from msgspec.structs import replace
+
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.sessions import SessionCall
+from keelhaul.leader.sessions import CallReport, Ended, SessionBook, earlier_step
+from keelhaul.routing import create_router
+from keelhaul.routing.interface import (
+    Action,
+    Attempt,
+    Commit,
+    Completion,
+    Fail,
+    Failure,
+    Refusal,
+    Router,
+    Task,
+)
+from keelhaul_bench.routing.arrivals import schedule
+from keelhaul_bench.routing.engine import Engine
+from keelhaul_bench.routing.trial import Trial
+
+
+@dataclass(frozen=True)
+class Style:
+    """How a job is sent."""
+
+    is_whole: bool = False
+    # Which of the headers are given: the session's id and deadline, and the two labels.
+    has_session: bool = False
+    has_labels: bool = False
+    is_streamed: bool = False
+
+
+STYLES = {
+    "whole": Style(is_whole=True),
+    "labelled": Style(has_session=True, has_labels=True),
+    "session": Style(has_session=True),
+    "bare": Style(),
+    "streamed-session": Style(has_session=True, has_labels=True, is_streamed=True),
+    "streamed-bare": Style(is_streamed=True),
+}
+
+
+def set_up(trial: Trial, style: Style) -> Engine:
+    pool = trial.pool
+    arrivals = schedule(pool.ground, trial.case, pool.capacity, trial.seed)
+    engine = Engine(pool.ground, trial.case, arrivals, pool.counts)
+    routers = [create_router(1000 * trial.seed + cell) for cell in range(pool.cells)]
+    engine.assign(routers)
+    engine.routers = [cast(Router, Agents(routers, style))]
+    return engine
+
+
+class Agents:
+    """To the engine, this is one router of whole jobs."""
+
+    def __init__(self, routers: list[Router], style: Style) -> None:
+        self._routers, self._style = routers, style
+        self._book, self._rng = SessionBook(), Random(0)
+        # By job: the whole, and its latest call.
+        self._jobs: dict[str, tuple[Task, Task]] = {}
+        self._router_of: dict[Task, Router] = {}
+        self._actions: list[Action] = []
+
+    def admit(self, now: float, task: Task) -> Refusal | None:
+        if self._style.is_whole:
+            return self._offer(now, task, task)
+        request = self._request(task)
+        if not self._style.has_session:
+            return self._offer(now, task, Task(task.id, request, now))
+        tenant, ended = request.tenant or "", dict[str, Ended]()
+        standing = self._book.join(now, tenant, task.id, task.request.deadline_s, 0.0)
+        if standing.unread:
+            last, unread = self._jobs[task.id][1], standing.unread[-1]
+            step = earlier_step(unread.kind, unread.depth, last.results[0])
+            ended[unread.job_id] = Ended(now - last.accepted_at, (step,))
+        request = standing.stamp(request, ended)
+        refusal = self._offer(now, task, Task(task.id, request, now))
+        job_id = None if refusal else str(task.index)
+        self._book.report(now, tenant, task.id, CallReport.of(standing.serial, request, ended, job_id))
+        return refusal
+
+    def advance(self, now: float, task: Task) -> None:
+        call = self._jobs[task.id][1]
+        if call is not task and task.results:
+            call.commit(task.results[-1])
+            self._router_of[call].advance(now, call)
+            if task.progress.is_complete:
+                return
+            if refusal := self.admit(now, task):
+                self._actions.append(Fail(task, "busy", refusal.cause))
+                return
+            call = self._jobs[task.id][1]
+        self._router_of[call].advance(now, call)
+
+    def drop(self, now: float, task: Task) -> None:
+        call = self._jobs[task.id][1]
+        self._router_of[call].drop(now, call)
+
+    def feedback(self, now: float, task: Task, correct: bool) -> None:
+        call = self._jobs[task.id][1]
+        self._router_of[call].feedback(now, call, correct)
+
+    def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
+        self._router_of[attempt.task].finished(now, attempt, completion)
+
+    def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
+        self._router_of[attempt.task].failed(now, attempt, failure)
+
+    def probed(self, now: float, server: str, alive: bool) -> None:
+        for router in self._routers:
+            router.probed(now, server, alive)
+
+    def tick(self, now: float) -> None:
+        for router in self._routers:
+            router.tick(now)
+
+    def share(self, now: float) -> None:
+        return None
+
+    def take_actions(self) -> list[Any]:
+        actions, self._actions = self._actions, []
+        actions += [action for router in self._routers for action in router.take_actions()]
+        return [
+            Commit(self._jobs[each.task.id][0], each.result) if isinstance(each, Commit) else each
+            for each in actions
+        ]
+
+    def _offer(self, now: float, task: Task, call: Task) -> Refusal | None:
+        self._jobs[task.id] = task, call
+        self._router_of[call] = router = self._rng.choice(self._routers)
+        return router.admit(now, call)
+
+    def _request(self, task: Task) -> JobRequest:
+        whole, style = task.request, self._style
+        step = whole.steps[task.index]
+        texts = [whole.input, *[result.output for result in task.results], step.instruction]
+        return JobRequest(
+            "\n\n".join(texts),
+            (replace(step, instruction="", kind=step.kind if style.has_labels else "chat"),),
+            whole.workflow if style.has_labels else "auto",
+            whole.tenant,
+            live=style.is_streamed,
+            session=SessionCall(task.id, shares_deadline=True) if style.has_session else None,
+        )

@@ -1,0 +1,87 @@
+"""The headers by which an agent says that its calls are one piece of work."""
+
+import re
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_TIMEOUT_S, JobRequest
+from keelhaul.jobs.sessions import BeforeHeaders, SessionCall
+
+SESSION, DEADLINE = "Keelhaul-Session", "Keelhaul-Deadline"
+WORKFLOW, STEP = "Keelhaul-Workflow", "Keelhaul-Step"
+NAMES = SESSION, DEADLINE, WORKFLOW, STEP
+_NUMBER = re.compile(r"([0-9]+\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]+)?")
+
+
+class SessionHeaders(NamedTuple):
+    session: str | None
+    deadline_s: float | None
+    workflow: str | None
+    step: str | None
+
+    @classmethod
+    def of(cls, headers: Mapping[str, str]) -> "SessionHeaders | None":
+        if not any(name in headers for name in NAMES):
+            return None
+        session, workflow, step = (_label(headers, name) for name in (SESSION, WORKFLOW, STEP))
+        return cls(session, _seconds(headers.get(DEADLINE)), workflow, step)
+
+    def apply(
+        self,
+        request: JobRequest,
+        *,
+        has_deadline: bool,
+        has_workflow: bool,
+        unnamed: Collection[int],
+    ) -> JobRequest:
+        """The body's own fields stay. `unnamed` are the steps whose kinds it leaves open."""
+        before = BeforeHeaders(
+            request.workflow, request.deadline_s, tuple([step.kind for step in request.steps])
+        )
+        request = replace(request, before_headers=before)
+        if self.workflow is not None and not has_workflow:
+            request = replace(request, workflow=self.workflow)
+        if self.step is not None:
+            steps = [
+                replace(step, kind=self.step) if index in unnamed else step
+                for index, step in enumerate(request.steps)
+            ]
+            request = replace(request, steps=tuple(steps))
+        if self.session is not None:
+            call = SessionCall(self.session, self.deadline_s, shares_deadline=not has_deadline)
+            return replace(request, session=call)
+        if self.deadline_s is not None and not has_deadline:
+            return replace(request, deadline_s=self.deadline_s)
+        return request
+
+
+def unnamed_in_workflow(request: JobRequest) -> list[int]:
+    """A workflow of several steps keeps the kinds that tell them apart."""
+    return [
+        index
+        for index, step in enumerate(request.steps)
+        if len(request.steps) == 1 or step.kind == "step"
+    ]
+
+
+def _label(headers: Mapping[str, str], name: str) -> str | None:
+    if (text := headers.get(name)) is None:
+        return None
+    if not 0 < len(text) <= MAX_LABEL_CHARS or text != text.encode(errors="replace").decode():
+        detail = f"{name} must be 1 to {MAX_LABEL_CHARS} characters of UTF-8."
+        raise Problem(400, "invalid_request", detail)
+    return text
+
+
+def _seconds(text: str | None) -> float | None:
+    if text is None:
+        return None
+    if len(text) > MAX_LABEL_CHARS or not (
+        _NUMBER.fullmatch(text) and 0 < float(text) <= MAX_TIMEOUT_S
+    ):
+        detail = f"{DEADLINE} must be a number of seconds, above 0 and at most {MAX_TIMEOUT_S}."
+        raise Problem(400, "invalid_request", detail)
+    return float(text)

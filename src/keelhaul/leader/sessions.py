@@ -1,0 +1,237 @@
+"""The sessions whose home is this partition, in its leader's memory.
+
+A call's job lives wherever its key says, so each call first asks its session's home how the session
+stands, and then reports what became of it. None of this is replicated: after a change of leader, a
+session's next call is taken for its first.
+"""
+
+import itertools
+import math
+from collections import OrderedDict
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec.structs import replace
+
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.sessions import MAX_CALLS, MAX_EARLIER_STEPS, EarlierStep
+from keelhaul.jobs.view import CompletedStep
+
+AFTER_DEADLINE_S, IDLE_S = 60.0, 300.0
+# A call may run for long, and only the next one finds out when it ended.
+KEPT_S = 3600.0
+MOST_BYTES = 64 << 20
+_SESSION_BYTES, _STEP_BYTES, _OUTPUT_BYTES = 3000, 200, 200
+# Of calls that overlap, only the latest few are looked at again.
+_MOST_UNREAD = 3
+# A call that has not been reported by now never will be.
+_REPORT_S = 10.0
+LEAST_DEADLINE_S = 0.001
+
+
+class Unread(msgspec.Struct, frozen=True, array_like=True):
+    """An accepted call whose outcome the session has yet to hear."""
+
+    job_id: str
+    depth: int
+    kind: str
+    # Since it was accepted.
+    age_s: float
+
+
+class Ended(msgspec.Struct, frozen=True, array_like=True):
+    duration_s: float
+    steps: tuple[EarlierStep, ...]
+
+
+class Standing(msgspec.Struct, frozen=True, array_like=True):
+    # Tells the session from a later one with the same id. If it is 0 the call has not joined,
+    # because the session has been quiet for so long that it may be over.
+    serial: int
+    unread: tuple[Unread, ...]
+    deadline_s: float | None = None
+    elapsed_s: float = 0.0
+    has_begun: bool = False
+    # Whether another call is on its way to being accepted.
+    is_contended: bool = False
+    earlier: tuple[EarlierStep, ...] = ()
+
+    def idle_s(self, ended: Mapping[str, Ended]) -> float:
+        """`ended` lacks the unread calls that still run."""
+        idle = [
+            each.age_s - ended[each.job_id].duration_s if each.job_id in ended else 0.0
+            for each in self.unread
+        ]
+        return max(min(idle, default=math.inf), 0.0)
+
+    def stamp(self, request: JobRequest, ended: Mapping[str, Ended]) -> JobRequest:
+        """The request as the session's next call."""
+        assert request.session is not None
+        earlier = [*self.earlier, *[step for each in ended.values() for step in each.steps]]
+        call = replace(
+            request.session,
+            deadline_s=self.deadline_s,
+            elapsed_s=round(self.elapsed_s, 3),
+            has_begun=self.has_begun,
+            overlaps=self.is_contended,
+            earlier=tuple(earlier[-MAX_EARLIER_STEPS:]),
+        )
+        if self.unread:
+            last = self.unread[-1]
+            follows = last.job_id in ended
+            call = replace(
+                call,
+                depth=last.depth + follows,
+                follows_kind=last.kind,
+                pause_s=round(self.idle_s(ended), 3),
+                overlaps=call.overlaps or not follows,
+            )
+        if call.deadline_s is None or not call.shares_deadline:
+            return replace(request, session=replace(call, shares_deadline=False))
+        left_s = round(call.deadline_s - call.elapsed_s, 3) or LEAST_DEADLINE_S
+        if request.open:
+            # Its deadline counts afresh from each append, so it can only be its own.
+            call, left_s = replace(call, shares_deadline=False), max(left_s, LEAST_DEADLINE_S)
+        return replace(request, session=call, deadline_s=left_s)
+
+
+class CallReport(msgspec.Struct, frozen=True, array_like=True):
+    serial: int
+    # False if it was refused, or repeated an earlier call.
+    counts: bool
+    # Empty unless the job is known to have been created.
+    job_id: str
+    depth: int
+    kind: str
+    ended: dict[str, Ended]
+
+    @classmethod
+    def of(
+        cls, serial: int, request: JobRequest, ended: dict[str, Ended], job_id: str | None
+    ) -> "CallReport":
+        """`job_id` is None if no job was created, and empty if that is unknown."""
+        assert request.session is not None
+        kind = request.steps[-1].kind
+        return cls(serial, job_id is not None, job_id or "", request.session.depth, kind, ended)
+
+
+@dataclass(slots=True)
+class _Session:
+    serial: int
+    began_at: float
+    called_at: float
+    deadline_s: float | None = None
+    calls: int = 0
+    # Those of them that are yet to be reported.
+    pending: int = 0
+    # Each with when it was accepted, in the place of its age.
+    unread: list[Unread] = field(default_factory=list)
+    earlier: tuple[EarlierStep, ...] = ()
+    size: int = _SESSION_BYTES
+
+    def is_over(self, now: float) -> bool:
+        is_overdue = now - self.began_at > (self.deadline_s or math.inf) + AFTER_DEADLINE_S
+        return is_overdue or self.calls >= MAX_CALLS or now - self.called_at > KEPT_S
+
+    def unread_at(self, now: float) -> tuple[Unread, ...]:
+        return tuple([replace(each, age_s=now - each.age_s) for each in self.unread])
+
+
+class SessionBook:
+    def __init__(self, most_bytes: int = MOST_BYTES) -> None:
+        self.size = 0
+        self._most_bytes = most_bytes
+        # Both tenants and their sessions are in the order of their last calls.
+        self._tenants: OrderedDict[str, OrderedDict[str, _Session]] = OrderedDict()
+        self._count = 0
+        self._serials = itertools.count(1)
+
+    def join(
+        self, now: float, tenant: str, name: str, deadline_s: float | None, idle_s: float | None
+    ) -> Standing:
+        """`idle_s` is for a second try, after a standing with no serial."""
+        session = self._find(tenant, name)
+        if session is not None and session.is_over(now):
+            session = None
+        if session is not None and now - session.called_at > IDLE_S:
+            if idle_s is None:
+                return Standing(0, session.unread_at(now))
+            session = None if idle_s > IDLE_S else session
+        session = session or _Session(next(self._serials), now, now)
+        self._remove(tenant, name)
+        if now - session.called_at > _REPORT_S:
+            session.pending = 0
+        session.deadline_s = session.deadline_s or deadline_s
+        standing = Standing(
+            session.serial,
+            session.unread_at(now),
+            session.deadline_s,
+            now - session.began_at,
+            session.calls > session.pending,
+            session.pending > 0,
+            session.earlier,
+        )
+        session.calls, session.pending = session.calls + 1, session.pending + 1
+        session.called_at = now
+        self._add(now, tenant, name, session)
+        return standing
+
+    def report(self, now: float, tenant: str, name: str, report: CallReport) -> None:
+        session = self._find(tenant, name)
+        if session is None or session.serial != report.serial:
+            return
+        self._remove(tenant, name)
+        session.pending = max(session.pending - 1, 0)
+        session.calls -= not report.counts
+        if report.job_id:
+            heard = [each.job_id for each in session.unread if each.job_id in report.ended]
+            steps = [step for job_id in heard for step in report.ended[job_id].steps]
+            session.earlier = (*session.earlier, *steps)[-MAX_EARLIER_STEPS:]
+            session.size = _SESSION_BYTES + sum(map(_size, session.earlier))
+            unread = [each for each in session.unread if each.job_id not in heard]
+            unread.append(Unread(report.job_id, report.depth, report.kind, now))
+            session.unread = unread[-_MOST_UNREAD:]
+        # A session whose first call was refused has not begun, and nor has its deadline.
+        if session.calls > 0:
+            self._add(now, tenant, name, session)
+
+    def _find(self, tenant: str, name: str) -> _Session | None:
+        return self._tenants[tenant].get(name) if tenant in self._tenants else None
+
+    def _add(self, now: float, tenant: str, name: str, session: _Session) -> None:
+        own = self._tenants.setdefault(tenant, OrderedDict())
+        self._tenants.move_to_end(tenant)
+        own[name] = session
+        self._count, self.size = self._count + 1, self.size + session.size
+        for swept in tenant, next(iter(self._tenants)):
+            oldest, candidate = next(iter(self._tenants[swept].items()))
+            if candidate is not session and candidate.is_over(now):
+                self._remove(swept, oldest)
+        while self.size > self._most_bytes:
+            # A tenant that has less than half of an even share loses nothing to another's flood.
+            loser = tenant
+            while 2 * len(self._tenants.get(loser, ())) * len(self._tenants) < self._count:
+                self._tenants.move_to_end(loser := next(iter(self._tenants)))
+            self._remove(loser, next(iter(self._tenants[loser])))
+
+    def _remove(self, tenant: str, name: str) -> None:
+        if (session := self._find(tenant, name)) is not None:
+            self._count, self.size = self._count - 1, self.size - session.size
+            del self._tenants[tenant][name]
+            if not self._tenants[tenant]:
+                del self._tenants[tenant]
+
+
+def _size(step: EarlierStep) -> int:
+    return _STEP_BYTES + 4 * len(step.kind) + _OUTPUT_BYTES * len(step.outputs)
+
+
+def earlier_step(kind: str, depth: int, step: StepResult | CompletedStep) -> EarlierStep:
+    """Of a step that a model ran."""
+    drafts = [each for each in step.routing if each.outcome == "outscored"]
+    answer = next((each.answer for each in step.routing if each.outcome == "committed"), 0)
+    outputs = [(each.model, each.quality_score, each.answer) for each in drafts]
+    outputs.append((step.model or "", step.quality_score, answer))
+    return EarlierStep(kind, depth, step.output_tokens, tuple(outputs))
