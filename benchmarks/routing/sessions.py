@@ -1,6 +1,6 @@
 """Misses of the same work as whole jobs, as sessions and as bare chats, on the virtual clock.
 
-    python benchmarks/routing/sessions.py --worlds quillmark 0 1 2 --processes 3
+python benchmarks/routing/sessions.py --worlds quillmark 0 1 2 --processes 3
 """
 
 import argparse

@@ -5,7 +5,7 @@ from statistics import mean
 import pytest
 
 from keelhaul.admission.account import Account
-from keelhaul.admission.controller import Controller, Storage
+from keelhaul.admission.controller import Controller, Demand, Storage
 from keelhaul.admission.load import LoadSignal
 
 TICK_S = 0.05
@@ -214,3 +214,13 @@ def test_nobody_gives_way_to_a_tenant_whose_open_job_has_long_been_idle():
     assert not refuses_much_text()
     worker.account.grow("agent", 100)
     assert refuses_much_text()
+
+
+def test_a_shortage_of_cpu_refuses_new_sessions_first():
+    worker = Worker()
+    assert worker.run(30, {"a": 10})[0]["a"] > 0.3
+    worker.hold("a", 20)
+    begun = Demand(continues_a_session=True)
+    assert worker.refuses("a")
+    assert worker.controller.refusal("a", SOUND, begun) is None
+    assert worker.controller.refusal("a", Storage("The disks are full.", False, 0), begun)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_TIMEOUT_S, JobRequest
+from keelhaul.jobs.request import DEFAULT_KIND, MAX_LABEL_CHARS, MAX_TIMEOUT_S, JobRequest
 from keelhaul.jobs.sessions import BeforeHeaders, SessionCall
 
 SESSION, DEADLINE = "Keelhaul-Session", "Keelhaul-Deadline"
@@ -38,9 +38,9 @@ class SessionHeaders(NamedTuple):
         unnamed: Collection[int],
     ) -> JobRequest:
         """The body's own fields stay. `unnamed` are the steps whose kinds it leaves open."""
-        before = BeforeHeaders(
-            request.workflow, request.deadline_s, tuple([step.kind for step in request.steps])
-        )
+        kinds = {index: request.steps[index].kind for index in unnamed if self.step is not None}
+        own = {index: None if kind == DEFAULT_KIND else kind for index, kind in kinds.items()}
+        before = BeforeHeaders(request.workflow, request.deadline_s, own)
         request = replace(request, before_headers=before)
         if self.workflow is not None and not has_workflow:
             request = replace(request, workflow=self.workflow)
@@ -63,7 +63,7 @@ def unnamed_in_workflow(request: JobRequest) -> list[int]:
     return [
         index
         for index, step in enumerate(request.steps)
-        if len(request.steps) == 1 or step.kind == "step"
+        if len(request.steps) == 1 or step.kind == DEFAULT_KIND
     ]
 
 

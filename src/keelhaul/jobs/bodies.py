@@ -12,6 +12,7 @@ from msgspec.structs import force_setattr
 
 from keelhaul.jobs.messages import FunctionCall, Message, TextPart, ToolCall
 from keelhaul.jobs.request import (
+    DEFAULT_KIND,
     MAX_ITEMS,
     MAX_LABEL_CHARS,
     MAX_MESSAGES,
@@ -144,7 +145,7 @@ class ForEachBody(ForEach, frozen=True, forbid_unknown_fields=True):
 class StepBody(StepRequest, frozen=True, forbid_unknown_fields=True):
     """One step of a job or of a workflow."""
 
-    kind: Label = "step"
+    kind: Label = DEFAULT_KIND
     max_tokens: Tokens | None = None
     min_model: Label | None = None
     max_model: Label | None = None

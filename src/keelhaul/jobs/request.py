@@ -27,6 +27,7 @@ DEFAULT_DEADLINE_S = 60.0
 DEFAULT_TIMEOUT_S = 900.0
 BACKGROUND_TIMEOUT_S = 86_400.0
 DEFAULT_TENANT = "default"
+DEFAULT_KIND = "step"
 
 Label = Annotated[str, Meta(max_length=MAX_LABEL_CHARS)]
 Tag = Annotated[str, Meta(min_length=1, max_length=MAX_TAG_CHARS)]
@@ -69,7 +70,7 @@ class ForEach(msgspec.Struct, frozen=True, omit_defaults=True):
 
 class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     instruction: str = ""
-    kind: str = "step"
+    kind: str = DEFAULT_KIND
     max_tokens: int | None = None
     min_model: str | None = None
     # Passed to the model server as they are: temperature, top_p, stop, seed and the like.
@@ -231,12 +232,15 @@ class JobRequest(JobFields, frozen=True):
         """As its body alone would have made it."""
         if (before := self.before_headers) is None:
             return self
-        steps = [replace(s, kind=kind) for s, kind in zip(self.steps, before.kinds, strict=False)]
+        steps = list(self.steps)
+        for index, kind in before.kinds.items():
+            # Only the default's very object is left out of JSON.
+            steps[index] = replace(steps[index], kind=DEFAULT_KIND if kind is None else kind)
         return replace(
             self,
             workflow=before.workflow,
             deadline_s=before.deadline_s,
-            steps=(*steps, *self.steps[len(steps) :]),
+            steps=tuple(steps),
             session=None,
             before_headers=None,
         )

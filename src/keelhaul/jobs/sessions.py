@@ -46,7 +46,8 @@ class BeforeHeaders(msgspec.Struct, frozen=True, array_like=True):
 
     workflow: str | None
     deadline_s: float | None
-    kinds: tuple[str, ...]
+    # By index, for the steps that were relabelled. None stands for the default.
+    kinds: dict[int, str | None]
 
 
 def session_tag(session: str, tag: str | None = None) -> str:

@@ -86,7 +86,9 @@ class Agents:
         request = standing.stamp(request, ended)
         refusal = self._offer(now, task, Task(task.id, request, now))
         job_id = None if refusal else str(task.index)
-        self._book.report(now, tenant, task.id, CallReport.of(standing.serial, request, ended, job_id))
+        self._book.report(
+            now, tenant, task.id, CallReport.of(standing.serial, request, ended, job_id)
+        )
         return refusal
 
     def advance(self, now: float, task: Task) -> None:

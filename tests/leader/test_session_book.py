@@ -1,0 +1,120 @@
+"""How a session stands from one call to the next, and when it is over."""
+
+import itertools
+
+import pytest
+
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.sessions import MAX_CALLS, MAX_EARLIER_STEPS, EarlierStep, SessionCall
+from keelhaul.leader.sessions import CallReport, Ended, SessionBook
+
+IDS = map(str, itertools.count())
+
+
+def call(book, now, name="s", deadline_s=None, *, tenant="t", took_s=1.0, refused=False):
+    """The stamped request. Each earlier call took `took_s`, or still runs if that is None."""
+
+    def outcomes(standing):
+        calls = () if took_s is None else standing.unread
+        step = lambda each: EarlierStep(each.kind, each.depth, 9, (("small", 0.5, 0),))  # noqa: E731
+        return {each.job_id: Ended(took_s, (step(each),)) for each in calls}
+
+    standing = book.join(now, tenant, name, deadline_s, None)
+    if not standing.serial:
+        standing = book.join(now, tenant, name, deadline_s, standing.idle_s(outcomes(standing)))
+    session = SessionCall(name, deadline_s, shares_deadline=True)
+    request = standing.stamp(JobRequest("", (StepRequest(),), session=session), outcomes(standing))
+    report = CallReport.of(
+        standing.serial, request, outcomes(standing), None if refused else next(IDS)
+    )
+    book.report(now, tenant, name, report)
+    return request
+
+
+def test_the_first_deadline_holds_and_counts_from_the_first_call():
+    book = SessionBook()
+    assert call(book, 100).deadline_s is None
+    assert call(book, 103, deadline_s=10).deadline_s == 7
+    assert call(book, 104, deadline_s=500).deadline_s == 6
+    assert call(book, 115).deadline_s == -5
+
+
+def test_each_tenant_has_its_own_ids():
+    book = SessionBook()
+    call(book, 0, deadline_s=10)
+    other = call(book, 5, deadline_s=30, tenant="other")
+    assert (other.deadline_s, other.continues_a_session) == (30, False)
+
+
+def test_a_refused_first_call_begins_nothing():
+    book = SessionBook()
+    call(book, 0, deadline_s=10, refused=True)
+    assert book.size == 0
+    again = call(book, 5, deadline_s=10)
+    assert (again.deadline_s, again.continues_a_session) == (10, False)
+    call(book, 6, refused=True)
+    assert call(book, 7).continues_a_session
+
+
+def test_first_calls_that_come_together_share_a_deadline_but_have_not_begun():
+    book = SessionBook()
+    book.join(0, "t", "s", 10, None)
+    second = book.join(0.5, "t", "s", 99, None)
+    assert (second.deadline_s, second.has_begun, second.is_contended) == (10, False, True)
+
+
+def test_a_call_knows_those_before_it():
+    book = SessionBook()
+    for number in range(40):
+        session = call(book, 3 * number).session
+    assert (session.depth, session.pause_s, session.overlaps) == (39, 2, False)
+    assert [step.depth for step in session.earlier] == list(range(39 - MAX_EARLIER_STEPS, 39))
+
+
+def test_calls_that_overlap_are_one_deep():
+    book = SessionBook()
+    sessions = [call(book, 0, took_s=None).session for _ in range(5)]
+    assert [(each.depth, each.overlaps) for each in sessions] == [(0, False), *[(0, True)] * 4]
+    assert call(book, 5).session.depth == 1
+
+
+@pytest.mark.parametrize(
+    ("deadline_s", "took_s", "at", "goes_on"),
+    [
+        (10, 1, 69, True),
+        (10, 1, 71, False),
+        (None, 1, 300, True),
+        (None, 1, 302, False),
+        # The time that a call runs is not idle.
+        (None, 200, 499, True),
+        (None, 200, 501, False),
+        (None, None, 800, True),
+    ],
+)
+def test_the_end_of_a_session(deadline_s, took_s, at, goes_on):
+    book = SessionBook()
+    call(book, 0, deadline_s=deadline_s)
+    request = call(book, at, deadline_s=deadline_s, took_s=took_s)
+    assert request.continues_a_session == goes_on
+    assert request.session.elapsed_s == at * goes_on
+
+
+def test_a_session_is_over_after_its_last_call():
+    book = SessionBook()
+    begun = [call(book, 0).continues_a_session for _ in range(MAX_CALLS + 2)]
+    assert begun == [False, *[True] * (MAX_CALLS - 1), False, True]
+
+
+def test_memory_is_bounded_and_a_flood_costs_only_its_own_tenant():
+    book = SessionBook(most_bytes=300_000)
+    call(book, 0, tenant="quiet")
+    for number in range(2000):
+        call(book, 1, str(number))
+        call(book, 1, str(number))
+        assert book.size <= 300_000
+    assert call(book, 2, tenant="quiet").continues_a_session
+    assert call(book, 2, "1999").continues_a_session
+    assert not call(book, 2, "0").continues_a_session
+    for number in range(2000):
+        call(book, 3, tenant=str(number))
+    assert book.size <= 300_000
