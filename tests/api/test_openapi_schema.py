@@ -10,7 +10,7 @@ from keelhaul.config.schema import Key
 # The other checks are Schemathesis's own.
 SETTINGS = """
 [checks.positive_data_acceptance]
-expected-statuses = ["2xx", "404", "409", "412", "422", "428"]
+expected-statuses = ["2xx", "304", "404", "409", "412", "422", "428"]
 """
 
 

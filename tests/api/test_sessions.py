@@ -192,7 +192,7 @@ def test_a_session_goes_on_after_a_call_is_erased(urls, name):
 def test_a_bad_header_is_named(urls, headers):
     for path in "jobs", "chat/completions":
         status, reply, _ = send(urls[0], path, BODIES[path], **headers)
-        assert status == 400
+        assert status == (422 if headers.get("deadline") in ("0", "1e99") else 400)
         assert f"Keelhaul-{next(iter(headers)).title()}" in json.dumps(reply)
 
 

@@ -8,8 +8,9 @@ import msgspec
 
 from keelhaul.api import limits
 from keelhaul.api.route import Route
+from keelhaul.api.session_headers import SECONDS
 from keelhaul.api.shapes import NamedTagQuery, ProblemDetails
-from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_TIMEOUT_S
+from keelhaul.jobs.request import MAX_LABEL_CHARS
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
 
 _Json = dict[str, Any]
@@ -39,7 +40,7 @@ _HEADERS = {
     "Idempotency-Key": {"type": "string", "minLength": 1, "maxLength": limits.KEY_CHARS},
     "Keelhaul-Follows": {"type": "string", "pattern": "^[0-9]{1,15}$"},
     "Keelhaul-Session": _LABEL,
-    "Keelhaul-Deadline": {"type": "number", "exclusiveMinimum": 0, "maximum": MAX_TIMEOUT_S},
+    "Keelhaul-Deadline": {"type": "string", "pattern": SECONDS},
     "Keelhaul-Workflow": _LABEL,
     "Keelhaul-Step": _LABEL,
     "If-None-Match": {"type": "string"},

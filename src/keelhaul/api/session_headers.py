@@ -6,14 +6,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import DEFAULT_KIND, MAX_LABEL_CHARS, MAX_TIMEOUT_S, JobRequest
 from keelhaul.jobs.sessions import BeforeHeaders, SessionCall
 
 SESSION, DEADLINE = "Keelhaul-Session", "Keelhaul-Deadline"
 WORKFLOW, STEP = "Keelhaul-Workflow", "Keelhaul-Step"
 NAMES = SESSION, DEADLINE, WORKFLOW, STEP
-_NUMBER = re.compile(r"([0-9]+\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]+)?")
+SECONDS = r"^([0-9]+(\.[0-9]*)?|\.[0-9]+)([eE][-+]?[0-9]+)?$"
 
 
 class SessionHeaders(NamedTuple):
@@ -79,9 +79,9 @@ def _label(headers: Mapping[str, str], name: str) -> str | None:
 def _seconds(text: str | None) -> float | None:
     if text is None:
         return None
-    if len(text) > MAX_LABEL_CHARS or not (
-        _NUMBER.fullmatch(text) and 0 < float(text) <= MAX_TIMEOUT_S
-    ):
-        detail = f"{DEADLINE} must be a number of seconds, above 0 and at most {MAX_TIMEOUT_S}."
+    detail = f"{DEADLINE} must be a number of seconds, above 0 and at most {MAX_TIMEOUT_S}."
+    if not re.fullmatch(SECONDS, text):
         raise Problem(400, "invalid_request", detail)
+    if not 0 < float(text) <= MAX_TIMEOUT_S:
+        raise invalid(detail)
     return float(text)
