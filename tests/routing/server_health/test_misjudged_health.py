@@ -67,6 +67,13 @@ def test_other_jobs_failures_show_a_dead_engine_whose_front_end_never_exits(late
     assert len(ruined) == 4 and set(pool.failures) <= {poison}
 
 
+@pytest.mark.xfail(strict=True, reason="J61: it looks like a sound job that meets an outage first")
+def test_a_job_that_kills_engines_at_once_behind_lasting_front_ends_costs_four_servers():
+    pool = one_model(12)
+    _, ruined = poisoned(pool, 120, 10, 0.0, lambda server, _: fail_all(pool, server, ENGINE_DEAD))
+    assert len(ruined) <= 4
+
+
 def test_the_first_job_to_meet_an_outage_goes_on_after_it():
     pool = one_model(4)
     pool.fault = lambda attempt: ENGINE_DEAD
