@@ -14,9 +14,9 @@ from keelhaul_bench.routing.rows import ROWS, SIZES, Source
 @pytest.mark.parametrize(
     ("row", "worlds", "usual", "allowed"),
     [
-        ("scored", (0, 1, 2, 3, 4, 6), 0.199, 1.07),
-        ("overload", (0, 1), 0.561, 1.06),
-        ("no-scores", (0, 1, 2, 3), 0.187, 1.07),
+        ("scored", (0, 1, 2, 3, 4, 6), 0.182, 1.07),
+        ("overload", (0, 1), 0.395, 1.07),
+        ("no-scores", (0, 1, 2, 3), 0.175, 1.07),
     ],
 )
 def test_misses_have_not_risen(row, worlds, usual, allowed):

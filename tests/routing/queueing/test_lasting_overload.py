@@ -235,3 +235,16 @@ def test_some_jobs_that_prove_long_are_finished_while_the_overload_goes_on():
     pool.completed.clear()
     pool.run(100, 60, steps=4, deadline_s=30)
     assert any(is_long(task) and pool.ended_at[task] > pool.now - 60 for task in pool.completed)
+
+
+def test_long_jobs_of_clients_that_wait_for_their_answers_stay_on_time():
+    pool, running, tasks = warm_pool(), [], []
+    for _ in range(1200):
+        running = [task for task in running if task not in pool.ended_at]
+        for _ in range(100 - len(running)):
+            if task := pool.submit(steps=MIX[len(tasks) % len(MIX)], deadline_s=30):
+                running.append(task)
+                tasks.append(task)
+        pool.run(0.1)
+    assert not pool.refusals
+    assert mean(is_on_time(pool, task) for task in tasks[:-300]) > 0.99

@@ -33,6 +33,9 @@ HORIZON_S = 300.0
 # lasts. A job that can no longer be on time counts as this many mean jobs more.
 SURGE_DELAY, LASTING_DELAY = 0.5, 6.0
 LATE_JOBS = 10.0
+# A surge counts from this age, and in full from twice that. A queue that does not grow is best
+# served by deadline, and putting long jobs back would itself make it grow.
+ONSET_S = 8.0
 # A job that may be spoiled already counts as longer, by this power of its chance of being sound.
 SOUND_POWER = 0.7
 LEAST_SOUND = 0.1
@@ -93,8 +96,8 @@ class Shedding:
         # The recent mean of 1 / the cut-off, which is 0 while few steps wait.
         self._scarcity = 0.0
         self._worth = SURGE_WORTH
-        # The seconds by which each predicted token puts a job back.
-        self._token_delay_s = 0.0
+        # The seconds by which each predicted token puts a job back, and a late one.
+        self._token_delay_s = self._late_delay_s = 0.0
         self._for_long, self._for_late = _Credit(), _Credit()
 
     def delay_s(self, job: RoutedJob) -> float:
@@ -110,7 +113,7 @@ class Shedding:
             job.is_spared = _has_no_deadline(job) or self._for_late.take(job)
         if job.is_spared:
             return turn + self.delay_s(job)
-        return max(turn, now) + self._token_delay_s * (_tokens(job) + LATE_JOBS * self.mean_tokens)
+        return max(turn, now) + self._late_delay_s * (_tokens(job) + LATE_JOBS * self.mean_tokens)
 
     def price(self, tokens: float) -> float:
         """What this much more work costs, in jobs that it displaces."""
@@ -157,7 +160,10 @@ class Shedding:
         odds = math.pow(self._age_s / _even_age_s(deadline_s), AGE_POWER)
         lasting = odds / (1 + odds)
         crowding = min(self._queued / (mean * max(backlog.slots, 1)), 1.0)
-        self._token_delay_s = (SURGE_DELAY * crowding + LASTING_DELAY * lasting) * deadline_s / mean
+        surge = crowding * min(max(self._age_s / ONSET_S - 1, 0.0), 1.0)
+        self._token_delay_s = (SURGE_DELAY * surge + LASTING_DELAY * lasting) * deadline_s / mean
+        # Late jobs stay behind after the overload too, until they are worked off.
+        self._late_delay_s = max(self._token_delay_s, SURGE_DELAY * crowding * deadline_s / mean)
         self._worth = SURGE_WORTH + (LASTING_WORTH - SURGE_WORTH) * lasting
         lead_s = self._queue.priority_at(int(DEPTH * backlog.slots)) - now
         scarcity = min(self._token_delay_s / max(lead_s, 1e-6), 1 / (LEAST_CUT_OFF * mean))
