@@ -6,6 +6,7 @@ import pytest
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.admission.door import likeness
+from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.sessions import EarlierStep, SessionCall
 from keelhaul.routing.prediction import calls_left
@@ -154,3 +155,27 @@ def test_sessions_are_on_time_like_whole_jobs_and_unlike_bare_chats():
         for style in ("whole", "session", "bare")
     )
     assert session.late + session.refused < whole.late + whole.refused + 0.02 < bare.late
+
+
+def chat(turns, **fields):
+    earlier = (Message("user", "Go on."), Message("assistant", "Done.")) * turns
+    return {"text": "", "messages": (*earlier, Message("user", "Go on.")), **fields}
+
+
+def test_the_calls_of_a_conversation_with_no_headers_are_hurried():
+    pool = ScriptedPool()
+    for _ in range(10):
+        for turns in range(3):
+            pool.submit(**chat(turns, tenant="agent"))
+        pool.submit(**chat(0, tenant="single"))
+        pool.submit(**chat(2, tenant="examples"))
+        pool.run(2)
+    assert all(routed(pool, **chat(turns, tenant="agent")).deadline_s < 10 for turns in range(4))
+    unhurried = [
+        chat(0, tenant="single"),
+        chat(2, tenant="examples"),
+        chat(1, tenant="agent", deadline_s=60),
+        chat(1, tenant="agent", prefer="quality"),
+        {"tenant": "agent"},
+    ]
+    assert [routed(pool, **job).deadline_s for job in unhurried] == [60] * 5

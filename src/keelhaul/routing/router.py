@@ -13,6 +13,7 @@ from keelhaul.routing.attempts import memo, record, requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
 from keelhaul.routing.attempts.watch import Watchdog
+from keelhaul.routing.conversations import Conversations
 from keelhaul.routing.interface import (
     Action,
     Attempt,
@@ -68,6 +69,7 @@ class PolicyRouter:
         self._skips = Skips()
         self._outlook = Outlook()
         self._sessions = Sessions(state.predictor)
+        self._conversations = Conversations()
         self._retries = Retries(state, self._dispatcher)
         self._watch = Watchdog(state, self._dispatcher, self._retries)
         # This is true until the router first hears from another that has slots.
@@ -135,8 +137,9 @@ class PolicyRouter:
                 self._dispatcher.sides.cancel(now, task)
             self._dispatcher.forget(now, job)
             return
-        if is_first and request.session is not None and not (task.step or request.open):
+        if is_first and not (task.step or request.open):
             self._sessions.calls_left.observe(now, request)
+            self._conversations.observe(now, request)
         if not task.progress.is_chain:
             if is_first:
                 # It may have stood for the whole job until now.
@@ -388,7 +391,9 @@ class PolicyRouter:
 
     def _new_job(self, now: float, task: Task, *, is_whole: bool = False) -> RoutedJob:
         if task.request.session is None:
-            return self._job_of(task, self.state.predictor.forecast(task), is_whole=is_whole)
+            job = self._job_of(task, self.state.predictor.forecast(task), is_whole=is_whole)
+            self._conversations.pace(now, job, self.state.backlog.run_s(job))
+            return job
         job = self._job_of(task, self._sessions.forecast(now, task), is_whole=is_whole)
         self._sessions.pace(now, job)
         return job

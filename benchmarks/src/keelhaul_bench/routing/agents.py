@@ -9,6 +9,7 @@ from typing import Any, cast
 
 from msgspec.structs import replace
 
+from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.sessions import SessionCall
 from keelhaul.leader.sessions import CallReport, Ended, SessionBook, earlier_step
@@ -38,6 +39,8 @@ class Style:
     has_session: bool = False
     has_labels: bool = False
     is_streamed: bool = False
+    # Whether earlier outputs come back as the assistant's messages, and not within one text.
+    has_turns: bool = False
 
 
 STYLES = {
@@ -45,6 +48,8 @@ STYLES = {
     "labelled": Style(has_session=True, has_labels=True),
     "session": Style(has_session=True),
     "bare": Style(),
+    "session-turns": Style(has_session=True, has_turns=True),
+    "bare-turns": Style(has_turns=True),
     "streamed-session": Style(has_session=True, has_labels=True, is_streamed=True),
     "streamed-bare": Style(is_streamed=True),
 }
@@ -146,11 +151,15 @@ class Agents:
         whole, style = task.request, self._style
         step = whole.steps[task.index]
         texts = [whole.input, *[result.output for result in task.results], step.instruction]
+        turns = [Message("user", f"{whole.input}\n\n{whole.steps[0].instruction}")]
+        for result, asked in zip(task.results, whole.steps[1:], strict=False):
+            turns += [Message("assistant", result.output), Message("user", asked.instruction)]
         return JobRequest(
-            "\n\n".join(texts),
+            "" if style.has_turns else "\n\n".join(texts),
             (replace(step, instruction="", kind=step.kind if style.has_labels else "chat"),),
             whole.workflow if style.has_labels else "auto",
             whole.tenant,
+            messages=tuple(turns) if style.has_turns else None,
             live=style.is_streamed,
             session=SessionCall(task.id, shares_deadline=True) if style.has_session else None,
         )
