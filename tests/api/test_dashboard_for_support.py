@@ -96,8 +96,9 @@ async def test_a_background_job_is_not_late_without_a_deadline():
     async with dashboard() as (api, page):
         job = api.service.jobs[await submit(api)]
         job.priority, job.duration_s, job.tags, job.correct = "background", 500.0, ("night",), True
+        job.session = "<b>7</b>"
         await page.goto(f"{api.url}/#{job.id}")
-        for fact in ("background", "tag night", "labelled right"):
+        for fact in ("background", "tag night", "session <b>7</b>", "labelled right"):
             await expect(page.locator("#job")).to_contain_text(fact)
         await expect(page.locator("#job")).not_to_contain_text("late by")
 

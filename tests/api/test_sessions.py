@@ -230,3 +230,22 @@ def test_a_lost_leader_costs_no_job(tmp_path):
             cluster.start(node)
             cluster.wait_ready()
         assert [job.id for job in client.jobs(session="s").jobs] == ids[::-1]
+
+
+def test_an_overload_behind_a_runner_refuses_only_new_sessions(tmp_path):
+    def slowly(_):
+        return [1.0, *answering("Fine.")]
+
+    models = {"small": {"slots": 2}}
+    with mock_cluster(tmp_path, slowly, models=models, nodes=1) as (cluster, _):
+        cluster.wait_ready(runner := cluster.start_runner())
+        url = cluster.url(runner)
+        run(url, session="begun", deadline=30)
+        assert run(url, session="begun")["deadline_s"] < 30
+        new, begun = [], []
+        for number in range(150):
+            new.append(send(url, "jobs", BODIES["jobs"], session=number, deadline=3)[0])
+            if number % 5 == 0:
+                begun.append(send(url, "jobs", BODIES["jobs"], session="begun")[0])
+        assert new.count(503) > 30
+        assert set(begun) == {202}
