@@ -14,8 +14,18 @@ for the limit on jobs in flight, which counted the waiting job against its own a
 - New open jobs must fit in 75% of a limit, which keeps room for growth.
 - The jobs that were appended to last (64, or 32 MiB) may pass it. Nobody else grows then, so they stay first until they end, and the next ones move up.
   There is one such order for each tenant, which passes its share and holds up to 125%, and one for all. The ledger keeps them, so a new leader lets the same jobs through.
-- An append that closes its job may use 110%. So may any, if one of its tenant's first jobs has been idle for 5 s, so abandoned sessions do not block the rest at once.
+- A tenant's leading jobs (the latest 2,048, or 256 MiB) have their share of 120%.
+- An append that closes its job may use 105%. So may any, if one of its tenant's first jobs has been idle for 5 s, so abandoned sessions do not block the rest at once.
 - Appends use the disk room that is kept for outputs, and the limit on jobs does not apply to them.
+
+**A wrong first try** had only the first jobs. Nothing stuck, but on a real node just 35 of 900 sessions had finished after 300 s, since what a few jobs free is
+spread over all the others. These are the passes over all unfinished sessions that the rule alone needs, in a model with no servers:
+
+| sessions, and their appends | first jobs only | with 128 MiB of leading jobs | 256 MiB (chosen) | 384 MiB | peak at 256 MiB |
+| --- | --- | --- | --- | --- | --- |
+| 900 of one tenant, 5 of 400 KB | 22 | 14 | 12 | 11 | 89% |
+| 600 of one tenant, 20 of 200 KB | 312 | 89 | 59 | 55 | 96% |
+| 2,000 of two tenants, 5 of 400 KB | 60 | 35 | 27 | 26 | 109% |
 
 **Options that were only reasoned about.**
 
@@ -30,4 +40,4 @@ for the limit on jobs in flight, which counted the waiting job against its own a
 **Test.** `tests/leader/test_growing_jobs.py`. Nine of its ten cases fail on 0.5.0 with stuck jobs or a refused append, and the tenth is about the new order.
 They check that memory stays under 135% of the limit. On three real nodes the 3,000 sessions all finished, in 132 s on three busy cores.
 
-**Cost.** A quarter fewer open jobs are admitted. Abandoned jobs that fill the excess too still hold up the others, until they are cancelled or time out: no bounded memory avoids that.
+**Cost.** A tenant whose jobs outgrow its share may hold 96% of a limit, which leaves other tenants little for new jobs. A quarter fewer open jobs are admitted. Abandoned jobs that fill the excess too still hold up the others, until they are cancelled or time out: no bounded memory avoids that.

@@ -9,7 +9,7 @@ from support.local_cluster import eventually
 from support.machines import machines_in, unique_answer
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
 
-from keelhaul.client import Client, ForEach, JobFailed, Repeat, Step, Until
+from keelhaul.client import Client, ForEach, JobFailed, Repeat, SkipIf, Step, Until
 from keelhaul.config.schema import Workflow
 
 GUIDE = Path(__file__).parents[2] / "docs/agent-jobs.md"
@@ -17,6 +17,9 @@ ASIDE = Step("Note it. Take 0.5 s.", name="note", needs=())
 WORKFLOWS = (
     Workflow("aside", (Step("Take 1 s.", name="reply"), ASIDE), live=True, output_from="reply"),
     Workflow("redo", (Step(name="a", repeat=Repeat("a", Until("PASS"), 2)),), live=True),
+    Workflow(
+        "empty", (Step(name="a", skip_if=SkipIf("a", "a", ""), repeat=Repeat("a", Until(""), 1)),)
+    ),
     Workflow("each", (Step(for_each=ForEach(("x", "y"))),), live=True),
 )
 
@@ -121,8 +124,9 @@ def test_a_streamed_chat_carries_only_the_jobs_output(node, model):
     assert (len(pieces) > 1) == (model == "aside")
 
 
-def test_a_chat_cannot_ask_a_format_of_an_array_of_items(node):
-    chat = {"model": "each", "messages": [{"role": "user", "content": "Why?"}]}
+@pytest.mark.parametrize("model", ["each", "empty"])
+def test_a_chat_cannot_ask_a_format_of_an_answer_that_no_model_writes(node, model):
+    chat = {"model": model, "messages": [{"role": "user", "content": "Why?"}]}
     status, reply = node.call(
         "n1", "/v1/chat/completions", chat | {"response_format": {"type": "json_object"}}
     )

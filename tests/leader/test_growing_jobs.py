@@ -72,6 +72,7 @@ class Sessions(LoneLeader):
 @pytest.fixture
 async def sessions(monkeypatch):
     monkeypatch.setattr(growth_order, "FIRST_BYTES", LIMIT // 40)
+    monkeypatch.setattr(growth_order, "LEADING_BYTES", LIMIT // 5)
     sessions = Sessions()
     # The leader keeps the time of the script.
     sessions.requests._now = lambda: sessions.now

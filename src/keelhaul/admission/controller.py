@@ -36,7 +36,9 @@ _LITTLE, _KEPT_FOR_LITTLE = 0.02, 0.1
 _NEW_OPEN_PART = 0.75
 # The same for an append that is likely to free memory soon: one that closes its job, or that would
 # get a tenant's work moving again.
-_FINISHING_PART = 1.1
+_FINISHING_PART = 1.05
+# The same for the appends to each tenant's leading jobs.
+_LEADING_PART = 1.2
 # The same for the appends to each tenant's first jobs, which may also pass its share.
 _TENANTS_FIRST_PART = 1.25
 # Unfinished background jobs have a limit of their own, which is 262,144 jobs of up to 4 KiB.
@@ -99,6 +101,8 @@ class Demand(NamedTuple):
             return True
         elif standing.is_first_of_tenant:
             return used < _TENANTS_FIRST_PART
+        elif standing.is_leading:
+            part = _LEADING_PART
         else:
             part = _FINISHING_PART if standing.is_behind_idle or not self.stays_open else 1.0
         return used < part and is_within_share(held, part - used)

@@ -126,6 +126,7 @@ def to_job(
     for index in stand_ins(workflow.steps, place):
         steps[index] = _as_stand_in(steps[index], last, chat, step_fields, sampling)
     _check_array(last, chat)
+    _check_empty(steps, place, chat)
     steps[place] = _with_options(last, step_fields, sampling)
     fields = job_fields(workflow) | _given(chat, _JOB_FIELDS)
     fields["steps"] = tuple(steps)
@@ -203,6 +204,18 @@ def _check_array(step: StepRequest, chat: ChatRequest) -> None:
         field = "response_format" if chat.has_format else "tools" if chat.tools else "tool_choice"
         cause = "the answer may be the array of a step with `for_each`"
         raise invalid(f"`{field}` cannot be given for this workflow, since {cause}.")
+
+
+def _check_empty(steps: Sequence[StepRequest], place: int, chat: ChatRequest) -> None:
+    """In a loop, a skipped step may use one that has yet to run."""
+    for index in (
+        (place, *stand_ins(steps, place)) if chat.has_format or chat.demands_a_call else ()
+    ):
+        test = steps[index].skip_if
+        if test is not None and test.use not in [step.name for step in steps[:index]]:
+            field = "response_format" if chat.has_format else "tool_choice"
+            cause = f"the answer may be the empty first text of the step {test.use!r}"
+            raise invalid(f"`{field}` cannot be given for this workflow, since {cause}.")
 
 
 def _with_options(

@@ -12,6 +12,9 @@ from typing import NamedTuple
 
 # The jobs that are first are at most this many, and all but the last of them hold under this much.
 FIRST_JOBS, FIRST_BYTES = 64, 32 << 20
+# The same for a tenant's leading jobs, which get some more room. So few as the first would take too
+# many turns to free what thousands of others need.
+LEADING_JOBS, LEADING_BYTES = 2048, 256 << 20
 # A job that has not been appended to for this long may have been abandoned.
 _IDLE_S = 5.0
 
@@ -24,6 +27,7 @@ class Standing(NamedTuple):
 
     is_first_of_all: bool = False
     is_first_of_tenant: bool = False
+    is_leading: bool = False
     # It would be one of its tenant's first, but for idle ones.
     is_behind_idle: bool = False
 
@@ -64,14 +68,15 @@ class GrowthOrder:
 
     def standing(self, key_hash: bytes, clock_s: float) -> Standing:
         place = self._places[key_hash]
-        of_all, of_tenant = map(self._first, place.lines)
+        of_all, of_tenant = (self._front(line, FIRST_JOBS, FIRST_BYTES) for line in place.lines)
+        leading = self._front(place.lines[1], LEADING_JOBS, LEADING_BYTES)
         is_any_idle = any(clock_s - each.appended_s > _IDLE_S for each in of_tenant.values())
-        return Standing(key_hash in of_all, key_hash in of_tenant, is_any_idle)
+        return Standing(key_hash in of_all, key_hash in of_tenant, key_hash in leading, is_any_idle)
 
-    def _first(self, line: _Line) -> dict[bytes, _Place]:
+    def _front(self, line: _Line, most_jobs: int, most_bytes: int) -> dict[bytes, _Place]:
         first, size = dict[bytes, _Place](), 0
         for key_hash, place in self._lines[line].items():
-            if len(first) == FIRST_JOBS or size >= FIRST_BYTES:
+            if len(first) == most_jobs or size >= most_bytes:
                 break
             first[key_hash] = place
             size += place.held_bytes
