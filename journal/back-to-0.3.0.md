@@ -57,6 +57,39 @@ can part them, and the two errors do not cost the same. Stand-in, 18 worlds, aga
 
 Over the whole family, floors of 1.4 and 2.2 cost 0.8 ± 0.6 and 1.4 ± 0.4 against 1.8. The low one loses where quality is graded.
 
+## The result, and each lever alone
+
+Real, against 0.3.0, one seed a world. The cases are steady load, bursts, drift and slow servers.
+
+| router | worlds | misses | worst world | mean time | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0, 50 servers | 40 | 1.028 ± 0.012 | 1.22 | 0.92 | 0.84 |
+| This, 50 servers | 40 | 0.949 ± 0.012 | 1.10 | 1.02 | 1.01 |
+| This, 600 servers and 12 routers | 10 | 0.960 ± 0.010 | 1.02 | 1.01 | 0.95 |
+
+The aim was 0.95 in no more time, so it is just missed, even on the worlds that were tuned on. The last row had a slightly stricter
+test of plain modes (2.2 to 3.0), which was not kept. [The benchmark's page](../docs/routing-benchmark.md) has the held-out worlds.
+
+Stand-in, 90 worlds with bursts and drift. Each row takes one lever out of the final router, so a positive figure is its gain.
+
+| back to 0.5.0's | misses | time |
+| --- | --- | --- |
+| Value of time | +2.8 ± 0.4 | −10.1 |
+| Priors for the models | +1.5 ± 0.4 | −3.7 |
+| Bar for a further request: 0.004 and 0.001 for a usual step's tokens, now 0.002 and 0.003 | +1.5 ± 0.4 | −2.2 |
+| Floor on trust, as 1.2 | +1.3 ± 0.5 | −2.1 |
+| No prediction of length from the deadline | +1.0 ± 0.4 | −0.8 |
+| Least doubt that is looked at: 0.035, now 0.02 | +0.7 ± 0.3 | −0.7 |
+| Queue of a full pool: 0.1 a slot, now 0.2 | +0.5 ± 0.2 | −1.9 |
+| Slower learning of words | +0.4 ± 0.4 | −0.2 |
+| Fit of clipped scores, and free gaps | +0.3 ± 0.4 | −1.0 |
+| Less repair | +0.3 ± 0.4 | +1.7 |
+
+Most of these spend the time that 0.5.0 saved. At equal time the router is only about 3% better than either release.
+
+With the wider gap between models, jobs that all became harder got the weakest model named as degraded in 4 runs of 40, against none of 20 before.
+A model must now explain the measures better than any other cause by a chi-squared of 7, not 4. That left 2 of those 4.
+
 ## What did not help
 
 Forty-two constants were moved at once, in 1,800 opposite pairs of runs, and those that had moved were then tried alone.

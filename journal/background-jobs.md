@@ -115,6 +115,9 @@ The fifteen branches that it was meant to save proved to be about ten, since thr
 
 Learning is shared, except that a background request is timed only while its model has no normal work, because it runs on fuller servers.
 
+On the virtual clock, with two seeds, normal jobs beside endless background ones missed 0.35 and 0.30 points more in `quillmark` and `harbor`, much as before,
+in 1.00 of the time. But background jobs used only 20% and 12% of the idle slots, against 24% and 18% in the older runs above. The cause is not known.
+
 ## Trials
 
 A job keeps a copy of its trial, so a reload changes no job under way, and executors need no new setting. A step's draw is a

@@ -1,7 +1,7 @@
 # The router's formulas in 0.4.0
 
 [The manual](../docs/routing.md) gives the method in words. These are the details that it leaves out, which
-matter only to someone who changes the router. Trust in scores [has changed since](back-to-0.3.0.md).
+matter only to someone who changes the router. Trust in scores and some constants [have changed since](back-to-0.3.0.md).
 
 ## Reading quality
 

@@ -97,6 +97,14 @@ def test_background_jobs_change_no_price_wait_or_speed_of_normal_jobs():
     assert beside[:4] == pytest.approx(alone[:4], rel=0.05) and not beside[4]
 
 
+def test_their_slack_lengthens_no_queue_of_normal_jobs():
+    pool = ScriptedPool()
+    for _ in range(20):
+        fill(pool, 5)
+        pool.run(1)
+    assert pool.completed and pool.router.policy.prices._markets["large"].slack_s <= 0
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_nothing_is_reserved_on_a_server_that_hung_5_s_ago(seed):
     pool = ScriptedPool(models(12, 16, ONE), seed)

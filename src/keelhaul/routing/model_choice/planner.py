@@ -38,35 +38,13 @@ class Planner(Pacing):
             step.comparison = self.state.predictor.agreement.comparison(
                 step.job.forecast, step.index
             )
-        utility, comparison = self._look(now, step, choices), step.comparison
-        if not step.options and not step.index:
+        utility, comparison = self._score(now, step, choices), step.comparison
+        if is_normal and not step.options and not step.index:
             self._note_slack(now, step.job, choices)
-        hopes, opinions = [], None
+        opinions = None
         if comparison is not None and comparison.is_trusted and is_normal and not step.attempts:
             opinions = SecondOpinions(comparison, choices, utility)
-        if_wrong, stake = utility.if_wrong, utility.stake
-        for choice in choices:
-            chance = choice.prospect.chance
-            if_right = utility.if_right(choice.seconds + choice.wait_s)
-            worth = (if_wrong + stake * chance) * if_right - choice.cost
-            hope = worth + MOST_MENDED * stake * if_right * (1 - chance)
-            hopes.append((hope, choice.model.rank, worth, if_right, choice))
-        best, most, partner = choices[0], -math.inf, None
-        for hope, _, worth, if_right, choice in sorted(hopes, reverse=True):
-            if hope <= most:
-                break
-            gain = harmless_doubt = 0.0
-            if (reading := choice.model.reading(step.job.forecast)).is_telling:
-                gain, harmless_doubt = _second_chance(
-                    choice, reading.separation, choices, utility, if_right
-                )
-            second = None
-            if opinions is not None:
-                by_opinion, second = opinions.best_beside(choice, if_right)
-                gain, second = (by_opinion, second) if by_opinion > gain else (gain, None)
-            if worth + gain > most:
-                best, most, partner = choice, worth + gain, second
-                step.harmless_doubt = harmless_doubt
+        best, partner, step.harmless_doubt = _pick(step, choices, utility, opinions)
         seconds = best.seconds + best.wait_s
         step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - seconds - utility.later_s)
         if is_normal:
@@ -90,7 +68,7 @@ class Planner(Pacing):
         )
 
     def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
-        draft, utility = self.best_draft(step), self._look(now, step, choices)
+        draft, utility = self.best_draft(step), self._score(now, step, choices)
         confidence, model = draft.confidence, draft.run.choice.model
         best, most = None, utility.right(confidence) * utility.if_right(0.0) + LEAST_GAIN
         by_votes = [0.0] * len(choices)
@@ -122,8 +100,8 @@ class Planner(Pacing):
             if choice.model.rank:
                 self.prices.note_slack(choice.model, allowed_s - 2 * choice.seconds)
 
-    def _look(self, now: float, step: Step, choices: Sequence[Choice]) -> ExpectedUtility:
-        """Fill in each choice's price and wait, and plan the rest of the job on those terms."""
+    def _score(self, now: float, step: Step, choices: Sequence[Choice]) -> ExpectedUtility:
+        """Fill in each choice's price, wait and cost, and plan the job's rest on those terms."""
         for choice in choices:
             model = choice.model
             choice.price = self.prices.quote(model)
@@ -139,6 +117,39 @@ class Planner(Pacing):
             price, seconds = choice.price, choice.seconds
             choice.cost = price * (seconds + choice.stall_s) + time_cost * (seconds + choice.wait_s)
         return utility
+
+
+def _pick(
+    step: Step, choices: Sequence[Choice], utility: ExpectedUtility, opinions: SecondOpinions | None
+) -> tuple[Choice, Choice | None, float]:
+    """The choice that is worth most, any second opinion to send with it, and its harmless doubt.
+
+    The option of a further attempt is dear to work out, so choices that cannot win go without.
+    """
+    if_wrong, stake, hopes = utility.if_wrong, utility.stake, []
+    for choice in choices:
+        chance = choice.prospect.chance
+        if_right = utility.if_right(choice.seconds + choice.wait_s)
+        worth = (if_wrong + stake * chance) * if_right - choice.cost
+        hope = worth + MOST_MENDED * stake * if_right * (1 - chance)
+        hopes.append((hope, choice.model.rank, worth, if_right, choice))
+    best: tuple[Choice, Choice | None, float] = choices[0], None, step.harmless_doubt
+    most = -math.inf
+    for hope, _, worth, if_right, choice in sorted(hopes, reverse=True):
+        if hope <= most:
+            break
+        gain = harmless_doubt = 0.0
+        if (reading := choice.model.reading(step.job.forecast)).is_telling:
+            gain, harmless_doubt = _second_chance(
+                choice, reading.separation, choices, utility, if_right
+            )
+        second = None
+        if opinions is not None:
+            by_opinion, second = opinions.best_beside(choice, if_right)
+            gain, second = (by_opinion, second) if by_opinion > gain else (gain, None)
+        if worth + gain > most:
+            best, most = (choice, second, harmless_doubt), worth + gain
+    return best
 
 
 def _has_score(draft: Draft) -> bool:
