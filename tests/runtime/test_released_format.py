@@ -27,7 +27,7 @@ def test_a_folder_in_format_1_opens_whole(tmp_path):
         ended = json.loads(fetch(f"{jobs}/{expected['ended']['id']}")[1])
         is_cut = any(step["finish_reason"] == "length" for step in expected["ended"]["steps"])
         added = {"tags": [], "correct": None, "waiting": False, "truncated": is_cut}
-        added |= {"priority": "normal", "trial": None}
+        added |= {"priority": "normal", "trial": None, "session": None}
         assert ended == expected["ended"] | added
         assert fetch(f"{jobs}/{expected['deleted']}")[0] == 404
         with Client(cluster.urls) as client:

@@ -6,7 +6,7 @@ import click
 
 from keelhaul.cli._copying import all_or_nothing, give_to_owner
 from keelhaul.disk.copies import check_restored
-from keelhaul.disk.dating import as_of
+from keelhaul.disk.dating import in_utc
 from keelhaul.storage.backup import restore
 
 
@@ -29,8 +29,10 @@ def command(backup: Path, data: Path) -> None:
     with all_or_nothing("Nothing was restored."):
         contents = restore(backup, data, check_restored)
         give_to_owner(data, made_its_lock=True)
+    at = contents.last_entry_at
+    what = f"the backup of {in_utc(at)}, by its last entry," if at else "a backup with no job"
     click.echo(
-        f"Restored the backup to {data}. {as_of(contents.last_entry_at)}.\n"
+        f"Restored {what} to {data}.\n"
         "If most of the other nodes have their disks, start this one as usual and it catches up.\n"
         "Otherwise run `keelhaul recover` on it, with --from for each other folder or backup."
     )

@@ -32,9 +32,11 @@ def last_entry_at(shard: Shard, archive: Path) -> float:
 
 
 def as_of(at: float) -> str:
-    if not at:
-        return "It holds no job"
-    return f"Its last entry is of {datetime.fromtimestamp(at, UTC):%F %T} UTC"
+    return f"Its last entry is of {in_utc(at)}" if at else "It holds no job"
+
+
+def in_utc(at: float) -> str:
+    return f"{datetime.fromtimestamp(at, UTC):%F %T} UTC"
 
 
 def _last_job(shard: Shard, archive: Path) -> list[Row]:
