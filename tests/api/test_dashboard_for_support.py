@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 from playwright.async_api import expect
 from support.browser import dashboard, needs_chromium, submit
+from support.pictures import part, picture, url_of, user
 from support.scripted_api import JOB, report
 
 from keelhaul.config.schema import Key
@@ -212,3 +213,12 @@ async def test_a_node_that_has_lost_sight_of_the_others_is_not_live_and_then_cat
         api.service.worker_reports = busy(1200)
         await expect(page.locator("#connection")).to_contain_text("Live")
         await expect(page.locator("#tiles")).to_contain_text("minute340over the last 60 s")
+
+
+async def test_a_job_s_image_is_named_and_not_drawn():
+    async with dashboard() as (api, page):
+        asked = user({"type": "text", "text": "Why?"}, part(url_of(picture())))
+        job_id = await submit(api, input="", messages=[asked], steps=[{"prompt": "{{input}}"}])
+        await page.goto(f"{api.url}/#{job_id}")
+        await expect(page.locator("#job .asked").first).to_contain_text("Why?\n[PNG image, 1 kB]")
+        await expect(page.locator("#job img")).to_have_count(0)

@@ -50,6 +50,7 @@ def likeness(request: JobRequest) -> Hashable:
     has_format = any(step.response_format is not None for step in request.steps)
     return (
         bounds,
+        any(map(request.sends_images, request.steps)),
         request.live,
         request.continues_a_session,
         has_deadline,

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call, is_proxy_in_doubt
 from keelhaul.api.chat_request import ChatRequest, decode_chat, to_earlier_job, to_job
-from keelhaul.api.jobs import check_models
+from keelhaul.api.jobs import check_image_models, check_models
 from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.protocols import ClientProtocol, Fields
 from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
@@ -126,6 +126,7 @@ def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatR
     request = replace(request, body_digest=digest, traceparent=call.traceparent())
     check_steps(request)
     check_models(request.steps, config)
+    check_image_models(request, config)
     if (headers := SessionHeaders.of(call.http.headers)) is not None:
         request = headers.apply(
             request,

@@ -1,6 +1,6 @@
 """Anthropic's Messages API, restated as the chat that asks the same."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from keelhaul.api.parsing import explain
 from keelhaul.jobs.bodies import Ignored
+from keelhaul.jobs.images import check_images
 from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import MAX_MESSAGES, Tokens
 
@@ -25,6 +26,22 @@ class _TextBlock(_Block, tag="text"):
     parsed_output: Ignored = None
 
 
+class _ImageSource(msgspec.Struct, forbid_unknown_fields=True):
+    """Nothing is fetched, so it cannot be a URL or a file."""
+
+    type: Literal["base64"]
+    media_type: Literal["image/png", "image/jpeg", "image/gif", "image/webp"]
+    data: str
+
+
+class _ImageBlock(_Block, tag="image"):
+    source: _ImageSource
+
+    @property
+    def url(self) -> str:
+        return f"data:{self.source.media_type};base64,{self.source.data}"
+
+
 class _ToolUseBlock(_Block, tag="tool_use"):
     id: str
     name: str
@@ -35,9 +52,14 @@ class _ToolUseBlock(_Block, tag="tool_use"):
 
 class _ToolResultBlock(_Block, tag="tool_result"):
     tool_use_id: str
-    content: str | list[_TextBlock] = ""
+    content: str | list[_TextBlock | _ImageBlock] = ""
     is_error: bool | None = None
     status: Literal["completed"] | None = None
+
+    def __post_init__(self) -> None:
+        # Servers take only text as a tool's result, and elsewhere it would speak as the user.
+        if isinstance(self.content, list) and _ImageBlock in map(type, self.content):
+            raise ValueError("A `tool_result` cannot hold an image. Put the image after it")
 
 
 class _ThinkingBlock(_Block, tag="thinking"):
@@ -51,8 +73,10 @@ class _RedactedBlock(_Block, tag="redacted_thinking"):
     data: Ignored = None
 
 
-_Content = _TextBlock | _ToolUseBlock | _ToolResultBlock | _ThinkingBlock | _RedactedBlock
-_ROLE_OF = {_ToolUseBlock: "assistant", _ToolResultBlock: "user"}
+_Content = (
+    _TextBlock | _ImageBlock | _ToolUseBlock | _ToolResultBlock | _ThinkingBlock | _RedactedBlock
+)
+_ROLE_OF = {_ToolUseBlock: "assistant", _ToolResultBlock: "user", _ImageBlock: "user"}
 
 
 class _Turn(msgspec.Struct, forbid_unknown_fields=True):
@@ -134,6 +158,7 @@ def as_chat(given: _Fields, shape: type[TokenCountRequest] = MessagesRequest) ->
         raise Problem(404, "thread_not_found", "No `thread` is kept. Send the whole history.")
     if request.messages[-1].role == "assistant":
         raise invalid("`messages` cannot end with the assistant's, since no answer is continued.")
+    check_images(list(_images(request)))
     output, user = request.output_config or _OutputConfig(), (request.metadata or {}).get("user_id")
     chat = {
         "model": request.model,
@@ -159,9 +184,16 @@ def shows_thinking(given: _Fields) -> bool:
     return bool(given.get("thinking", {"type": "disabled"})["type"] != "disabled")
 
 
+def _images(request: TokenCountRequest) -> Iterator[tuple[str, str]]:
+    for index, turn in enumerate(request.messages):
+        for place, block in enumerate(() if isinstance(turn.content, str) else turn.content):
+            if isinstance(block, _ImageBlock):
+                yield f"messages[{index}].content[{place}].source.data", block.url
+
+
 def _messages(request: TokenCountRequest) -> Iterator[_Fields]:
     if request.system:
-        yield {"role": "system", "content": _text(request.system)}
+        yield {"role": "system", "content": _content(request.system)}
     for index, turn in enumerate(request.messages):
         if isinstance(turn.content, str):
             yield {"role": turn.role, "content": turn.content}
@@ -176,29 +208,35 @@ def _split(role: str, blocks: list[_Content]) -> Iterator[_Fields]:
     """In a chat, each result is a message of its own, and they follow their calls at once."""
     results = [block for block in blocks if isinstance(block, _ToolResultBlock)]
     for result in results:
-        content = _text(result.content)
+        content = _content(result.content)
         if result.is_error:
             # A chat has no field for this, and the text may not show it.
             content = f"Error: {content}" if isinstance(content, str) else [_ERROR, *content]
         yield {"role": "tool", "tool_call_id": result.tool_use_id, "content": content}
-    texts = [block for block in blocks if isinstance(block, _TextBlock)]
+    parts = [block for block in blocks if isinstance(block, _Part)]
     if calls := [_call(block) for block in blocks if isinstance(block, _ToolUseBlock)]:
         thoughts = "\n".join(b.thinking for b in blocks if isinstance(b, _ThinkingBlock))
-        said = {"content": _text(texts) or None, "reasoning_content": thoughts or None}
+        said = {"content": _content(parts) or None, "reasoning_content": thoughts or None}
         yield {"role": role, "tool_calls": calls, **said}
-    elif texts or not results:
-        yield {"role": role, "content": _text(texts)}
+    elif parts or not results:
+        yield {"role": role, "content": _content(parts)}
 
 
 _ERROR = {"type": "text", "text": "Error:"}
 
 
-def _text(content: str | list[_TextBlock]) -> str | list[_Fields]:
+def _content(content: str | Sequence[_Part]) -> str | list[_Fields]:
     if isinstance(content, str):
         return content
-    if len(content) < 2:
-        return content[0].text if content else ""
-    return [{"type": "text", "text": block.text} for block in content]
+    if len(content) == 1 and isinstance(content[0], _TextBlock):
+        return content[0].text
+    return [_part(block) for block in content] or ""
+
+
+def _part(block: _Part) -> _Fields:
+    if isinstance(block, _ImageBlock):
+        return {"type": "image_url", "image_url": {"url": block.url}}
+    return {"type": "text", "text": block.text}
 
 
 def _call(block: _ToolUseBlock) -> _Fields:

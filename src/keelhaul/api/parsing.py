@@ -12,6 +12,8 @@ import msgspec
 import msgspec.inspect
 
 from keelhaul.api import limits
+from keelhaul.jobs.images import check_images
+from keelhaul.jobs.messages import ImagePart
 from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import JobFields
 from keelhaul.jobs.sizes import without_strings
@@ -65,6 +67,16 @@ def check_tenant(tenant: str | None) -> None:
 
 def check_steps(request: JobFields) -> None:
     """The checks that need no settings."""
+    if request.messages:
+        check_images(
+            [
+                (f"messages[{index}].content[{place}].image_url.url", part.image_url.url)
+                for index, message in enumerate(request.messages)
+                if isinstance(message.content, tuple)
+                for place, part in enumerate(message.content)
+                if isinstance(part, ImagePart)
+            ]
+        )
     if found := first_objection(request.steps) or first_repeating(
         request.steps, request.input_text
     ):

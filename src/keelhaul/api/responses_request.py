@@ -1,5 +1,6 @@
 """The stateless part of OpenAI's Responses API, restated as the chat that asks the same."""
 
+from collections.abc import Iterator
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -7,7 +8,8 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from keelhaul.api.parsing import explain
-from keelhaul.jobs.bodies import Ignored
+from keelhaul.jobs.bodies import Detail, Ignored
+from keelhaul.jobs.images import check_images
 from keelhaul.jobs.problem import invalid
 from keelhaul.jobs.request import MAX_MESSAGES, Tokens
 
@@ -20,13 +22,32 @@ class _Item(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, tag_field=
     status: Ignored = None
 
 
-class _Part(msgspec.Struct, forbid_unknown_fields=True):
-    type: Literal["input_text", "output_text", "text"]
+class _InputText(msgspec.Struct, forbid_unknown_fields=True, tag="input_text"):
     text: str
     annotations: Ignored = None
     logprobs: Ignored = None
     parsed: Ignored = None
     prompt_cache_breakpoint: Ignored = None
+
+
+class _OutputText(_InputText, tag="output_text"):
+    pass
+
+
+class _PlainText(_InputText, tag="text"):
+    pass
+
+
+class _InputImage(msgspec.Struct, forbid_unknown_fields=True, tag="input_image"):
+    """Only in a user's message. `image_url` is a base64 data URL."""
+
+    image_url: str
+    detail: Detail | None = None
+    file_id: None = None
+    prompt_cache_breakpoint: Ignored = None
+
+
+_Part = _InputText | _OutputText | _PlainText | _InputImage
 
 
 class _Message(_Item, tag="message"):
@@ -141,6 +162,8 @@ def as_chat(given: _Fields, *, reorders: bool = True) -> _Fields:
         raise invalid(explain(error, ResponsesRequest)) from None
     if request.background:
         raise invalid("`background` is not supported. Submit a job to /v1/jobs instead.")
+    if isinstance(request.input, list):
+        check_images(list(_images(request.input)))
     chat = {
         "model": request.model,
         "messages": _messages(request, reorders=reorders),
@@ -201,6 +224,21 @@ def _with_type(item: Any) -> Any:
     return {"type": "message"} | {name: value for name, value in item.items() if value is not None}
 
 
+def _images(items: list[_Input]) -> Iterator[tuple[str, str]]:
+    for index, item in enumerate(items):
+        if not isinstance(item, _Message | _CallOutput):
+            continue
+        field, parts = (
+            ("content", item.content) if isinstance(item, _Message) else ("output", item.output)
+        )
+        for place, part in enumerate(() if isinstance(parts, str) else parts):
+            if isinstance(part, _InputImage):
+                path = f"input[{index}].{field}[{place}]"
+                if not isinstance(item, _Message) or item.role != "user":
+                    raise invalid(f"`{path}` is an image, which only a user's message may hold.")
+                yield f"{path}.image_url", part.image_url
+
+
 def _messages(request: ResponsesRequest, *, reorders: bool) -> list[_Fields]:
     messages: list[_Fields] = []
     if request.instructions:
@@ -255,9 +293,15 @@ def _add_text(message: _Fields, more: str | list[_Fields]) -> None:
 def _content(content: str | list[_Part]) -> str | list[_Fields]:
     if isinstance(content, str):
         return content
-    if len(content) == 1:
+    if len(content) == 1 and isinstance(content[0], _InputText):
         return content[0].text
-    return [{"type": "text", "text": part.text} for part in content]
+    return [_part(part) for part in content]
+
+
+def _part(part: _Part) -> _Fields:
+    if isinstance(part, _InputImage):
+        return {"type": "image_url", "image_url": {"url": part.image_url, "detail": part.detail}}
+    return {"type": "text", "text": part.text}
 
 
 def _function(flat: _Fields) -> _Fields:

@@ -90,7 +90,10 @@ def counting_body(prompt: Prompt, model: Model, dialect: Dialect, filler_tokens:
         messages[oldest:oldest] = [_Text("user", filler)] if filler else []
     elif isinstance(turn, Message) and isinstance(turn.content, tuple) and turn.content:
         first, *rest = turn.content
-        messages[oldest] = replace(turn, content=(TextPart("text", first.text + filler), *rest))
+        if isinstance(first, TextPart):
+            messages[oldest] = replace(turn, content=(TextPart(first.text + filler), *rest))
+        else:
+            messages[oldest] = _extended(turn, before=filler, gap="")
     else:
         messages[oldest] = _extended(turn, after=filler, gap="")
     body = _body(prompt, model, messages, dialect) | {"max_tokens": 1}
@@ -229,8 +232,8 @@ def _extended(message: Turn, before: str = "", after: str = "", gap: str = _GAP)
     content = message.content
     if not isinstance(content, tuple):
         return replace(message, content=gap.join(filter(None, [before, content, after])))
-    head = (TextPart("text", before + gap),) if before else ()
-    tail = (TextPart("text", gap + after),) if after else ()
+    head = (TextPart(before + gap),) if before else ()
+    tail = (TextPart(gap + after),) if after else ()
     return replace(message, content=head + content + tail)
 
 

@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 from keelhaul.api.parsing import check_size, check_steps, decode_body
 from keelhaul.client import InvalidRequest
 from keelhaul.client._transport import encode_body
-from keelhaul.jobs.bodies import JobBody
+from keelhaul.jobs.bodies import ImagePartBody, JobBody
 from keelhaul.jobs.problem import Problem
 
 _NOT_SPACE = re.compile(r"\S")
@@ -31,6 +31,19 @@ def read_jobs(content: bytes) -> list[dict[str, Any]]:
     if not jobs:
         raise ValueError("it holds no jobs")
     return jobs
+
+
+def with_images(job: dict[str, Any], images: list[ImagePartBody]) -> dict[str, Any]:
+    """They follow the input, or the content of the last user message."""
+    messages = list(job.get("messages") or [{"role": "user", "content": job["input"]}])
+    users = [index for index, message in enumerate(messages) if message["role"] == "user"]
+    if not users:
+        raise ValueError("--image needs a user's message in each job's `messages`")
+    content = messages[users[-1]]["content"]
+    if isinstance(content, str):
+        content = [{"type": "text", "text": content}] if content else []
+    messages[users[-1]] = messages[users[-1]] | {"content": [*content, *images]}
+    return job | {"input": None, "messages": messages}
 
 
 def _values(text: str) -> Iterator[tuple[int, Any]]:

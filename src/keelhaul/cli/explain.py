@@ -32,6 +32,8 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
         click.echo(f"Session: {one_line(job.session)}{due}")
     request = job.request or {}
     if asked := request.get("input") or request.get("messages", [{}])[-1].get("content"):
+        if isinstance(asked, list):
+            asked = " ".join(part.get("text", "[image]") for part in asked)
         click.echo(f"Input: {_start_of(asked)}")
     asked_steps: Iterator[dict[str, Any]] = itertools.chain(
         request.get("steps", ()), itertools.repeat({})

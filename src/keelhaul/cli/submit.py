@@ -9,9 +9,17 @@ import click
 from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 
-from keelhaul.cli._job_files import read_jobs
+from keelhaul.cli._job_files import read_jobs, with_images
 from keelhaul.cli._remote import headline, one_line, print_job, print_json, remote
-from keelhaul.client import AsyncClient, Denied, Job, KeelhaulError, OutcomeUnknown, Unavailable
+from keelhaul.client import (
+    AsyncClient,
+    Denied,
+    Job,
+    KeelhaulError,
+    OutcomeUnknown,
+    Unavailable,
+    image,
+)
 from keelhaul.jobs.request import MAX_TIMEOUT_S
 
 
@@ -37,6 +45,13 @@ _HOPELESS = (Denied, Unavailable, _Hopeless)
     metavar="NAME",
     help="Name this run. Running the same file under the same name repeats no job.",
 )
+@click.option(
+    "--image",
+    "images",
+    type=click.Path(exists=True, dir_okay=False),
+    multiple=True,
+    help="Add this PNG, JPEG, GIF or WebP to each job's input. May be repeated.",
+)
 @click.option("--session", metavar="ID", help="Send the jobs as calls of this session.")
 @click.option(
     "--session-deadline",
@@ -51,6 +66,7 @@ async def command(
     wait: bool,
     concurrency: int,
     idempotency_key: str | None,
+    images: tuple[str, ...],
     session: str | None,
     session_deadline: float | None,
     as_json: bool,
@@ -65,6 +81,8 @@ async def command(
     except ValueError as error:
         raise ValueError(f"{getattr(file, 'name', '-')}: {error}") from None
 
+    if parts := [image(path) for path in images]:
+        requests = [with_images(request, parts) for request in requests]
     if idempotency_key == "":
         raise click.BadParameter("It must not be empty.", param_hint="--idempotency-key")
     if session is None and session_deadline is not None:

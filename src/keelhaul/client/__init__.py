@@ -14,11 +14,13 @@ from keelhaul.client._errors import (
     Unavailable,
     WaitTimeout,
 )
+from keelhaul.client._images import image
 from keelhaul.jobs.bodies import ForEachBody as ForEach
 from keelhaul.jobs.bodies import MessageBody as Message
 from keelhaul.jobs.bodies import RepeatBody as Repeat
 from keelhaul.jobs.bodies import SkipIfBody as SkipIf
 from keelhaul.jobs.bodies import StepBody as Step
+from keelhaul.jobs.bodies import TextPartBody as Text
 from keelhaul.jobs.bodies import UntilBody as Until
 from keelhaul.jobs.view import CompletedStep, Draft, Job, PendingStep, SkippedStep
 
@@ -43,7 +45,9 @@ __all__ = [
     "SkipIf",
     "SkippedStep",
     "Step",
+    "Text",
     "Unavailable",
     "Until",
     "WaitTimeout",
+    "image",
 ]

@@ -57,6 +57,11 @@ def step_objection(step: StepRequest, models: Sequence[Model]) -> Objection | No
     return None
 
 
+def may_see_images(step: StepRequest, models: Sequence[Model]) -> bool:
+    """Whether one of the models that a new step may use takes them."""
+    return any(models[rank].takes_images for rank in permitted_ranks(step, models))
+
+
 def _within_bounds(step: StepRequest, models: Sequence[Model], then: ModelList) -> Sequence[int]:
     if not step.is_bounded:
         return range(len(models))

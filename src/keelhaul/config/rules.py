@@ -203,6 +203,7 @@ def _check_model(model: Model, key: str) -> None:
     for index, option in enumerate(model.extra_sampling):
         cause = f'"{option}" is set by keelhaul itself'
         _require(option not in RESERVED_OPTIONS, f"{key}.extra_sampling[{index}]", cause)
+    _require("text" in model.inputs, f"{key}.inputs", 'must be ["text"] or ["text", "image"]')
     holds = 0 < model.quality_timeout_s <= 3600
     _require(holds, f"{key}.quality_timeout_s", "must be over 0, and at most 3600")
     if model.quality_url is None:

@@ -72,6 +72,8 @@ class Model(Section, frozen=True):
     reasoning_tag: str | None = None
     # Options that a step's `sampling` may send to this model, beside the standard ones.
     extra_sampling: tuple[str, ...] = ()
+    # A step whose prompt holds an image runs only on a model that lists "image".
+    inputs: tuple[Literal["text", "image"], ...] = ("text",)
     # More servers: a file with a URL on each line, and a URL whose host has an address for each.
     servers_file: str | None = None
     servers_dns: str | None = None
@@ -86,6 +88,10 @@ class Model(Section, frozen=True):
     def asked_for(self) -> str:
         """What its servers are asked for as `model`."""
         return self.model or self.name
+
+    @property
+    def takes_images(self) -> bool:
+        return "image" in self.inputs
 
     def address(self, server: str) -> str:
         """Where requests to one of its servers go."""

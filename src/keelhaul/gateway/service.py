@@ -22,7 +22,7 @@ from keelhaul.api.service import (
     WantedNodes,
     WorkerReport,
 )
-from keelhaul.config.permitted import models_named_by
+from keelhaul.config.permitted import may_see_images, models_named_by
 from keelhaul.config.schema import Config
 from keelhaul.eventloop.pacing import Pacer
 from keelhaul.gateway.condition import BACKFILLING
@@ -152,7 +152,13 @@ class NodeService(Generic[_Worker]):
     async def append(self, job_id: str, tenant: str | None, append: Append) -> Rendered:
         partition, job = self._locate(job_id, tenant)
         models = models_named_by(append.steps, self.config.models)
-        allowed = AllowedAppend(append.after, append.steps, append.close, models)
+        # Only the job's partition knows whether it has images.
+        text_only = tuple(
+            place
+            for place, step in enumerate(append.steps)
+            if not may_see_images(step, self.config.models)
+        )
+        allowed = AllowedAppend(append.after, append.steps, append.close, models, text_only)
         return await self._ask(
             partition, requests.Extend(job, msgspec.json.encode(allowed)), Rendered
         )

@@ -4,13 +4,13 @@ Each type here narrows one that is stored. Those have no rules and pass over unk
 stored job still opens after a rule is tightened or a field is added.
 """
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import UNSET, Meta
 from msgspec.structs import force_setattr
 
-from keelhaul.jobs.messages import FunctionCall, Message, TextPart, ToolCall
+from keelhaul.jobs.messages import FunctionCall, ImagePart, ImageUrl, Message, TextPart, ToolCall
 from keelhaul.jobs.request import (
     DEFAULT_KIND,
     MAX_ITEMS,
@@ -35,6 +35,7 @@ from keelhaul.jobs.request import (
 from keelhaul.jobs.trials import Trial
 
 Ignored = Annotated[Any, Meta(description="Accepted and dropped.")]
+Detail = Literal["auto", "low", "high", "original"]
 
 
 def _drop(echoed: msgspec.Struct, *names: str) -> None:
@@ -54,6 +55,23 @@ class TextPartBody(TextPart, frozen=True, forbid_unknown_fields=True):
         _drop(self, "annotations", "cache_control", "id", "index", "prompt_cache_breakpoint")
 
 
+class ImageUrlBody(ImageUrl, frozen=True, forbid_unknown_fields=True):
+    """`url` is a base64 data URL of a PNG, JPEG, GIF or WebP image. Nothing is fetched."""
+
+    detail: Detail | None = None
+
+
+class ImagePartBody(ImagePart, frozen=True, forbid_unknown_fields=True):
+    """Only in a user's message."""
+
+    image_url: ImageUrlBody
+    cache_control: Ignored = None
+    prompt_cache_breakpoint: Ignored = None
+
+    def __post_init__(self) -> None:
+        _drop(self, "cache_control", "prompt_cache_breakpoint")
+
+
 class FunctionCallBody(FunctionCall, frozen=True, forbid_unknown_fields=True):
     parsed_arguments: Ignored = None
 
@@ -70,7 +88,7 @@ class ToolCallBody(ToolCall, frozen=True, forbid_unknown_fields=True):
 
 
 class MessageBody(Message, frozen=True, forbid_unknown_fields=True):
-    content: str | tuple[TextPartBody, ...] | None = None
+    content: str | tuple[TextPartBody | ImagePartBody, ...] | None = None
     tool_calls: tuple[ToolCallBody, ...] | None = None
     # Another name for `reasoning_content`.
     reasoning: str | None = None
@@ -93,6 +111,8 @@ class MessageBody(Message, frozen=True, forbid_unknown_fields=True):
             _drop(self, "tool_calls")
         if self.content is None and self.role != "assistant":
             raise ValueError(f"A {self.role} message needs `content`")
+        if self.role != "user" and self.has_images:
+            raise ValueError("Only a user's message may have an image in its `content`")
 
 
 Messages = Annotated[tuple[MessageBody, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]

@@ -5,15 +5,19 @@ tells it from others, and no other code needs to know the kinds.
 """
 
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Literal
 
 import msgspec
+from xxhash import xxh3_128_hexdigest
 
+from keelhaul.jobs.images import image_tokens
+
+CHARS_PER_TOKEN = 4
 Role = Literal["system", "developer", "user", "assistant", "tool"]
 
 
-class TextPart(msgspec.Struct, frozen=True, omit_defaults=True):
-    type: Literal["text"]
+class TextPart(msgspec.Struct, frozen=True, omit_defaults=True, tag="text"):
     text: str
 
     @property
@@ -27,7 +31,29 @@ class TextPart(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.text
 
 
-Part = TextPart
+class ImageUrl(msgspec.Struct, frozen=True, omit_defaults=True):
+    url: str
+    detail: str | None = None
+
+
+class ImagePart(msgspec.Struct, frozen=True, omit_defaults=True, tag="image_url", dict=True):
+    image_url: ImageUrl
+
+    @cached_property
+    def chars(self) -> int:
+        return CHARS_PER_TOKEN * image_tokens(self.image_url.url)
+
+    @property
+    def identity(self) -> str:
+        """As long as the image weighs, so that a shared one is worth that much of a prefix."""
+        return (self._digest * (self.chars // len(self._digest) + 1))[: self.chars]
+
+    @cached_property
+    def _digest(self) -> str:
+        return xxh3_128_hexdigest(f"{self.image_url.detail} {self.image_url.url}".encode())
+
+
+Part = TextPart | ImagePart
 
 
 class FunctionCall(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -62,6 +88,11 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
         if isinstance(self.content, tuple):
             return "\n".join(part.identity for part in self.content)
         return self.content or ""
+
+    @property
+    def has_images(self) -> bool:
+        parts = self.content if isinstance(self.content, tuple) else ()
+        return any(isinstance(part, ImagePart) for part in parts)
 
     @property
     def content_chars(self) -> int:

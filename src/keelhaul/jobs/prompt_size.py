@@ -11,10 +11,8 @@ from collections.abc import Mapping
 import msgspec
 
 from keelhaul.jobs import template
-from keelhaul.jobs.messages import last_user_message
+from keelhaul.jobs.messages import CHARS_PER_TOKEN, last_user_message
 from keelhaul.jobs.request import JobFields, StepRequest
-
-CHARS_PER_TOKEN = 4
 
 
 def estimate_tokens(chars: float) -> int:

@@ -46,10 +46,10 @@ def is_repeat(request: JobRequest, stored: JobRequest) -> bool:
 def _as_in_format_1(chat: JobRequest) -> JobRequest:
     """Disk format 1 holds a chat's messages as one text, and lacks some of its fields."""
     messages = chat.messages or ()
-    text = "\n\n".join(f"{message.role}: {message.text}" for message in messages)
+    text = "\n\n".join(f"{message.role}: {message.identity}" for message in messages)
     return replace(
         chat,
-        input=messages[0].text if len(messages) == 1 else text,
+        input=messages[0].identity if len(messages) == 1 else text,
         messages=None,
         prefer="balanced",
         prompt_cache_key=None,

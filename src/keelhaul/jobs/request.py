@@ -176,6 +176,20 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         """The size of the input, or of all the messages."""
         return len(self.input) if self.messages is None else self._messages_chars
 
+    def sends_images(self, step: StepRequest) -> bool:
+        """Whether the prompt of a step, which may be one to append, holds any."""
+        if self.messages is None or step.output is not None:
+            return False
+        in_any, in_kept = self._has_images
+        return in_any if step.prompt is None else in_kept
+
+    @cached_property
+    def _has_images(self) -> tuple[bool, bool]:
+        """In any message, and in one that a step's `prompt` does not replace."""
+        messages = self.messages or ()
+        holders = sum([message.has_images for message in messages])
+        return holders > 0, holders > last_user_message(messages).has_images
+
     @cached_property
     def _messages_chars(self) -> int:
         """It is asked for again for each step, and there may be thousands of messages."""
@@ -193,6 +207,8 @@ class AllowedAppend(Append, frozen=True):
 
     # The models that it was accepted with, if one of its steps names any.
     models: ModelList = ()
+    # The places, among its own steps, of those that may use no model which takes images.
+    text_only: tuple[int, ...] = ()
 
 
 class JobRequest(JobFields, frozen=True):

@@ -94,8 +94,15 @@ function withCalls(text, calls) {
 }
 
 /** The role has a line of its own, so that it does not set the direction of the text. */
+/** An image is named and not drawn, so that the browser decodes nothing that a tenant sent. */
+function partText({ text, image_url }) {
+  if (!image_url) return text;
+  const [, format] = image_url.url.split(/[/;]/, 2);
+  return `[${format.toUpperCase()} image, ${whole(Math.ceil((0.75 * image_url.url.length) / 1000))} kB]`;
+}
+
 function spoken({ role, content, tool_calls }) {
-  const text = Array.isArray(content) ? content.map((part) => part.text).join("\n") : content;
+  const text = Array.isArray(content) ? content.map(partText).join("\n") : content;
   return [el("div", { className: "soft" }, role), el("div", { dir: "auto" }, withCalls(text, tool_calls))];
 }
 

@@ -481,6 +481,8 @@ class Dispatcher:
 
 def _lack_of_models(step: Step, models: list[ModelState]) -> str:
     objection = step_objection(step.request, [model.config for model in models])
+    if objection is None and step.job.task.request.sends_images(step.request):
+        return "Its prompt holds an image, and no model that it may use takes images now."
     if objection is None:
         return "Its bounds now name only other models than those that it was accepted with."
     return f"No configured model may run it: `{objection.field}` {objection.cause}."

@@ -15,7 +15,9 @@ LEAST_USUAL_S = 0.02
 
 def measure(now: float, run: Run, completion: Completion, woke_at: float, teaches: bool) -> None:
     speed, prompt_chars = run.choice.model.speed, run.step.prompt_chars
-    if teaches and completion.prompt_tokens is not None:
+    # An image's size is only a guess, which would spoil the model's rate for text.
+    is_text = not run.step.job.task.request.sends_images(run.step.request)
+    if teaches and is_text and completion.prompt_tokens is not None:
         speed.observe_prompt(prompt_chars, completion.prompt_tokens)
     cached: float = run.cached_chars
     if completion.cached_tokens is not None and completion.prompt_tokens:

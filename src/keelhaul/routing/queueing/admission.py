@@ -2,7 +2,8 @@
 
 from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.refusal import Refusal
-from keelhaul.jobs.prompt_size import CHARS_PER_TOKEN, PromptSize
+from keelhaul.jobs.messages import CHARS_PER_TOKEN
+from keelhaul.jobs.prompt_size import PromptSize
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.slow_checks import SLOW_CHECKS, may_be_checked
@@ -84,13 +85,14 @@ def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
         lengths = state.predictor.lengths.step_tokens(job.forecast, request.steps, 0)
     written, named = 0, dict[str, int]()
     for index, (asked, tokens) in enumerate(zip(request.steps, lengths, strict=True)):
-        is_free = not asked.is_restricted and request.trial is None
+        is_restricted = asked.is_restricted or request.sends_images(asked)
+        is_free = not is_restricted and request.trial is None
         chars = PromptSize.of(request, asked).chars(written, named)
         wanted = asked.max_tokens or DEFAULT_MAX_TOKENS
         if tokens and not (is_free and fitting.fits_all(chars, wanted, models)):
             step = Step(job, index, asked, now, chars, tokens)
             confined = list(eligible.wanted(now, step, models))
-            if asked.is_restricted or len(confined) < len(models):
+            if is_restricted or len(confined) < len(models):
                 wait_s += state.backlog.shortest_queue_s(confined, job.due_at)
         output_chars = int(CHARS_PER_TOKEN * tokens) if asked.output is None else len(asked.output)
         written += output_chars

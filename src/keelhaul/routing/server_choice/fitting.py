@@ -80,7 +80,14 @@ def _ample_prompt_tokens(step: Step, model: ModelState) -> int:
 def permitted_models(
     job: RoutedJob, index: int, models: Sequence[ModelState]
 ) -> Sequence[ModelState]:
-    """The models that the step's own fields leave it."""
+    """The models that the step's own fields, and any image in its prompt, leave it."""
+    request, named = job.task.request, _named_models(job, index, models)
+    if request.sends_images(request.steps[index]):
+        return [model for model in named if model.config.takes_images]
+    return named
+
+
+def _named_models(job: RoutedJob, index: int, models: Sequence[ModelState]) -> Sequence[ModelState]:
     if not (step := job.task.request.steps[index]).is_restricted:
         return models
     configs, then = [model.config for model in models], accepted_with(job.task.request, index)
@@ -110,6 +117,7 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
     If none of those has a healthy server, any that has one and room for the usual output is added.
     """
     is_plain = not (step.history.fits or step.history.barred or step.request.is_restricted)
+    is_plain = is_plain and not step.job.task.request.sends_images(step.request)
     if is_plain and fits_all(_most_prompt_tokens(step), step.wanted_tokens, models):
         return dict.fromkeys(models, step.wanted_tokens)
     allowed = allowed_models(step, models)
