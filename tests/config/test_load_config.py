@@ -127,6 +127,8 @@ def test_accepted_addresses(load, content):
         (MINIMAL + 'quality = "url"', "models[0].quality_url: is required"),
         (MINIMAL + WORKFLOW + "sampling = { lora = 1 }", "steps[0].sampling.lora: is not a"),
         (MINIMAL + 'extra_sampling = ["model"]', "is set by keelhaul itself"),
+        (MINIMAL + 'inputs = ["image"]', "models[0].inputs"),
+        (MINIMAL + 'inputs = ["text", "audio"]', "models[0].inputs"),
         (MINIMAL + WORKFLOW + 'min_model = "big"', "is 'big', but the models are: small"),
         (MINIMAL + TRIAL.replace("small", "big"), "trials[0].split.big: is not a model"),
         (MINIMAL + TRIAL.replace("3", "0"), "trials[0].split: needs a model with a weight"),

@@ -115,7 +115,7 @@ def test_a_prompt_drops_only_the_images_of_the_message_that_it_replaces():
 def test_images_that_differ_only_at_their_end_share_no_prefix_and_are_no_repeat():
     big = picture(size=(1400, 1400))
     first, again, other = [job(user(part(url_of(big + end)))) for end in (b"a", b"a", b"b")]
-    keys = [Prefix(Task("id", request))._keys for request in (first, again, other)]
+    keys = [Prefix(Task("id", request, 0.0))._keys for request in (first, again, other)]
     assert keys[0] == keys[1] and len(keys[0]) > 5
     assert not set(keys[0]) & set(keys[2])
     assert affinity(first) == affinity(again) != affinity(other)
@@ -125,6 +125,6 @@ def test_images_that_differ_only_at_their_end_share_no_prefix_and_are_no_repeat(
 
 def test_the_prompt_that_ollama_counts_keeps_a_leading_image():
     seen = part(url_of(PNG))
-    prompt = Prompt("id", Task("id", job(user(seen, text("Why?")))).inputs, 9)
+    prompt = Prompt("id", Task("id", job(user(seen, text("Why?"))), 0.0).inputs, 9)
     body = msgspec.json.decode(counting_body(prompt, Model("m"), Dialect(), 2))
     assert body["messages"] == [user(text(" the the"), seen, text("Why?"))]

@@ -73,9 +73,8 @@ class _RedactedBlock(_Block, tag="redacted_thinking"):
     data: Ignored = None
 
 
-_Content = (
-    _TextBlock | _ImageBlock | _ToolUseBlock | _ToolResultBlock | _ThinkingBlock | _RedactedBlock
-)
+_Part = _TextBlock | _ImageBlock
+_Content = _Part | _ToolUseBlock | _ToolResultBlock | _ThinkingBlock | _RedactedBlock
 _ROLE_OF = {_ToolUseBlock: "assistant", _ToolResultBlock: "user", _ImageBlock: "user"}
 
 
