@@ -218,7 +218,8 @@ async def test_a_node_that_has_lost_sight_of_the_others_is_not_live_and_then_cat
 async def test_a_job_s_image_is_named_and_not_drawn():
     async with dashboard() as (api, page):
         asked = user({"type": "text", "text": "Why?"}, part(url_of(picture())))
-        job_id = await submit(api, input="", messages=[asked], steps=[{"prompt": "{{input}}"}])
+        job_id = await submit(api)
+        api.service.jobs[job_id].request = {"messages": [asked], "steps": []}
         await page.goto(f"{api.url}/#{job_id}")
         await expect(page.locator("#job .asked").first).to_contain_text("Why?\n[PNG image, 1 kB]")
         await expect(page.locator("#job img")).to_have_count(0)
