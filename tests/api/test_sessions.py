@@ -19,6 +19,7 @@ from support.scripted_server import answering
 from keelhaul.client import Client
 from keelhaul.config.schema import Cluster, Workflow
 from keelhaul.jobs.bodies import StepBody
+from keelhaul.jobs.request import MAX_TIMEOUT_S
 
 HELLO = [{"role": "user", "content": "Hello."}]
 BODIES = {
@@ -186,14 +187,19 @@ def test_a_session_goes_on_after_a_call_is_erased(urls, name):
         {"session": "s" * 257},
         {"step": "s" * 257},
         {"workflow": ""},
-        *[{"deadline": text} for text in ("0", "-1", "nan", "inf", "1e99", "30s", "")],
+        *[{"deadline": text} for text in ("0", "0.0", "-1", "nan", "1e99", "2592001", "30s", "")],
     ],
 )
 def test_a_bad_header_is_named(urls, headers):
     for path in "jobs", "chat/completions":
         status, reply, _ = send(urls[0], path, BODIES[path], **headers)
-        assert status == (422 if headers.get("deadline") in ("0", "1e99") else 400)
+        assert status == 400
         assert f"Keelhaul-{next(iter(headers)).title()}" in json.dumps(reply)
+
+
+@pytest.mark.parametrize("seconds", [0.001, 2_591_999.5, MAX_TIMEOUT_S])
+def test_a_deadline_may_be_as_short_or_long_as_a_bodys(urls, seconds):
+    assert run(urls[0], deadline=seconds)["deadline_s"] == seconds
 
 
 def test_the_command_line(urls, name, tmp_path):

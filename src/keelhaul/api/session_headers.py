@@ -6,14 +6,16 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from keelhaul.jobs.problem import Problem, invalid
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import DEFAULT_KIND, MAX_LABEL_CHARS, MAX_TIMEOUT_S, JobRequest
 from keelhaul.jobs.sessions import BeforeHeaders, SessionCall
 
 SESSION, DEADLINE = "Keelhaul-Session", "Keelhaul-Deadline"
 WORKFLOW, STEP = "Keelhaul-Workflow", "Keelhaul-Step"
 NAMES = SESSION, DEADLINE, WORKFLOW, STEP
-SECONDS = r"^([0-9]+(\.[0-9]*)?|\.[0-9]+)([eE][-+]?[0-9]+)?$"
+# Above 0 and at most `MAX_TIMEOUT_S`. A header is text, so its schema can say that in no other way.
+_BELOW_MOST = "[0-9]{0,6}|1[0-9]{6}|2[0-4][0-9]{5}|25[0-8][0-9]{4}|259[01][0-9]{3}"
+SECONDS = rf"^(?=.*[1-9])(({_BELOW_MOST})(\.[0-9]{{0,30}})?|2592000(\.0)?)$"
 
 
 class SessionHeaders(NamedTuple):
@@ -79,9 +81,7 @@ def _label(headers: Mapping[str, str], name: str) -> str | None:
 def _seconds(text: str | None) -> float | None:
     if text is None:
         return None
-    detail = f"{DEADLINE} must be a number of seconds, above 0 and at most {MAX_TIMEOUT_S}."
     if not re.fullmatch(SECONDS, text):
+        detail = f"{DEADLINE} must be seconds, such as 30 or 2.5: above 0, up to {MAX_TIMEOUT_S}."
         raise Problem(400, "invalid_request", detail)
-    if not 0 < float(text) <= MAX_TIMEOUT_S:
-        raise invalid(detail)
     return float(text)
