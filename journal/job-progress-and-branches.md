@@ -44,9 +44,26 @@ routed as the start of the longest path from it. Slack then needs no code: a ste
 - Time and work had been one number. They are now `path_tokens` and `remaining_tokens`, whose ratio is 1 for a chain.
 - A job that has yet to fan out counts as that many chains. Otherwise an idle pool would admit any number of jobs that plan first and then run 200 items.
 - An executor that has room is not asked about a chain, which saves a round trip. It is always asked about a job that may be wide.
+- A step's items share one place in the queues. At first each had its own, and estimates that drifted while two jobs fanned out mixed their items.
+  Four jobs of 2 s each then ended at 2.1, 4.2, 8.3 and 8.3 s, and now end at 2.1, 4.2, 6.3 and 8.3 s.
 
 **What this gives up.** Items do not share what their siblings show of the job's difficulty. Feedback teaches about a loop's last round, and not about items.
 A wide job counts once in its leader's limit on jobs in flight. It runs on one executor, so it can fill only that one's slots.
+With 32 idle slots and 2 s a step, 30 files and a merge took as long as a client's own fan-out on one executor. They took 6.1 s against 4.1 s on two runners, and 10.1 s against 6.1 s on four partitions.
+Closing that gap needs executors that lend idle slots, or items that are handed out by themselves.
+
+## What chains pay
+
+Thousands of instructions for each step of a job of five, counted by Cachegrind over a leader, a ledger, an executor and a router in one process, with no I/O:
+
+| change | before | after |
+| --- | --- | --- |
+| `JobProgress`, step ids and branches | 948 | 985 |
+| Stored types, `PromptSize` and `TaskError` | 980 | 990 |
+| Graphs, with one built for every job | 989 | 1,035 |
+| No graph for a chain | 1,041 | 998 |
+
+That leaves about 5% more in these cores. It is spread over many small calls, of which none stands out in a profile. Whole processes were not compared.
 
 ## Reading the contract
 

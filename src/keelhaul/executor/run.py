@@ -63,6 +63,7 @@ class RunningJob:
     is_background: bool
     # From its acceptance until each append, by the index of the append's first step.
     appends: dict[int, float] = field(default_factory=dict)
+    item_turns: dict[int, float] = field(default_factory=dict)
     handout: int = 0
     # False until the job's acceptance is known to be committed.
     accepted: bool = False
@@ -159,6 +160,7 @@ class RunningJob:
                 run=self,
                 appended_after_s=self.appended_after_s,
                 appends=self.appends,
+                item_turns=self.item_turns,
             )
             if (spent := self.inherited.pop(step, None)) is not None:
                 branch.inherited_failures = branch.failures = branch.sent = spent.failures

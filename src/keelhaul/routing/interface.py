@@ -48,6 +48,8 @@ class Task:
     memo: bytes = field(default=b"", kw_only=True)
     # The crashes of servers under the current step, here or elsewhere. The router adds to them.
     crashes: tuple[Crash, ...] = field(default=(), kw_only=True)
+    # By index: the place in the queues of a step's items. A job's tasks share it, for the router.
+    item_turns: dict[int, float] = field(default_factory=dict, kw_only=True)
     # What last held the current step up, written by the router for the message of a time-out.
     obstacle: str = field(default="", kw_only=True)
     # Whether the driver may commit some steps itself, and call `advance` only after them.

@@ -1,6 +1,8 @@
 """How routers and executors treat jobs with parallel steps and loops."""
 
 from collections import Counter
+from itertools import groupby
+from random import Random
 
 import pytest
 from support.scripted_partition import ScriptedPartition, pool
@@ -10,6 +12,7 @@ from keelhaul.executor import run
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import ForEach, JobRequest, Repeat, StepRequest, Until
 from keelhaul.jobs.result import StepResult
+from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.interface import Task
 from keelhaul.routing.prediction.outlook import Outlook
 
@@ -94,3 +97,15 @@ def test_a_large_job_runs_fewer_items_at_once(monkeypatch):
     assert len(executor.attempts) == 5
     partition.run(1, answering=True)
     assert (partition.state(job).status, len(partition.sent)) == ("completed", 12)
+
+
+def test_two_jobs_items_do_not_mix_although_estimates_drift_as_they_fan_out(monkeypatch):
+    drift = Random(0).uniform
+    monkeypatch.setattr(Backlog, "run_s", lambda backlog, job: drift(1.0, 1.1))
+    partition = ScriptedPartition(pool((1, 4)))
+    partition.add_executor()
+    for _ in range(3):
+        partition.submit(step=wide(20), deadline_s=600)
+    partition.run(3, answering=True)
+    later = [attempt.task.id for attempt in partition.sent[20:]]
+    assert len(later) == 40 and len(list(groupby(later))) <= 4

@@ -8,6 +8,7 @@ job back for the work that it has left.
 import math
 
 from keelhaul.admission.refusal import Refusal
+from keelhaul.jobs.step_ids import item_of
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import RoutedJob, Step
@@ -84,7 +85,11 @@ class Pacing(Policy):
             turn = min(job.due_at + yield_s, job.last_chance_at - run_s)
             return self._shedding.late_turn(now, job, turn)
         lead_s = HEAD_START * run_s * job.most_remaining_tokens / job.remaining_tokens
-        return self._turn(job) - lead_s + self._shedding.delay_s(job)
+        turn = self._turn(job) - lead_s + self._shedding.delay_s(job)
+        if item_of(job.step_id) is None:
+            return turn
+        # Estimates drift while a job fans out. Two jobs' items would then mix, and both end late.
+        return job.task.item_turns.setdefault(step.index, turn)
 
     def patience_s(self, job: RoutedJob, service_s: float) -> float:
         padded_s = (1 + PADDING * self.state.predictor.lengths.spread(job.forecast)) * service_s
