@@ -24,9 +24,23 @@ The job's `deadline_s` is stored as what was left, which may be negative. So the
 Nothing marks a last call, and waiting five idle minutes to learn of one would be too slow. But each call names the depth and kind of the one before, so the chance of going on is a ratio of two
 counts, which holds in any random sample of calls. The counts are halved every 5 minutes. They are not shared or saved, so a new router guesses for its first few dozen sessions.
 
+A call first counted from its acceptance. That was wrong: in a surge, first calls that still waited looked like sessions that had ended, so too many were admitted and then ended late. It showed on real nodes.
+On the virtual clock, with sessions of four 1 s calls and 15 s, at three times the capacity of 8 slots for 60 s after 20 calm seconds, these ended late in four seeds, of about 125 admitted:
+
+| partitions | 1 | 2 | 4 |
+| --- | --- | --- | --- |
+| Whole jobs | 0 0 0 0 | 0 0 0 0 | 0 0 0 0 |
+| Counted from acceptance | 72 55 69 77 | 22 37 32 69 | 34 54 34 52 |
+| Counted from the call's end | 0 1 2 0 | 10 14 16 21 | 10 18 33 25 |
+| And admitted with 1.3 times the margin | 0 0 0 0 | 6 1 5 7 | 10 5 5 11 |
+| 1.6 times | 0 0 0 0 | 1 23 3 5 | 5 12 6 17 |
+| 2.2 times | 0 0 0 0 | 0 1 2 0 | 0 8 13 7 |
+
+Later calls fall on partitions at random, and with so few slots one queue can grow far longer than the one that admitted the session. A larger margin admits fewer, so 1.5 was chosen.
+
 ## Measured
 
-[The manual](../docs/sessions.md#what-it-gains) has the means over three partitions. No constant for sessions was changed after the first run. Misses in each world, in the order quillmark, 0, 1, 2, 4, 5:
+[The manual](../docs/sessions.md#what-it-gains) has the means over three partitions. Misses in each world, in the order quillmark, 0, 1, 2, 4, 5:
 
 | load | whole jobs | sessions with labels | with none | bare chats |
 | --- | --- | --- | --- | --- |

@@ -45,6 +45,8 @@ def test_calls_left_are_learned_from_a_sample_of_the_calls():
             if rng.random() < 0.25:
                 learned.observe(0, request(kind, depth, kinds[depth - 1], pause_s=2))
                 learned.observe(0, request(kind, depth, kinds[depth - 1], overlaps=True))
+                learned.note_end(0, request(kind, depth))
+                learned.note_end(0, request(kind, depth, overlaps=True))
     assert expected(learned, "plan", 0) == pytest.approx(2.5, abs=0.3)
     assert expected(learned, "solve", 1) == pytest.approx(3, abs=0.3)
     assert expected(learned, "answer", 1) == expected(learned, "check", 4) == 0
@@ -88,6 +90,17 @@ def test_time_is_kept_for_the_agents_pauses():
         pool.submit(**continuing(depth=1, follows_kind="step", pause_s=10))
         pool.run(0.5)
     assert routed(pool, **continuing(60)).due_at - pool.now == pytest.approx(50, abs=1)
+
+
+def test_a_queue_of_first_calls_is_not_taken_for_short_sessions():
+    pool = ScriptedPool()
+    before = routed(pool, **continuing()).forecast.later
+    for _ in range(100):
+        pool.submit(**continuing())
+    pool.now += 2
+    assert routed(pool, **continuing()).forecast.later == before != ()
+    pool.run(30)
+    assert routed(pool, **continuing()).forecast.later == ()
 
 
 def test_earlier_calls_show_how_long_a_session_is():

@@ -132,6 +132,8 @@ class PolicyRouter:
         is_first, job.step_id = job.step_id == NO_STEP, task.step
         if task.step == NO_STEP:
             self.state.predictor.note_end(job.forecast)
+            if task.progress.is_complete and not request.open:
+                self._sessions.calls_left.note_end(now, request)
             if request.open:
                 # A waiting job holds no server, and a cancel would no longer reach this router.
                 self._dispatcher.sides.cancel(now, task)

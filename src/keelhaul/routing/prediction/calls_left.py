@@ -56,12 +56,17 @@ class CallsLeft:
     def __init__(self) -> None:
         self._places: dict[_Key, _Place] = {}
 
+    def note_end(self, now: float, request: JobRequest) -> None:
+        """A call counts only from here, or a queue of them would look like sessions that ended."""
+        if (call := request.session) is not None and not call.overlaps:
+            key = request.tenant, request.workflow, call.depth, request.steps[-1].kind
+            self._touch(now, key).calls += 1
+
     def observe(self, now: float, request: JobRequest) -> None:
         """The call has been accepted. One that overlaps another adds no time to its session."""
         if (call := request.session) is None or call.overlaps:
             return
         names, kind = (request.tenant, request.workflow), request.steps[-1].kind
-        self._touch(now, (*names, call.depth, kind)).calls += 1
         if call.depth:
             before = self._touch(now, (*names, call.depth - 1, call.follows_kind))
             if kind not in before.followers and len(before.followers) >= MOST_FOLLOWERS:

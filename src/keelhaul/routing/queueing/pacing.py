@@ -24,6 +24,8 @@ PADDING = 0.55
 LEAST_PATIENCE = 0.1
 # In a new pool a wait may prove longer than predicted, by this many times the prediction.
 COLD_DOUBT = 3.0
+# A session's later calls may meet longer queues in other partitions, and cannot be refused there.
+SESSION_DOUBT = 1.5
 # A job takes its turn by this part of its deadline, so that a lenient one keeps more in hand.
 TURN = 0.9
 # It comes sooner by this part of its run time. It keeps that lead as it goes on, or all
@@ -99,6 +101,8 @@ class Pacing(Policy):
             return min(super().patience_s(job, service_s), spare_s)
         spare_s = (1 - MARGIN) * job.deadline_s - padded_s
         doubt = 1 + COLD_DOUBT * self.state.backlog.inexperience
+        if job.forecast.later:
+            doubt *= SESSION_DOUBT
         return max(spare_s / doubt, LEAST_PATIENCE * job.deadline_s)
 
     def time_cost(self, job: RoutedJob) -> float:
