@@ -19,7 +19,12 @@ async def client(api):
 
 
 async def test_workflows_are_listed_as_models(client):
-    assert [model.id async for model in client.models.list()] == ["review", "auto"]
+    assert [model.id async for model in client.models.list()] == [
+        "review",
+        "auto",
+        "small",
+        "large",
+    ]
     assert (await client.models.retrieve("review")).id == "review"
     with pytest.raises(openai.NotFoundError, match="review"):
         await client.chat.completions.create(**ASK | {"model": "other"})

@@ -55,7 +55,8 @@ class Site(Machines):
         return self.call(machine, path, headers={"Authorization": f"Bearer {key.token}"})[0]
 
     def workflows(self, machine):
-        return {each["id"] for each in self.call(machine, "/v1/models")[1]["data"]} - {"auto"}
+        listed = {each["id"] for each in self.call(machine, "/v1/models")[1]["data"]}
+        return listed - {"auto", *MODELS}
 
     def warns(self, *words):
         return any(all(word in each for word in words) for each in self.warnings("n1"))

@@ -36,7 +36,8 @@ def likeness(request: JobRequest) -> Hashable:
     """
     timeout_s, deadline_s = request.time_limits_s
     bounds = frozenset(
-        (step.min_model, step.max_model, *extra_options(step.sampling)) for step in request.steps
+        (step.min_model, step.max_model, step.models, *extra_options(step.sampling))
+        for step in request.steps
     )
     most_tokens = max((step.max_tokens or 0 for step in request.steps), default=0)
     chars = max(

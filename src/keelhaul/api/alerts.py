@@ -44,7 +44,7 @@ def find_alerts(
     ]
     # In a minority, the servers that other nodes watch would all look lost.
     if status.majority:
-        for model in config.models:
+        for model in config.base_models:
             found += _about_servers(model, [s for s in status.servers if s.model == model.name])
         found += _about_quality(config, status)
     return sorted(found, key=lambda alert: get_args(Severity).index(alert.severity))
@@ -217,7 +217,7 @@ def _about_quality(config: Config, status: ClusterStatus) -> Iterator[Alert]:
             yield Alert("model_changed", "ticket", message, (load.name,))
     scored = {load.name for load in status.models if load.scored}
     compared = {load.name for load in status.models if load.compared}
-    for model in config.models:
+    for model in config.base_models:
         has_run = any(
             n.load.counters.steps_committed.get(model.name) for n in status.nodes if n.load
         )

@@ -12,7 +12,8 @@ from keelhaul.jobs.bodies import AppendBody
 from keelhaul.jobs.problem import Problem, invalid
 
 
-class _Steps(msgspec.Struct):
+class _Job(msgspec.Struct):
+    tenant: str
     steps: list[msgspec.Raw]
 
 
@@ -21,16 +22,19 @@ async def append(call: Call) -> web.Response:
     if not wanted.steps and not wanted.close:
         raise invalid("`steps` may be empty only with `close`.")
     async with all_rounds(call.taken_s):
+        tenant, config = call.tenant, call.service.config
+        if tenant is None and config.tenant_models:
+            tenant = (await _read(call)).tenant
         try:
-            check_models(wanted.steps, call.service.config)
+            check_models(wanted.steps, config, tenant)
         except Problem:
             # The settings may have allowed an earlier try. Where steps are, none can be added.
-            if await _count_steps(call) <= wanted.after:
+            if len((await _read(call)).steps) <= wanted.after:
                 raise
-        job = await call.service.append(call.id, call.tenant, wanted)
+        job = await call.service.append(call.id, tenant, wanted)
     return replies.encoded(call.shown(job).json)
 
 
-async def _count_steps(call: Call) -> int:
+async def _read(call: Call) -> _Job:
     job = await call.service.read(call.id, call.tenant)
-    return len(msgspec.json.decode(job.json, type=_Steps).steps)
+    return msgspec.json.decode(job.json, type=_Job)

@@ -16,7 +16,7 @@ from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.protocols import ClientProtocol, Fields
 from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
 from keelhaul.api.submitting import all_rounds, find, submit_keyed
-from keelhaul.api.workflows import chat_workflows, no_such_model, placeholder
+from keelhaul.api.workflows import chat_workflow, no_such_model, placeholder
 from keelhaul.jobs.problem import TURNED_AWAY, Problem, in_doubt, outcome_unknown
 from keelhaul.jobs.repeated_requests import digest_body
 from keelhaul.jobs.request import DEFAULT_TENANT, MAX_LABEL_CHARS, JobRequest
@@ -120,18 +120,18 @@ def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatR
     chat, sampling = decode_chat(fields, extra_sampling)
     check_tenant(chat.tenant)
     tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
-    if (workflow := chat_workflows(config).get(chat.model)) is None:
+    if (workflow := chat_workflow(config, chat.model)) is None:
         raise no_such_model(config)
     request = to_job(chat, sampling, workflow, tenant)
     request = replace(request, body_digest=digest, traceparent=call.traceparent())
     check_steps(request)
-    check_models(request.steps, config)
-    check_image_models(request, config)
+    check_models(request.steps, config, tenant)
+    check_image_models(request, config, tenant)
     if (headers := SessionHeaders.of(call.http.headers)) is not None:
         request = headers.apply(
             request,
             has_deadline=chat.deadline_s is not None,
-            has_workflow=chat.model != "auto",
+            has_workflow=workflow.name != "auto",
             unnamed=unnamed_in_workflow(request),
         )
     return chat, request
@@ -149,7 +149,7 @@ def _earlier_jobs(call: Call, forms: list[Fields]) -> Iterator[tuple[ChatRequest
             # 0.4.0 dropped this for a workflow's own tools.
             dropped = chat if chat.tools else replace(chat, parallel_tool_calls=None)
             # Without tools `tool_choice` is dropped, which must not make two bodies alike now.
-            current = chat_workflows(call.service.config).get(chat.model)
+            current = chat_workflow(call.service.config, chat.model)
             needs_tools = chat.demands_a_call or bool(current and current.output_step.tools)
             for asked, has_tools in (chat, True), (dropped, True), (chat, needs_tools):
                 workflow = placeholder(chat.model, has_tools=has_tools)

@@ -39,7 +39,7 @@ class StreamOptions(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
-    """`model` is `auto` or a workflow. Format, tools and sampling go to each step
+    """`model` is `auto`, a workflow or a model. Format, tools and sampling go to each step
     whose output may be the answer.
     """
 

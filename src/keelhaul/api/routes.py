@@ -108,8 +108,8 @@ ROUTES = (
           media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
     Route("POST", "/v1/messages/count_tokens", messages.count_tokens, "tenant", "Estimate its size",
           body=TokenCountRequest, reply=TokenCount, error=MessagesError, refusals=(404,)),
-    Route("GET", "/v1/models", chat.models, "tenant", "List the workflows", reply=ModelList),
-    Route("GET", "/v1/models/{id}", chat.model, "tenant", "Name one workflow", reply=ModelCard),
+    Route("GET", "/v1/models", chat.models, "tenant", "List chat models", reply=ModelList),
+    Route("GET", "/v1/models/{id}", chat.model, "tenant", "Name one of those", reply=ModelCard),
 
     Route("GET", "/v1/pool", cluster.pool, "operator", "Every model server's load", reply=Pool),
     Route("GET", "/v1/cluster", cluster.members, "operator", "Every node's state", reply=Members),

@@ -49,7 +49,7 @@ def model_totals(config: Config, reports: Sequence[WorkerReport]) -> list[ModelL
     for report in reports:
         for load in report.models:
             parts[load.name].append(load)
-    return [_model_total(model.name, parts[model.name]) for model in config.models]
+    return [_model_total(model.name, parts[model.name]) for model in config.base_models]
 
 
 def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:

@@ -2,6 +2,8 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from keelhaul.config.schema import Config, Workflow
 from keelhaul.jobs.bodies import StepBody
 from keelhaul.jobs.problem import Problem
@@ -13,15 +15,25 @@ def find_workflow(config: Config, name: object) -> Workflow | None:
     return next((workflow for workflow in config.workflows if workflow.name == name), None)
 
 
-def chat_workflows(config: Config) -> dict[str, Workflow]:
-    named = {workflow.name: workflow for workflow in config.workflows}
-    named.setdefault(_AUTO.name, _AUTO)
-    return named
+def chat_workflow(config: Config, name: str) -> Workflow | None:
+    """What a chat's `model` means. A model's name is `auto` on that model alone."""
+    if workflow := find_workflow(config, name) or (_AUTO if name == _AUTO.name else None):
+        return workflow
+    if any(model.name == name for model in config.models):
+        return replace(_AUTO, steps=(replace(_AUTO.steps[0], models=(name,)),))
+    return None
+
+
+def chat_names(config: Config, tenant: str | None) -> list[str]:
+    """All that a chat of this tenant may give as its `model`. An operator has no tenant."""
+    listed = config.models_of(tenant)
+    models = [model.name for model in config.models if listed is None or model.name in listed]
+    return list(dict.fromkeys([*[each.name for each in config.workflows], _AUTO.name, *models]))
 
 
 def no_such_model(config: Config) -> Problem:
-    detail = f"`model` must be `auto` or name a workflow. {known_workflows(config)}"
-    return Problem(404, "model_not_found", detail)
+    detail = "`model` must be `auto`, or name a workflow or a model that /v1/models lists."
+    return Problem(404, "model_not_found", f"{detail} {known_workflows(config)}")
 
 
 def placeholder(name: str, *, has_tools: bool = False) -> Workflow:

@@ -11,7 +11,7 @@ from keelhaul.backends.inspection import Finding, inspect_servers
 from keelhaul.config.discovery import Discovery
 from keelhaul.config.load import ConfigError, load_config
 from keelhaul.config.rules import is_loopback
-from keelhaul.config.schema import Config, split_address
+from keelhaul.config.schema import Config, split_address, with_adapters_filled_in
 from keelhaul.config.tls import renew_certificates
 
 URLS_SHOWN = 3
@@ -60,7 +60,8 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
         # A node takes the file all the same, and a reload that revokes a key must not wait.
         (report.warnings if offline else report.errors).extend(unreadable)
         if not offline:
-            report.servers = uvloop.run(inspect_servers(config.models, timeout_s))
+            models = tuple(with_adapters_filled_in(config.models))
+            report.servers = uvloop.run(inspect_servers(models, timeout_s))
     report.ok = not report.errors and not any(finding.errors for finding in report.servers)
     if as_json:
         click.echo(msgspec.json.format(msgspec.json.encode(report)))

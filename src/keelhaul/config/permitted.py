@@ -1,33 +1,45 @@
-"""Which models a step's `min_model`, `max_model` and `sampling` leave it."""
+"""Which models a step's `models`, bounds and `sampling` leave it."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
-from keelhaul.config.schema import Model
+from msgspec.structs import replace
+
+from keelhaul.config.schema import Model, with_adapters_filled_in
 from keelhaul.jobs.request import JobRequest, ModelList, StepRequest
 from keelhaul.jobs.sampling import RESERVED_OPTIONS, extra_options
 from keelhaul.jobs.steps import Objection
 
 
 def model_list(models: Sequence[Model]) -> ModelList:
-    return tuple((model.name, model.id or model.asked_for) for model in models)
+    return tuple((m.name, (m.id if m.is_ordered else -m.id) or m.asked_for) for m in models)
 
 
 def models_named_by(steps: Sequence[StepRequest], models: Sequence[Model]) -> ModelList:
-    """What to store with new steps, so that their bounds keep their meaning."""
-    return model_list(models) if any(step.is_bounded for step in steps) else ()
+    """What to store with new steps, so that the names in them keep their meaning."""
+    return model_list(models) if any(step.names_models for step in steps) else ()
 
 
 def accepted_with(request: JobRequest, index: int) -> ModelList:
-    """The models at the time of the submit or append that brought this step, if it has bounds."""
+    """The models at the time of the submit or append that brought this step, if it names any."""
     return next((then for first, then in reversed(request.model_lists) if first <= index), ())
 
 
-def permitted_ranks(step: StepRequest, models: Sequence[Model], then: ModelList = ()) -> list[int]:
+def permitted_ranks(
+    step: StepRequest, models: Sequence[Model], then: ModelList = (), *, tried: Collection[str] = ()
+) -> list[int]:
     """Positions in `models`, which are weakest first. The step was accepted with those of `then`.
 
-    A step from before 0.5.0 has none, so its bounds can only mean what they do now.
+    A step from before 0.5.0 has none, so its bounds can only mean what they do now. `tried` names
+    the models of its trial's split.
     """
-    ranks = _within_bounds(step, models, then or model_list(models))
+    models, then = with_adapters_filled_in(models), then or model_list(models)
+    ranks = _within_bounds(step, models, then)
+    if step.is_bounded:
+        ranks = [rank for rank in ranks if models[rank].is_ordered]
+    if step.models is None:
+        ranks = [rank for rank in ranks if models[rank].is_ordered or models[rank].name in tried]
+    else:
+        ranks = [rank for rank in ranks if _is_named(models[rank], step.models, then)]
     # A step of disk format 1 may hold reserved options. They are not sent, as they were not then.
     extras = [option for option in extra_options(step.sampling) if option not in RESERVED_OPTIONS]
     return [
@@ -35,14 +47,22 @@ def permitted_ranks(step: StepRequest, models: Sequence[Model], then: ModelList 
     ]
 
 
-def step_objection(step: StepRequest, models: Sequence[Model]) -> Objection | None:
-    """Why a new step cannot be accepted with these models."""
-    if not step.is_restricted:
+def step_objection(
+    step: StepRequest, models: Sequence[Model], *, listed: Collection[str] | None = None
+) -> Objection | None:
+    """Why a new step cannot be accepted with these models. `listed` is its tenant's list."""
+    is_free = listed is None and any(model.is_ordered for model in models)
+    if not step.is_restricted and (is_free or step.output is not None):
         return None
     names = [model.name for model in models]
-    for field, name in (("min_model", step.min_model), ("max_model", step.max_model)):
+    bounds = [("min_model", step.min_model), ("max_model", step.max_model)]
+    named = [(f"models[{place}]", name) for place, name in enumerate(step.models or ())]
+    for field, name in bounds + named:
         if name is not None and name not in names:
             return Objection(field, f"is {name[:80]!r}, but the models are: {', '.join(names)}")
+    for field, name in bounds:
+        if name is not None and not models[names.index(name)].is_ordered:
+            return Objection(field, f"is {name!r}, which is listed only, and so not in the order")
     low, high = step.min_model, step.max_model
     if low and high and names.index(high) < names.index(low):
         return Objection("max_model", f"is {high!r}, which is weaker than `min_model`, {low!r}")
@@ -51,15 +71,33 @@ def step_objection(step: StepRequest, models: Sequence[Model]) -> Objection | No
         if all(option not in model.extra_sampling for model in models):
             cause = "is not a sampling option, and no model has it in its `extra_sampling`"
             return Objection(f"sampling.{option[:80]}", cause)
-    if not permitted_ranks(step, models):
+    if not permitted_ranks(replace(step, sampling=None), models):
+        if step.models is None:
+            return Objection("models", "is required, since every model is listed only")
+        return Objection("models", "names no model that is within `min_model` and `max_model`")
+    if not (ranks := permitted_ranks(step, models)):
         cause = f"uses {', '.join(extras)}, which none of the step's models takes in full"
         return Objection("sampling", cause)
+    if listed is not None and all(names[rank] not in listed for rank in ranks):
+        cause = f"leaves none of those that the tenant may use: {', '.join(listed) or 'none'}"
+        return Objection("models", cause)
     return None
 
 
-def may_see_images(step: StepRequest, models: Sequence[Model]) -> bool:
+def may_see_images(
+    step: StepRequest, models: Sequence[Model], listed: Collection[str] | None
+) -> bool:
     """Whether one of the models that a new step may use takes them."""
-    return any(models[rank].takes_images for rank in permitted_ranks(step, models))
+    models = with_adapters_filled_in(models)
+    own = (models[rank] for rank in permitted_ranks(step, models))
+    return any(model.takes_images and (listed is None or model.name in listed) for model in own)
+
+
+def _is_named(model: Model, names: Collection[str], then: ModelList) -> bool:
+    if not model.id:
+        # Only a cluster gives ids, and a file is checked before that.
+        return model.name in names
+    return any(name in names and its_id in (model.id, -model.id) for name, its_id in then)
 
 
 def _within_bounds(step: StepRequest, models: Sequence[Model], then: ModelList) -> Sequence[int]:

@@ -6,9 +6,11 @@ import re
 from collections.abc import Iterable
 from urllib.parse import urlsplit
 
+from msgspec.structs import fields
+
 from keelhaul.config.error import ConfigError
 from keelhaul.config.permitted import step_objection
-from keelhaul.config.schema import Config, Model, Workflow, split_address
+from keelhaul.config.schema import OWN_TO_ADAPTERS, Config, Model, Workflow, split_address
 from keelhaul.config.throwaway import is_throwaway
 from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_STEPS, MAX_TIMEOUT_S
 from keelhaul.jobs.sampling import RESERVED_OPTIONS
@@ -38,7 +40,13 @@ def check_rules(config: Config) -> None:
     _check_access(config)
     _require(bool(config.models), "models", "needs at least one model")
     for index, model in enumerate(config.models):
-        _check_model(model, f"models[{index}]")
+        key = f"models[{index}]"
+        _require_label(model.name, f"{key}.name")
+        _require(model.model != "", f"{key}.model", "must not be empty")
+        if model.base is None:
+            _check_model(model, key)
+        else:
+            _check_adapter(model, key, config.base_models)
     _require_distinct((f"models[{i}].name", m.name) for i, m in enumerate(config.models))
     _require_distinct(
         (f"models[{i}].servers[{j}]", url.rstrip("/"))
@@ -177,9 +185,19 @@ def _check_exposure(config: Config, whose: str, api: str, peer: str) -> None:
         _require(config.cluster.plaintext or is_throwaway(), "cluster.plaintext", cause)
 
 
+def _check_adapter(adapter: Model, key: str, bases: list[Model]) -> None:
+    asked_for = {base.name: base.asked_for for base in bases}
+    cause = f"must name a model with servers of its own; those are {', '.join(asked_for)}"
+    _require(adapter.base in asked_for, f"{key}.base", cause)
+    cause = "must differ from its base's, or the servers would run the base"
+    _require(adapter.asked_for != asked_for[adapter.base or ""], f"{key}.model", cause)
+    plain = Model(adapter.name)
+    for name in [field.name for field in fields(Model) if field.name not in OWN_TO_ADAPTERS]:
+        cause = f"cannot be set for an adapter, which has that of {adapter.base}"
+        _require(getattr(adapter, name) == getattr(plain, name), f"{key}.{name}", cause)
+
+
 def _check_model(model: Model, key: str) -> None:
-    _require_label(model.name, f"{key}.name")
-    _require(model.model != "", f"{key}.model", "must not be empty")
     _require(model.slots >= 1, f"{key}.slots", "must be 1 or more")
     _require(model.slots <= MAX_SLOTS, f"{key}.slots", f"must be at most {MAX_SLOTS}")
     _require(model.context_tokens >= 1, f"{key}.context_tokens", "must be 1 or more")
@@ -214,10 +232,14 @@ def _check_model(model: Model, key: str) -> None:
 
 
 def _check_tenants(config: Config) -> None:
+    names = [model.name for model in config.models]
     for index, tenant in enumerate(config.tenants):
         _require_label(tenant.name, f"tenants[{index}].name")
         cause = f"must be from {1 / MAX_WEIGHT:f} to {MAX_WEIGHT}"
         _require(1 / MAX_WEIGHT <= tenant.weight <= MAX_WEIGHT, f"tenants[{index}].weight", cause)
+        for place, name in enumerate(tenant.models or ()):
+            cause = f'"{name}" is not a model; the models are {", ".join(names)}'
+            _require(name in names, f"tenants[{index}].models[{place}]", cause)
     _require_distinct((f"tenants[{i}].name", t.name) for i, t in enumerate(config.tenants))
 
 

@@ -1,8 +1,10 @@
 """The settings, with their defaults. Secrets here are already resolved."""
 
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.jobs.bodies import StepBody, TrialBody
 from keelhaul.jobs.request import Preference, output_index
@@ -77,6 +79,10 @@ class Model(Section, frozen=True):
     # More servers: a file with a URL on each line, and a URL whose host has an address for each.
     servers_file: str | None = None
     servers_dns: str | None = None
+    # Whether it sees only the steps that name it in `models`, and those that a trial sends to it.
+    listed_only: bool = False
+    # For an adapter: the model whose servers, slots and other settings it shares.
+    base: str | None = None
     # No file has these three. The cluster gives the id, which stays through any renaming.
     id: int = 0
     # The whole URL of each server that has a query. Only this machine knows it.
@@ -93,12 +99,34 @@ class Model(Section, frozen=True):
     def takes_images(self) -> bool:
         return "image" in self.inputs
 
+    @property
+    def is_ordered(self) -> bool:
+        """Whether it has a place in the order from weakest to strongest."""
+        return not self.listed_only and self.base is None
+
     def address(self, server: str) -> str:
         """Where requests to one of its servers go."""
         return self.queries.get(server, server)
 
 
 NOT_IN_FILES = ("id", "queries", "locked")
+# An adapter takes all its other settings from its base.
+OWN_TO_ADAPTERS = ("name", "model", "base", "listed_only", "id")
+# By tenant: the names of the only models that may see its text.
+TenantModels = Mapping[str, tuple[str, ...]]
+
+
+def with_adapters_filled_in(models: Sequence[Model]) -> Sequence[Model]:
+    """Gives each adapter its base's settings. A server is then in more than one model."""
+    if not any(model.base for model in models):
+        return models
+    bases = {model.name: model for model in models}
+    return [
+        model
+        if model.base is None
+        else replace(bases[model.base], **{name: getattr(model, name) for name in OWN_TO_ADAPTERS})
+        for model in models
+    ]
 
 
 class Workflow(Section, frozen=True):
@@ -123,6 +151,8 @@ class Tenant(Section, frozen=True):
     name: str
     # Its share of slot time when normal jobs compete. That of a tenant which is not listed is 1.
     weight: float = 1.0
+    # The only models that may see its text. By default any may.
+    models: tuple[str, ...] | None = None
 
 
 class Tls(Section, frozen=True):
@@ -147,6 +177,18 @@ class Config(Section, frozen=True):
     @property
     def weights(self) -> dict[str, float]:
         return {tenant.name: tenant.weight for tenant in self.tenants}
+
+    @property
+    def tenant_models(self) -> TenantModels:
+        return {each.name: each.models for each in self.tenants if each.models is not None}
+
+    def models_of(self, tenant: str | None) -> tuple[str, ...] | None:
+        return next((each.models for each in self.tenants if each.name == tenant), None)
+
+    @property
+    def base_models(self) -> list[Model]:
+        """Those with servers of their own, which are all but the adapters."""
+        return [model for model in self.models if model.base is None]
 
 
 def split_address(address: str) -> tuple[str, int]:

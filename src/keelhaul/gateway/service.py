@@ -156,7 +156,7 @@ class NodeService(Generic[_Worker]):
         text_only = tuple(
             place
             for place, step in enumerate(append.steps)
-            if not may_see_images(step, self.config.models)
+            if not may_see_images(step, self.config.models, self.config.models_of(tenant))
         )
         allowed = AllowedAppend(append.after, append.steps, append.close, models, text_only)
         return await self._ask(

@@ -16,6 +16,7 @@ from keelhaul.jobs.request import (
     MAX_ITEMS,
     MAX_LABEL_CHARS,
     MAX_MESSAGES,
+    MAX_NAMED_MODELS,
     MAX_ROUNDS,
     MAX_STEPS,
     MAX_STEPS_IN_ALL,
@@ -169,6 +170,9 @@ class StepBody(StepRequest, frozen=True, forbid_unknown_fields=True):
     max_tokens: Tokens | None = None
     min_model: Label | None = None
     max_model: Label | None = None
+    models: Annotated[tuple[Label, ...], Meta(min_length=1, max_length=MAX_NAMED_MODELS)] | None = (
+        None
+    )
     name: Annotated[str, Meta(min_length=1, max_length=MAX_LABEL_CHARS)] | None = None
     skip_if: SkipIfBody | None = None
     tool_call_id: Label | None = None

@@ -20,6 +20,7 @@ MAX_STEPS_IN_ALL = 256
 MAX_ITEMS, MAX_ROUNDS, MAX_PARTS = 256, 16, 4096
 MAX_MESSAGES = 10_000
 MAX_LABEL_CHARS = 256
+MAX_NAMED_MODELS = 256
 MAX_TAGS = 4
 MAX_TAG_CHARS = 128
 MAX_TIMEOUT_S = 30 * 86_400
@@ -36,6 +37,7 @@ Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
 Preference = Literal["balanced", "speed", "quality"]
 Priority = Literal["normal", "background"]
 # Each model's name and permanent id, weakest first. 0.5.0 stored the id that it is asked for by.
+# The id of one that had no place in the order is negated.
 ModelList = tuple[tuple[str, int | str], ...]
 
 
@@ -94,6 +96,8 @@ class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     needs: tuple[str, ...] | None = None
     for_each: ForEach | None = None
     repeat: Repeat | None = None
+    # The only models that may see its text.
+    models: tuple[str, ...] | None = None
 
     @property
     def may_be_local(self) -> bool:
@@ -110,9 +114,13 @@ class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.min_model is not None or self.max_model is not None
 
     @property
+    def names_models(self) -> bool:
+        return self.is_bounded or self.models is not None
+
+    @property
     def is_restricted(self) -> bool:
         """Whether the step may rule some models out."""
-        return self.is_bounded or bool(self.sampling and extra_options(self.sampling))
+        return self.names_models or bool(self.sampling and extra_options(self.sampling))
 
 
 class _Named(Protocol):

@@ -13,7 +13,7 @@ from typing import NamedTuple, Protocol
 import msgspec
 
 from keelhaul.admission.refusal import Refusal as Refusal
-from keelhaul.config.schema import Model
+from keelhaul.config.schema import Model, TenantModels
 from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.progress import JobProgress
@@ -132,6 +132,11 @@ class Attempt:
     stalled: bool = field(default=False, kw_only=True)
     # Set by the driver if the attempt has a span of its own.
     traceparent: str | None = field(default=None, kw_only=True)
+
+    @property
+    def is_adapted(self) -> bool:
+        """Whether it went to an adapter, and so shows little of the model whose slot it has."""
+        return self.config is not None and self.config.base is not None
 
     def silent_s(self, now: float) -> float:
         return now - (self.started_at if self.last_heard_at is None else self.last_heard_at)
@@ -330,6 +335,12 @@ class Router(Protocol):
 
     def weigh(self, weights: Mapping[str, float]) -> None:
         """Set the tenants' shares of slot time. One that is not named has a weight of 1."""
+
+    def confine(self, now: float, tenants: TenantModels) -> None:
+        """Set the tenants' lists of models, which bind every request from now on."""
+
+    def confirm(self, now: float, attempt: Attempt) -> bool:
+        """Whether a request that the driver held back may still start. If not, it is closed."""
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         """Refuse a new job, or count it as coming. `advance` or `drop` follows if admitted."""

@@ -116,7 +116,6 @@ class Predictor:
         """Learn from an output, and say how likely it is to be right."""
         step, model, forecast = run.step, run.choice.model, run.step.job.forecast
         weight = model.sampler.draw()
-        model.scored = completion.quality_score is not None
         if is_timed:
             timing.measure(run.answered_at(now), run, completion, woke_at, weight > 0)
         if step.best is None:
@@ -124,6 +123,11 @@ class Predictor:
         else:
             overrun = self.lengths.compare(forecast, model, completion, step.best)
         draft = Draft(run, completion, now, run.choice.prospect)
+        if run.is_adapted:
+            # A poor adapter must not make its base look worse.
+            self.judge.weigh_only(draft, overrun)
+            return draft
+        model.scored = completion.quality_score is not None
         self.judge.weigh(draft, overrun, weight)
         self.voting.read(draft, weight > 0)
         self._declines.note_output(draft)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 import msgspec
 from msgspec.structs import astuple
 
-from keelhaul.config.schema import Model
+from keelhaul.config.schema import Model, TenantModels
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.jobs.step_ids import NO_STEP, index_of, item_of
 from keelhaul.routing.attempts import memo, record, requests, vetting
@@ -77,10 +77,11 @@ class PolicyRouter:
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         before = [(model, model.config) for model in self.state.models]
+        configured = self.state.permits.models
         self.state.hold(now, models, slots)
         self._watch.regroup(now)
         self.state.backlog.gauge()
-        if [config for _, config in before] != list(models):
+        if list(configured) != list(self.state.permits.models):
             for model, config in before:
                 if (model.config.id, model.config.asked_for) != (config.id, config.asked_for):
                     self._forget_failures(model)
@@ -104,6 +105,21 @@ class PolicyRouter:
 
     def weigh(self, weights: Mapping[str, float]) -> None:
         self.state.backlog.tenants.weigh(weights)
+
+    def confine(self, now: float, tenants: TenantModels) -> None:
+        if tenants != self.state.permits.tenants:
+            self.state.permits.tenants = tenants
+            for step in [step for model in self.state.models for step in model.waiting]:
+                self._recheck(now, step)
+
+    def confirm(self, now: float, attempt: Attempt) -> bool:
+        if not isinstance(attempt, Run) or not attempt.live or attempt.config is None:
+            return False
+        permitted = self.state.permits.of(attempt.task.request, attempt.step.index)
+        if (attempt.model, attempt.config.id) in [(model.name, model.id) for model in permitted]:
+            return True
+        self._dispatcher.preempt(now, attempt)
+        return False
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         if task.is_background:
@@ -403,9 +419,9 @@ class PolicyRouter:
     def _job_of(self, task: Task, forecast: Forecast, *, is_whole: bool) -> RoutedJob:
         if task.progress.is_chain or task.step == NO_STEP:
             tokens = self._step_tokens(task, forecast, min(task.index, len(task.request.steps)))
-            return RoutedJob(task, forecast, tokens)
+            return RoutedJob(task, forecast, tokens, self.state.permits)
         path, breadth = self._ahead(task, forecast, is_whole=is_whole)
-        job = RoutedJob(task, forecast, path, breadth=breadth)
+        job = RoutedJob(task, forecast, path, self.state.permits, breadth=breadth)
         # Only one of a job's tasks is admitted, which is where the others would get this.
         job.weight = self.state.backlog_of(task).tenants.worth(job.tenant)
         return job

@@ -13,6 +13,7 @@ from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.background_steps import BackgroundSteps
 from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.permits import Permits
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.slow_checks import SlowChecks
 from keelhaul.routing.pool.step_queue import StepQueue
@@ -26,6 +27,7 @@ class RouterState:
         self.rng = Random(seed)
         # Weakest first.
         self.models: list[ModelState] = []
+        self.permits = Permits()
         self.servers: dict[str, Server] = {}
         # Servers whose slots this router no longer holds, but that still run some of its requests.
         self.leaving: dict[str, Server] = {}
@@ -58,13 +60,16 @@ class RouterState:
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         old_models = {model.name: model for model in self.models}
         kept = {config.id or config.name for config in models}
-        if gone := [m.config for m in self.models if (m.config.id or m.name) not in kept]:
+        if gone := [m for m in self.permits.models if (m.id or m.name) not in kept]:
             self.removed_at = now
             self.removed_context_tokens = max(config.context_tokens for config in gone)
         old_servers = self.leaving | self.servers
         self.models.clear()
         self.servers = {}
-        for rank, config in enumerate(models):
+        self.permits.configure(models)
+        order = [config.name for config in models if config.is_ordered]
+        # An adapter's steps wait and run as its base's, so the two cannot exceed their slots.
+        for rank, config in enumerate(config for config in models if config.base is None):
             model = old_models.get(config.name) or ModelState(
                 config, self.predictor.position(config.name)
             )
@@ -73,7 +78,8 @@ class RouterState:
                 model.profiles.clear()
                 model.most_accepted_tokens = model.most_accepted_chars = 0
             model.config, model.rank, model.servers = config, rank, []
-            model.margin = ordered_margin(rank, len(models))
+            place = (order.index(config.name), len(order)) if config.is_ordered else (0, 1)
+            model.margin = model.ordered_margin = ordered_margin(*place)
             self.models.append(model)
             for url in config.servers:
                 if url not in slots:

@@ -15,7 +15,7 @@ from keelhaul.admission.load import LoadSignal
 from keelhaul.admission.turns import Turns
 from keelhaul.backends.client import ModelClient
 from keelhaul.backends.redaction import for_log
-from keelhaul.config.schema import Config, Model
+from keelhaul.config.schema import Config, Model, with_adapters_filled_in
 from keelhaul.eventloop.starts import Starts
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.executor.drafting import Follow
@@ -100,7 +100,8 @@ class ExecutorHost:
         elif self._early is not None:
             models = tuple(replace(model, servers=()) for model in models)
         # A model that was removed stays known, for requests that the router has already chosen.
-        self._models |= {model.name: model for model in config.models}
+        self._models |= {model.name: model for model in with_adapters_filled_in(config.models)}
+        self.core.confine(self._now(), config.tenant_models)
         self.core.configure(self._now(), models)
         self.core.weigh(config.weights)
         if is_committed and self._early is not None:
@@ -228,9 +229,10 @@ class ExecutorHost:
 
     def _start_held_back(self, attempt: Attempt) -> None:
         if self._is_running and (is_followed := self._held_back.pop(attempt, None)) is not None:
-            self._start(now := self._now(), attempt)
-            if is_followed:
-                self._perform(now, Follow(attempt))
+            if self.core.router.confirm(now := self._now(), attempt):
+                self._start(now, attempt)
+                if is_followed:
+                    self._perform(now, Follow(attempt))
             self._pump()
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:

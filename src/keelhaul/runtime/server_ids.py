@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import msgspec
 
-from keelhaul.config.schema import Config
+from keelhaul.config.schema import Config, with_adapters_filled_in
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.compression import decompress
 from keelhaul.jobs.problem import Problem
@@ -46,7 +46,7 @@ class ServerIds:
         if document is not None and document.nonce != self._nonce:
             self._nonce = document.nonce
             self._ids.merge(msgspec.json.decode(decompress(document.body), type=IdTable))
-            self._ids.prune(self._config().models)
+            self._ids.prune(with_adapters_filled_in(self._config().models))
 
     def _accept_new_ids(self) -> None:
         self.take_committed()

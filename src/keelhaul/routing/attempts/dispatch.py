@@ -37,6 +37,7 @@ MOST_STANDING_ASIDE = 64
 # run time.
 RECONSIDER = 0.3
 TOO_LONG = ("context_exceeded", "No model allowed for it has room for its prompt and output.")
+NOT_THE_TENANTS = "None of the models that may run it is among its tenant's `models`."
 
 
 class Dispatcher:
@@ -64,6 +65,8 @@ class Dispatcher:
             tokens = step.tokens * stretch if step.tokens * stretch < limit else limit
             cached = stall_s = 0.0
             if job.prefix is not None:
+                if job.permits.has_adapters:
+                    job.prefix.aim(model, fitting.asked_of(step, model))
                 cached = job.prefix.most_cached(model)
                 stall_s = placement.stall_s(step, model, cached)
             seconds = model.speed.seconds(step.prompt_chars, tokens, cached) + job.extra_s
@@ -76,6 +79,10 @@ class Dispatcher:
         """Route a step, unless every slot is taken and its model is better chosen later."""
         shared_queue = self._state.shared_queue
         may_wait = self._policy.reconsiders and not step.job.task.is_background
+        if may_wait and self._state.permits.has_listed_only:
+            # Most of the shared queue is waiting for other slots than a listed-only model's.
+            permitted = fitting.permitted_models(step.job, step.index, self._state.models)
+            may_wait = all(model.config.is_ordered for model in permitted)
         if may_wait and (shared_queue.places or self._is_full()):
             self.withdraw(step)
             step.ticket = Ticket(step)
@@ -128,7 +135,7 @@ class Dispatcher:
         choices = self.choices(step, usable)
         choice = self._policy.choose(now, step, choices) if choices else None
         if not step.options:
-            step.options = tuple(map(record.option, choices))
+            step.options = tuple([record.option(step, each) for each in choices])
         if server := self.canaries.take(now, step, allowed, choice):
             (canary,) = self.choices(step, {server.model: allowed[server.model]})
             if choice is None or not (step.job.task.is_live and server.breaker.fails_late):
@@ -154,8 +161,10 @@ class Dispatcher:
                 task.accepted_at <= state.removed_at and roomiest < state.removed_context_tokens
             )
             since = state.removed_at if has_lost_room else -math.inf
+        elif state.permits.for_any_tenant(task.request, step.index):
+            code, cause, since = "rejected", NOT_THE_TENANTS, -math.inf
         else:
-            code, cause = "rejected", _lack_of_models(step, state.models)
+            code, cause = "rejected", _lack_of_models(step)
             history.first_without_model_at = min(history.first_without_model_at, now)
             since = max(history.first_without_model_at, state.removed_at)
         if now - since >= REMOVED_MODEL_S:
@@ -295,7 +304,7 @@ class Dispatcher:
                 return
 
     def preempt(self, now: float, run: Run) -> None:
-        """A background step starts again later, as if this attempt had never been made."""
+        """The step starts again later, as if this attempt had never been made."""
         step = run.step
         if step.original is not None:
             self.sides.close(now, run)
@@ -306,11 +315,14 @@ class Dispatcher:
             self.postpone(step, now)
 
     def _is_full(self) -> bool:
+        slots = 0
         for model in self._state.models:
-            # A step may decline a free slot, and `fill` lets others pass a few such steps.
-            if model.open and len(model.waiting) < QUEUE_LOOKAHEAD:
-                return False
-        return self._state.backlog.slots > 0
+            if not model.config.listed_only:
+                # A step may decline a free slot, and `fill` lets others pass a few such steps.
+                if model.open and len(model.waiting) < QUEUE_LOOKAHEAD:
+                    return False
+                slots += model.slots
+        return slots > 0
 
     def _serve_shared_queue(self, now: float, most: int = REROUTED_PER_EVENT) -> None:
         shared_queue = self._state.shared_queue
@@ -479,12 +491,12 @@ class Dispatcher:
         return not (self.economizes or task.is_live or task.request.trial)
 
 
-def _lack_of_models(step: Step, models: list[ModelState]) -> str:
-    objection = step_objection(step.request, [model.config for model in models])
+def _lack_of_models(step: Step) -> str:
+    objection = step_objection(step.request, step.job.permits.models)
     if objection is None and step.job.task.request.sends_images(step.request):
         return "Its prompt holds an image, and no model that it may use takes images now."
     if objection is None:
-        return "Its bounds now name only other models than those that it was accepted with."
+        return "It now names only other models than those that it was accepted with."
     return f"No configured model may run it: `{objection.field}` {objection.cause}."
 
 

@@ -5,13 +5,14 @@ from msgspec.structs import replace
 from keelhaul.config.addresses import without_queries
 from keelhaul.jobs.result import Decision, Option, StepResult
 from keelhaul.routing.pool.work import Choice, Draft, Run, Step
+from keelhaul.routing.server_choice import fitting
 
 RECORDED_SETBACKS = 8
 
 
-def option(choice: Choice) -> Option:
+def option(step: Step, choice: Choice) -> Option:
     return Option(
-        choice.model.name,
+        fitting.asked_of(step, choice.model).name,
         round(choice.prospect.chance * 1000) / 1000,
         int(choice.tokens),
         round(choice.seconds * 100) / 100,

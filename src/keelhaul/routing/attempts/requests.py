@@ -18,16 +18,17 @@ _OUT_OF_TURN = ("stalled", "low_score", "disagreement")
 
 def send(state: RouterState, now: float, step: Step, choice: Choice, server: Server) -> None:
     model, job = choice.model, step.job
+    config = fitting.asked_of(step, model)
     run = Run(
         job.task,
-        model.name,
+        config.name,
         server.url,
         fitting.max_tokens_on(server, step, choice),
         # Stopping a loop early only asks for another attempt, which a live step cannot have.
         prompt_chars=step.prompt_chars,
         stop_loops=step.history.stop_loops and not job.task.is_live,
         is_side=step.original is not None,
-        config=model.config,
+        config=config,
         step=step,
         choice=choice,
         host=server,

@@ -7,7 +7,6 @@ from keelhaul.routing.attempts import memo, record, requests
 from keelhaul.routing.attempts.dispatch import TOO_LONG, Dispatcher
 from keelhaul.routing.interface import Failure, Fault, SpendRetry
 from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, is_poison
-from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Run, Step
 from keelhaul.routing.server_choice import eligible, fitting
@@ -84,7 +83,7 @@ class Retries:
         if fault is Fault.LOOPING:
             step.history.stop_loops = False
         elif is_considered:
-            _doubt_model(step, run.choice.model)
+            _doubt_model(step, run)
         has_grace = not is_considered and now - step.history.first_setback_at < OUTAGE_GRACE_S
         is_excused = has_grace and was_failing
         if fault is Fault.DENIED:
@@ -210,8 +209,12 @@ def _note_setback(now: float, run: Run, *, is_considered: bool) -> None:
     history.awaits_recovery = not is_considered
 
 
-def _doubt_model(step: Step, model: ModelState) -> None:
+def _doubt_model(step: Step, run: Run) -> None:
     """Give up on a model once all of its servers have failed the step, and a lone one twice."""
+    model = run.choice.model
+    if step.job.permits.has_adapters and len(fitting.variants(step, model)) > 1:
+        # The same servers may yet run it as another of its models.
+        return
     step.history.tries[model] = step.history.tries.get(model, 0) + 1
     if step.history.tries[model] >= TRIES_PER_MODEL and not eligible.untried_servers(step, model):
         step.history.barred.add(model)

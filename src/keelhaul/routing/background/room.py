@@ -138,7 +138,7 @@ class Room:
         decode_s = now - (run.first_heard_at or now)
         if self.is_used(now) and tokens >= TIMED_TOKENS and decode_s > 0 and server.slots:
             fill = min(len(server.runs) / server.slots, 1.0)
-            batching = self._quotas[run.model].batching
+            batching = self._quotas[run.choice.model.name].batching
             batching.observe(fill, tokens, decode_s, is_background=run.task.is_background)
 
     def review(self, now: float, *, economizes: bool) -> None:

@@ -8,6 +8,7 @@ from keelhaul.routing.model_choice.opinions import Opinions, SecondOpinions
 from keelhaul.routing.pool.work import Choice, Draft, RoutedJob, Step
 from keelhaul.routing.quality_signals.agreement import repetition
 from keelhaul.routing.queueing.pacing import Pacing
+from keelhaul.routing.server_choice.fitting import asked_of
 from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics import probability
 
@@ -34,7 +35,7 @@ class Planner(Pacing):
         is_normal = not step.job.task.is_background
         if is_normal:
             self.note_step(step)
-        if not step.options:
+        if not step.options and not _may_be_adapted(step, choices):
             step.comparison = self.state.predictor.agreement.comparison(
                 step.job.forecast, step.index
             )
@@ -150,6 +151,11 @@ def _pick(
         if worth + gain > most:
             best, most = (choice, second, harmless_doubt), worth + gain
     return best
+
+
+def _may_be_adapted(step: Step, choices: Sequence[Choice]) -> bool:
+    """Agreement is learned for each model with servers, and says nothing of its adapters."""
+    return step.job.permits.has_adapters and any(asked_of(step, c.model).base for c in choices)
 
 
 def _has_score(draft: Draft) -> bool:

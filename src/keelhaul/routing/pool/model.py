@@ -30,7 +30,7 @@ class ModelState:
         self.position = position
         # Its place in the configured order, from 0 for the weakest, and the margin that suggests.
         self.rank = 0
-        self.margin = 0.0
+        self.margin = self.ordered_margin = 0.0
         self.scale = Scale()
         # For the tenants whose scores are unlike the others'.
         self.own_scales: dict[str, Scale] = {}

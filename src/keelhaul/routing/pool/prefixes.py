@@ -2,7 +2,8 @@
 
 A prompt is known by hashes of its first so many characters. That finds a job's earlier steps, a
 conversation's earlier turns and a system prompt that many jobs share, all in the same way. Every
-hash starts from the tenant's name, so that nothing is ever matched across tenants.
+hash starts from the tenant's name, so that nothing is ever matched across tenants. A server
+caches apart what it reads for each adapter, so an adapter's hashes differ from its base's.
 """
 
 from __future__ import annotations
@@ -11,6 +12,7 @@ import itertools
 from collections import OrderedDict
 from typing import TYPE_CHECKING
 
+from keelhaul.config.schema import Model
 from keelhaul.jobs import template
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.routing.interface import Task
@@ -65,7 +67,7 @@ class PrefixIndex:
 class Prefix:
     """The start of a job's next prompt, and of the later ones for as long as they extend it."""
 
-    __slots__ = ("_found", "_keys", "_most", "_own", "_step")
+    __slots__ = ("_adapters", "_found", "_keys", "_most", "_own", "_step")
 
     def __init__(self, task: Task) -> None:
         self._step = task.inputs.step
@@ -74,6 +76,16 @@ class Prefix:
         self._own: dict[Server, tuple[int, float]] = {}
         self._found: dict[ModelState, list[tuple[int, Holders]]] = {}
         self._most: dict[ModelState, float] = {}
+        # For each model of which the job uses an adapter, the id that it is asked for by.
+        self._adapters: dict[ModelState, str | None] = {}
+
+    def aim(self, model: ModelState, asked: Model) -> None:
+        """The next prompt would go to `asked`, which is `model` or one of its adapters."""
+        if (adapter := asked.base and asked.asked_for) != self._adapters.get(model):
+            self._adapters[model] = adapter
+            self._own = {s: read for s, read in self._own.items() if s.model is not model}
+            self._found.pop(model, None)
+            self._most.pop(model, None)
 
     def is_extended(self, task: Task) -> bool:
         """Whether the prompt of the job's next step still starts with this prefix."""
@@ -131,14 +143,18 @@ class Prefix:
         """The server has been sent a prompt whose first `chars` the next step's will share."""
         model = server.model
         if self._keys and server not in self._own:
-            model.prefixes.add(self._keys, server)
+            model.prefixes.add(self._keys_on(model), server)
         self._own[server] = (chars, server.chars_read)
         self._most[model] = chars * model.speed.prefill.usual_hit_rate
 
     def _shared(self, model: ModelState) -> list[tuple[int, Holders]]:
         if (found := self._found.get(model)) is None:
-            found = self._found[model] = model.prefixes.find(self._keys)
+            found = self._found[model] = model.prefixes.find(self._keys_on(model))
         return found
+
+    def _keys_on(self, model: ModelState) -> list[int]:
+        adapter = self._adapters.get(model)
+        return self._keys if adapter is None else [hash((adapter, key)) for key in self._keys]
 
 
 def _text(task: Task) -> str:

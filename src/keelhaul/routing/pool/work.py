@@ -15,6 +15,7 @@ from keelhaul.jobs.step_ids import NO_STEP, StepId
 from keelhaul.routing.interface import Attempt, Completion, Task
 from keelhaul.routing.pool.comparison import Comparison, Vote
 from keelhaul.routing.pool.crashes import MAX_CRASHES, Loss, is_past
+from keelhaul.routing.pool.permits import Permits
 from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.pool.step_history import StepHistory
 from keelhaul.routing.statistics.forecast import Forecast
@@ -48,6 +49,7 @@ class RoutedJob:
     forecast: Forecast
     # The predicted length of each step from the current one on, and their sum.
     step_tokens: list[float]
+    permits: Permits
     # Of a job with parallel steps, those are the longest path on from this one. Its part of the
     # job's work is `breadth` times as much.
     breadth: float = field(default=1.0, kw_only=True)

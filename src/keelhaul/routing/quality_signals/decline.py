@@ -14,7 +14,6 @@ import numpy as np
 
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Draft
-from keelhaul.routing.prediction.quality import ordered_margin
 from keelhaul.routing.quality_signals import measures, server_decline
 from keelhaul.routing.quality_signals.measures import AGREES, BACKS, MARGIN_A_FALL, SCORE, SIDES
 from keelhaul.routing.quality_signals.style import Styles
@@ -119,7 +118,7 @@ class Declines:
             if self._history.advance(now) or self._cases:
                 self._review(now, has_outlier)
         for model in self._models:
-            model.margin = ordered_margin(model.rank, len(self._models))
+            model.margin = model.ordered_margin
             # Scores teach a fall within seconds by themselves, and agreement only in minutes.
             if not model.scale.is_telling:
                 model.margin -= model.degradation.markdown

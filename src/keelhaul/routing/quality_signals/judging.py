@@ -48,6 +48,10 @@ class Judge:
             self._weigh(plain, unlabelled, overrun, weight)
             absorb(model, prospect, plain.evidence, unlabelled.ease)
 
+    def weigh_only(self, draft: Draft, overrun: float) -> None:
+        """Set the draft's evidence, and learn nothing."""
+        self._weigh(draft, draft.run.step.job.forecast, overrun, None)
+
     def _weigh(self, draft: Draft, forecast: Forecast, overrun: float, weight: int | None) -> None:
         """With a `weight` of None, nothing at all is learned."""
         step, model, score = draft.run.step, draft.run.choice.model, draft.completion.quality_score

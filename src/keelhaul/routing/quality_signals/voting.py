@@ -189,7 +189,7 @@ class Voting:
             pull = ANCHOR * curvature * probability.bounded(prospect.learned - level, ANCHOR_REACH)
             if not model.scored:
                 excess = max(prospect.learned - MOST_RISE, 0.0)
-                if model is self._agreement.models[-1]:
+                if model is max(self._agreement.models, key=lambda each: each.ordered_margin):
                     excess = min(prospect.learned - level, excess)
                 pull += CEILING * curvature * excess
             deviation = prospect.deviation

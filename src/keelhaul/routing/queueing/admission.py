@@ -85,7 +85,7 @@ def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
         lengths = state.predictor.lengths.step_tokens(job.forecast, request.steps, 0)
     written, named = 0, dict[str, int]()
     for index, (asked, tokens) in enumerate(zip(request.steps, lengths, strict=True)):
-        is_restricted = asked.is_restricted or request.sends_images(asked)
+        is_restricted = not job.permits.is_free(request, index)
         is_free = not is_restricted and request.trial is None
         chars = PromptSize.of(request, asked).chars(written, named)
         wanted = asked.max_tokens or DEFAULT_MAX_TOKENS

@@ -15,7 +15,8 @@ def wanted(now: float, step: Step, models: Sequence[ModelState]) -> MaxTokens:
     task = step.job.task
     if task.request.trial is None:
         return fitting.suitable(step, models)
-    fits = {model.name: (model, limit) for model, limit in fitting.possible(step, models).items()}
+    possible = fitting.possible(step, models).items()
+    fits = {fitting.asked_of(step, model).name: (model, limit) for model, limit in possible}
     ranking = task.request.trial.ranking(task.id, step.index)
     split = dict([fits[name] for name in ranking if name in fits])
     if drawn := dict(itertools.islice(usable(now, step, split).items(), 1)):

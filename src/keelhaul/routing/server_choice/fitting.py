@@ -7,12 +7,12 @@ refusal or its count of the prompt corrects.
 import math
 from collections.abc import Sequence
 
-from keelhaul.config.permitted import accepted_with, permitted_ranks
+from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Completion, Failure
 from keelhaul.routing.pool.limits import Fit, ServerProfile
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import Choice, RoutedJob, Run, Step
+from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, RoutedJob, Run, Step
 
 TEMPLATE_TOKENS = 32
 # How much too low an estimate of a prompt's tokens often is.
@@ -80,18 +80,31 @@ def _ample_prompt_tokens(step: Step, model: ModelState) -> int:
 def permitted_models(
     job: RoutedJob, index: int, models: Sequence[ModelState]
 ) -> Sequence[ModelState]:
-    """The models that the step's own fields, and any image in its prompt, leave it."""
-    request, named = job.task.request, _named_models(job, index, models)
-    if request.sends_images(request.steps[index]):
-        return [model for model in named if model.config.takes_images]
-    return named
-
-
-def _named_models(job: RoutedJob, index: int, models: Sequence[ModelState]) -> Sequence[ModelState]:
-    if not (step := job.task.request.steps[index]).is_restricted:
+    """Those whose servers may run the step, as the model itself or as one of its adapters."""
+    if job.permits.is_free(job.task.request, index):
         return models
-    configs, then = [model.config for model in models], accepted_with(job.task.request, index)
-    return [models[rank] for rank in permitted_ranks(step, configs, then)]
+    names = {each.base or each.name for each in job.permits.of(job.task.request, index)}
+    return [model for model in models if model.name in names]
+
+
+def variants(step: Step, model: ModelState) -> list[Model]:
+    """Those of the model and its adapters that the step may use."""
+    permitted = step.job.permits.of(step.job.task.request, step.index)
+    return [each for each in permitted if (each.base or each.name) == model.name]
+
+
+def asked_of(step: Step, model: ModelState) -> Model:
+    """What to ask a permitted model's servers for: itself, or one of its adapters."""
+    job, task = step.job, step.job.task
+    trial = task.request.trial
+    if not job.permits.has_adapters or (trial is None and step.request.models is None):
+        return model.config
+    order = [*(trial.ranking(task.id, step.index) if trial else ()), *(step.request.models or ())]
+    failed = [each.model for each in step.history.ended if each.outcome == "failed"]
+    return min(
+        variants(step, model),
+        key=lambda m: (failed.count(m.name) // TRIES_PER_MODEL, [*order, m.name].index(m.name)),
+    )
 
 
 def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]:
@@ -116,8 +129,8 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
 
     If none of those has a healthy server, any that has one and room for the usual output is added.
     """
-    is_plain = not (step.history.fits or step.history.barred or step.request.is_restricted)
-    is_plain = is_plain and not step.job.task.request.sends_images(step.request)
+    is_free = step.job.permits.is_free(step.job.task.request, step.index)
+    is_plain = is_free and not (step.history.fits or step.history.barred)
     if is_plain and fits_all(_most_prompt_tokens(step), step.wanted_tokens, models):
         return dict.fromkeys(models, step.wanted_tokens)
     allowed = allowed_models(step, models)

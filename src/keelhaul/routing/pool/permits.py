@@ -1,0 +1,41 @@
+"""The one place where a router learns which models may see a step's text."""
+
+from collections.abc import Sequence
+
+from keelhaul.config.permitted import accepted_with, permitted_ranks
+from keelhaul.config.schema import Model, TenantModels, with_adapters_filled_in
+from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+
+
+class Permits:
+    def __init__(self) -> None:
+        # With the adapters.
+        self.models: Sequence[Model] = ()
+        self.tenants: TenantModels = {}
+        self.has_adapters = self.has_listed_only = False
+
+    def configure(self, models: Sequence[Model]) -> None:
+        self.models = with_adapters_filled_in(models)
+        self.has_adapters = any(model.base for model in models)
+        self.has_listed_only = any(model.listed_only and not model.base for model in models)
+
+    def is_free(self, request: JobRequest, index: int) -> bool:
+        """Whether the step may use every model that has servers of its own, as most may."""
+        return not (
+            self.has_listed_only
+            or request.steps[index].is_restricted
+            or request.sends_images(request.steps[index])
+            or (request.tenant or DEFAULT_TENANT) in self.tenants
+        )
+
+    def of(self, request: JobRequest, index: int) -> list[Model]:
+        listed = self.tenants.get(request.tenant or DEFAULT_TENANT)
+        own = self.for_any_tenant(request, index)
+        return own if listed is None else [model for model in own if model.name in listed]
+
+    def for_any_tenant(self, request: JobRequest, index: int) -> list[Model]:
+        split = request.trial.split if request.trial else {}
+        tried = [name for name, weight in split.items() if weight]
+        step, then = request.steps[index], accepted_with(request, index)
+        own = [self.models[rank] for rank in permitted_ranks(step, self.models, then, tried=tried)]
+        return [model for model in own if model.takes_images] if request.sends_images(step) else own
