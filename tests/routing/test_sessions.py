@@ -64,6 +64,7 @@ def test_labels_without_end_take_bounded_memory(monkeypatch):
     learned = CallsLeft()
     for number in range(1000):
         learned.observe(0, request(str(number), 1, "plan"))
+        learned.note_end(0, request(str(number), 1))
     assert len(learned._places) == 50
     assert (
         max(len(each.followers) for each in learned._places.values()) == calls_left.MOST_FOLLOWERS
