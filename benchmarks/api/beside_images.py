@@ -2,6 +2,8 @@
 
 Three nodes get 100 jobs a second, from a Poisson process. Runs with and without images alternate.
 The images' sender and the model server are processes of their own.
+
+    KEELHAUL_THROWAWAY=1 python benchmarks/api/beside_images.py
 """
 
 import asyncio

@@ -16,6 +16,7 @@ from support.scripted_server import (
     usage,
 )
 
+from keelhaul.api.messages_request import as_chat
 from keelhaul.config.schema import Cluster, Key
 
 CACHED = {"cache_control": {"type": "ephemeral"}}
@@ -158,6 +159,13 @@ def test_a_key_finds_its_job_and_counting_makes_none(m, client):
         ({"tools": [{"type": "bash_1", "name": "bash"}]}, 422, "invalid_request_error", "tools[0]"),
         ({"tool_choice": {"type": "tool"}}, 422, "invalid_request_error", "tool_choice.name"),
         (
+            {
+                "tools": [{"name": "add", "input_schema": {}}],
+                "tool_choice": {"type": "tool", "name": "sum"},
+            },
+            *(422, "invalid_request_error", "names none of `tools`"),
+        ),
+        (
             {"messages": [{"role": "assistant", "content": "{"}]},
             *(422, "invalid_request_error", "cannot end with"),
         ),
@@ -177,3 +185,9 @@ def test_a_refusal_has_anthropics_shape_and_names_its_cause(client, change, stat
         kind,
     )
     assert words in body["error"]["message"] and body["code"]
+
+
+def test_a_tools_examples_follow_its_description():
+    tool = {"name": "add", "input_schema": {}, "description": "Adds.", "input_examples": [{"a": 1}]}
+    (function,) = as_chat(said("Hi.") | {"tools": [tool]})["tools"]
+    assert function["function"]["description"] == 'Adds.\n\nExamples of input: [{"a":1}]'

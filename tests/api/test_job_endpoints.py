@@ -194,3 +194,11 @@ async def test_a_step_cannot_answer_a_call_that_none_can_have_made(api):
     steps = [{"output": "Hello."}, {"output": "4", "tool_call_id": "call_1"}, {}]
     reply = await api.ask("POST", "/v1/jobs", json={"input": "Why?", "steps": steps})
     assert_problem(reply, 422, "invalid_request", "steps[1].tool_call_id")
+
+
+async def test_the_limit_on_digits_holds_wherever_the_number_starts(api):
+    for offset in range(32):
+        for digits, status in (400, 202), (401, 422):
+            body = '{"input": "%s", "steps": [{}], "metadata": {"n": %s}}'
+            reply = await api.ask("POST", "/v1/jobs", data=body % ("x" * offset, "7" * digits))
+            assert reply.status == status

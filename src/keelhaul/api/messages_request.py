@@ -89,6 +89,7 @@ class _CustomTool(msgspec.Struct, forbid_unknown_fields=True):
     type: Literal["custom"] | None = None
     description: str | None = None
     strict: bool | None = None
+    input_examples: list[_Fields] | None = None
     # Every tool is offered at once, and a call is sent only when it is whole.
     defer_loading: Ignored = None
     eager_input_streaming: Ignored = None
@@ -165,7 +166,7 @@ def as_chat(given: _Fields, shape: type[TokenCountRequest] = MessagesRequest) ->
         "max_tokens": given.get("max_tokens"),
         "stop": request.stop_sequences or None,
         "tools": [_function(tool) for tool in request.tools],
-        **_tool_options(request.tool_choice),
+        **_tool_options(request.tool_choice, request.tools),
         "response_format": output.format and _response_format(output.format),
         "reasoning_effort": output.effort,
         "metadata": request.metadata,
@@ -244,17 +245,25 @@ def _call(block: _ToolUseBlock) -> _Fields:
 
 
 def _function(tool: _CustomTool) -> _Fields:
-    fields = {"description": tool.description, "strict": tool.strict}
+    description = tool.description
+    if tool.input_examples:
+        # A chat's tool has no field for these.
+        examples = f"Examples of input: {msgspec.json.encode(tool.input_examples).decode()}"
+        description = f"{description}\n\n{examples}" if description else examples
+    fields = {"description": description, "strict": tool.strict}
     given = {name: value for name, value in fields.items() if value is not None}
     function = {"name": tool.name, **given, "parameters": tool.input_schema}
     return {"type": "function", "function": function}
 
 
-def _tool_options(choice: _Choice | None) -> _Fields:
+def _tool_options(choice: _Choice | None, tools: list[_CustomTool]) -> _Fields:
     if choice is None:
         return {"tool_choice": None, "parallel_tool_calls": None}
     if (choice.type == "tool") != (choice.name is not None):
         raise invalid("`tool_choice.name` goes with the type `tool`, and only with that.")
+    # With no tools of its own, a request may name one of its workflow's.
+    if tools and choice.name is not None and all(tool.name != choice.name for tool in tools):
+        raise invalid("`tool_choice.name` names none of `tools`.")
     named = {"type": "function", "function": {"name": choice.name}}
     return {
         "tool_choice": _CHOICES.get(choice.type, named),

@@ -25,6 +25,7 @@ _NOT_MARKS = bytes(set(range(256)) - set(b"[{]},"))
 _BYTES_A_MARK = 128
 _DIGITS_TO_ZERO = bytes.maketrans(b"123456789", b"0" * 9)
 _TOO_MANY_DIGITS = b"0" * (limits.NUMBER_DIGITS + 1)
+_STRIDE = 16
 _UNKNOWN = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
 _MISSING = re.compile(r"Object missing required field `(\w+)`")
 
@@ -185,4 +186,7 @@ def _check_values(body: bytes) -> None:
 
 
 def _has_many_digits(text: bytes) -> bool:
+    # Such a run also shows in a sample, which rules it out for nearly every body.
+    if _TOO_MANY_DIGITS[_STRIDE - 1 :: _STRIDE] not in text[::_STRIDE].translate(_DIGITS_TO_ZERO):
+        return False
     return _TOO_MANY_DIGITS in text.translate(_DIGITS_TO_ZERO)
