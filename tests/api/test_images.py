@@ -181,3 +181,17 @@ def test_the_guide_s_example(running, url, tmp_path, monkeypatch):
     assert sent(running, "Write out the")[0][0]["content"][1] == part(url_of(photo, "jpeg"))
     assert isinstance(sent(running, "Give one hint")[0][0]["content"], str)
     assert image(photo) == image("homework.jpg")
+
+
+def test_an_image_outlasts_the_death_of_every_node(running, client, url, mark):
+    cluster, asked = running[0], user(text(mark), part(URL))
+    job = client.submit(messages=[asked], steps=[Step(output="Later.")], open=True)
+    for node in cluster.names:
+        cluster.kill(node)
+    cluster.start()
+    cluster.wait_ready()
+    assert (
+        ask(f"{url}/v1/jobs/{job.id}/steps", {"after": 1, "steps": [{}], "close": True})[0] == 200
+    )
+    assert client.wait(job.id).steps[1].model == "vision"
+    assert sent(running, mark)[0][0]["content"][:2] == asked["content"]
