@@ -96,20 +96,6 @@ def test_chances_are_calibrated_and_a_retry_mostly_repeats_a_mistake():
     assert 0.1 < statistics.mean(b for a, b in pairs if not a) < 0.4
 
 
-@pytest.mark.parametrize("name", ["quillmark", "atrium", "bazaar", "dockyard"])
-def test_an_oracle_reads_each_shape_of_score_at_its_true_odds(name):
-    world, doubted = WORLDS[name], []
-    for job in jobs(5000, world):
-        pairing = Pairing(world, job.truth, 0, world.kinds[0], 0)
-        outcome = pairing.attempt(world.lives, 0)
-        good = pairing.chance * pairing.odds(outcome.score, outcome.tokens)
-        belief = good / (good + 1 - pairing.chance)
-        if belief < pairing.chance:
-            doubted.append((belief, outcome.right))
-    believed, actual = map(statistics.mean, zip(*doubted, strict=True))
-    assert believed == pytest.approx(actual, abs=0.03)
-
-
 def test_a_job_with_two_lives_survives_one_mistake_but_not_two():
     world = WORLDS["bazaar"]
     truth, solve = jobs(1, world)[0].truth, world.kinds[0]

@@ -1,9 +1,10 @@
 """Simulated worlds: the one source of truth for the virtual clock and for simulated servers."""
 
 import re
+from dataclasses import replace
 
+from keelhaul.sim.world.assorted import ASSORTED
 from keelhaul.sim.world.exchange import Answer, Grade, answer, count_tokens, grade
-from keelhaul.sim.world.held_out import HELD_OUT
 from keelhaul.sim.world.irregular import IRREGULAR
 from keelhaul.sim.world.long_prompts import LONG_PROMPTS
 from keelhaul.sim.world.quillmark import QUILLMARK
@@ -12,8 +13,6 @@ from keelhaul.sim.world.spec import CHARS_PER_TOKEN, Kind, ModelSpec, Tenant, Wo
 from keelhaul.sim.world.traffic import Job, Traffic, steps_of
 from keelhaul.sim.world.tuning import REGULAR
 
-TUNING = (*REGULAR, *IRREGULAR, *LONG_PROMPTS)
-
 
 class _Worlds(dict[str, World]):
     def __missing__(self, name: str) -> World:
@@ -21,16 +20,14 @@ class _Worlds(dict[str, World]):
         if not (parts := re.fullmatch(r"random-(\d+)(-unscored)?", name)):
             raise KeyError(name)
         world = random_world(int(parts[1]))
-        return world.scored_at(None) if parts[2] else world
+        return replace(world, score_separation=None) if parts[2] else world
 
 
-WORLDS = _Worlds({world.name: world for world in (*TUNING, *HELD_OUT)})
+WORLDS = _Worlds({world.name: world for world in (*REGULAR, *IRREGULAR, *LONG_PROMPTS, *ASSORTED)})
 
 __all__ = [
     "CHARS_PER_TOKEN",
-    "HELD_OUT",
     "QUILLMARK",
-    "TUNING",
     "WORLDS",
     "Answer",
     "Grade",

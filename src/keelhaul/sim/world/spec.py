@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
-from statistics import NormalDist
 from typing import Literal
 
 from keelhaul.sim.world.phrases import INSTRUCTIONS
@@ -179,22 +178,6 @@ class World:
     def separation(self, kind: Kind, model: int) -> float:
         """How well this model's score tells right from wrong on this step. At 0 it sends none."""
         return (self.score_separation or 0) * self.models[model].score_sharpness * kind.scored
-
-    def scored_at(self, auc: float | None) -> "World":
-        """The same jobs and outcomes, with scores that only tell right from wrong this well."""
-        # A separation of exactly 0 would send no score.
-        separation = None if auc is None else max(1e-9, math.sqrt(2) * NormalDist().inv_cdf(auc))
-        return replace(
-            self,
-            models=tuple(replace(model, score_sharpness=1.0) for model in self.models),
-            kinds=tuple(replace(kind, scored=True) for kind in self.kinds),
-            score_separation=separation,
-            score_sees_chain=0.0,
-            score_blind_spots=0.0,
-            score_follows_margin=0.0,
-            score_follows_length=0.0,
-            score_parts=World.score_parts,
-        )
 
     def faster(self, times: float) -> "World":
         """The same world with servers and deadlines sped up, for short tests."""

@@ -81,11 +81,6 @@ class Pairing:
     def chance(self) -> float:
         return normal_cdf(self.margin)
 
-    @property
-    def mean_tokens(self) -> float:
-        stretch = self._world.wrong_stretch * (1 + self._model.loops * (LOOP_STRETCH - 1))
-        return min(LONGEST_ANSWER_TOKENS, self.tokens * (stretch + self.chance * (1 - stretch)))
-
     def attempt(self, lives: int, nonce: int, max_tokens: int = DEFAULT_MAX_TOKENS) -> Outcome:
         """`lives` are the job's before this step. Only a part of noise follows `nonce`."""
         world = self._world
@@ -106,22 +101,6 @@ class Pairing:
         looks_right = right and (lives > 0 or not self.score_sees_chain)
         score = self._score(tokens, noise, looks_right=looks_right) if self.separation else None
         return Outcome(tokens, "length" if cut else "stop", right, lives, score)
-
-    def odds(self, score: float | None, tokens: int) -> float:
-        """For an oracle: how much likelier this score is for good work than for bad."""
-        if score is None:
-            return 1.0
-        model, half = self._model, 0.5 / self._world.score_parts
-        low, high = (
-            (_logit(edge) - model.score_bias) / model.score_scale - self._lean(tokens)
-            for edge in (score - half, score + half)
-        )
-        spread = math.sqrt(1 - _JOB_NOISE)
-        good, bad = (
-            normal_cdf((high - mean) / spread) - normal_cdf((low - mean) / spread) + 1e-15
-            for mean in (self.separation / 2, -self.separation / 2)
-        )
-        return good / (bad + self._world.score_blind_spots * (good - bad))
 
     def _length(self, *, right: bool, size: float, looping: float) -> int:
         length = self.tokens * math.exp(self._world.retry_size_spread * size)
@@ -149,7 +128,3 @@ class Pairing:
             + self._world.score_follows_margin * self.margin
             + self._world.score_follows_length * math.log(tokens / self._kind.median_tokens)
         )
-
-
-def _logit(value: float) -> float:
-    return math.log(value / (1 - value)) if 0 < value < 1 else math.copysign(math.inf, value)
