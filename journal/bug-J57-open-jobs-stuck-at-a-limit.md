@@ -27,6 +27,8 @@ spread over all the others. These are the passes over all unfinished sessions th
 | 600 of one tenant, 20 of 200 KB | 312 | 89 | 59 | 55 | 96% |
 | 2,000 of two tenants, 5 of 400 KB | 60 | 35 | 27 | 26 | 109% |
 
+On the real node, 506 of the 900 had then finished after 300 s. Their client tried each in turn, on three cores that another such test shared.
+
 **Options that were only reasoned about.**
 
 | | why not |
@@ -38,6 +40,6 @@ spread over all the others. These are the passes over all unfinished sessions th
 | The largest or oldest jobs first | Those are the likeliest to be abandoned. |
 
 **Test.** `tests/leader/test_growing_jobs.py`. Nine of its ten cases fail on 0.5.0 with stuck jobs or a refused append, and the tenth is about the new order.
-They check that memory stays under 135% of the limit. On three real nodes the 3,000 sessions all finished, in 132 s on three busy cores.
+They check that memory stays under 135% of the limit. On three real nodes the 3,000 sessions all finished, in 170 s on three shared cores, after 17,316 refusals.
 
 **Cost.** A tenant whose jobs outgrow its share may hold 96% of a limit, which leaves other tenants little for new jobs. A quarter fewer open jobs are admitted. Abandoned jobs that fill the excess too still hold up the others, until they are cancelled or time out: no bounded memory avoids that.
