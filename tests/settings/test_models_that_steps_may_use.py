@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 from support.machines import Machines
+from support.pictures import part, picture, url_of, user
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed, reply
 from support.waiting import within
 
@@ -214,6 +215,40 @@ def test_a_mistake_in_the_file_is_named(site, adapter, settings, key):
     with pytest.raises(ConfigError) as raised:
         load_config(site.write(["n1"], models=every, **settings))
     assert f"{key}:" in str(raised.value)
+
+
+def test_an_adapter_has_its_bases_key_and_inputs_and_outlasts_a_renaming(site):
+    small, *others = site.models
+    small = replace(small, api_key="small-key", inputs=("text", "image"))
+    site.form(
+        ["n1"], models=(small, *others, *ADAPTERS), tenants=(Tenant("acme", models=("large",)),)
+    )
+    chat = {"model": "legal", "messages": [user(part(url_of(picture())))], "stream": True}
+    assert "So the answer is" in site.call("n1", "/v1/chat/completions", chat)[1]
+    assert (
+        site.call("n1", "/v1/chat/completions", chat | {"model": "auto"}, headers=AS_ACME)[0] == 422
+    )
+    site.open.clear()
+    job_id = site.accept("Renamed.", [step("medical")] * 2)
+    assert within(10, lambda: site.saw("Renamed."))
+    renamed = ADAPTERS[0], replace(ADAPTERS[1], name="clinical")
+    file = site.write(["n1"], models=(small, *others, *renamed), tenants=())
+    applied = site.run("apply", "--config", file, "--url", site.url("n1"), "--key", site.token)
+    assert applied.returncode == 0
+    assert within(5, lambda: site.call("n1", "/v1/models/clinical")[0] == 200)
+    site.open.set()
+    assert site.ended(job_id)["steps"][1]["model"] == "clinical"
+    assert {r.headers["authorization"] for r in site.servers["small"].requests} == {
+        "Bearer small-key"
+    }
+
+
+def test_check_tries_each_adapter_on_its_bases_servers(site):
+    found = json.loads(site.run("check", "--config", site.write(["n1"]), "--json").stdout)[
+        "servers"
+    ]
+    assert {each["model"] for each in found} == {*MODELS, "legal", "medical"}
+    assert site.saw("Hello.") == {*MODELS, "legal", "med-lora"}
 
 
 def test_an_empty_list_leaves_a_tenant_no_model(site):
