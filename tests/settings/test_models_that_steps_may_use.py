@@ -217,6 +217,13 @@ def test_a_mistake_in_the_file_is_named(site, adapter, settings, key):
     assert f"{key}:" in str(raised.value)
 
 
+def test_an_adapter_cannot_be_opened_to_every_step(site):
+    file = site.write(["n1"])
+    file.write_text(file.read_text().replace('"med-lora"', '"med-lora"\nlisted_only = false'))
+    with pytest.raises(ConfigError, match="always true for an adapter"):
+        load_config(file)
+
+
 def test_an_adapter_has_its_bases_key_and_inputs_and_outlasts_a_renaming(site):
     small, *others = site.models
     small = replace(small, api_key="small-key", inputs=("text", "image"))

@@ -39,7 +39,8 @@ def load_config(path: Path, named: list[str] | None = None) -> Config:
         document = _parse(_read_text(path))
         _refuse_wide_numbers(document, "")
         _refuse_unknown_names(document, type_info(Config), "")
-        _convert(document)  # so that the next two steps can rely on the shapes
+        _convert(document)  # so that the next steps can rely on the shapes
+        _refuse_unlisted_adapters(document)
         _resolve_secrets(document, folder, named)
         _resolve_paths(document, folder)
         named += document.get("tls", {}).values()
@@ -126,6 +127,13 @@ def _refuse_unknown_names(value: object, kind: Type, key: str) -> None:
             if name not in known:
                 raise ConfigError(f"{inner}: unknown key; {_suggestion(name, list(known))}")
             _refuse_unknown_names(item, known[name], inner)
+
+
+def _refuse_unlisted_adapters(document: dict[str, Any]) -> None:
+    """Only the file shows whether the default was written out."""
+    for index, model in enumerate(document["models"]):
+        if "base" in model and model.get("listed_only") is False:
+            raise ConfigError(f"models[{index}].listed_only: is always true for an adapter")
 
 
 def _keys_of(kind: StructType) -> dict[str, Type]:
