@@ -43,6 +43,8 @@ In one world the strongest model was judged right 13% of the time, where the tru
 Under the logistic shape, the edge of that last bin lies at a log-odds of 10, which passed for a far mode of right outputs.
 The fit now leaves clipped ends out. A histogram may also move one model against the others only as far as its two modes are plain.
 Together these gave −1.1 ± 0.8, and −3.5 on scales of odd shapes.
+At first the models' mean separation said how plain the modes were. One odd scale could then vouch for itself, and closed the gap in 4 scripted runs of 20.
+The least separation says so now. The figures below were measured before that change.
 
 ## Useless scores
 

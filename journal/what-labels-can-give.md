@@ -22,6 +22,8 @@ kind, length and predicted ease, and to the strength of scores. Only the planner
 | **No labels, but told that, how attempts correlate, and each job's true difficulty** | −5.7 ± 1.0 | −4.1 |
 
 The router's own learner, with 12,000 labels in five tuning worlds, gave −2.9 ± 1.5 in misses and −5 in time.
+On five held-out worlds, at full scale with 30,000 labels, it gave nothing: 1.02 ± 0.05 of the misses with none, from 0.91 to 1.20, in 0.99 of the time.
+So honest labels can also do harm, and why is not known. Nothing was changed after that run.
 
 ## The decision
 

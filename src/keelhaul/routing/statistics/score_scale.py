@@ -31,7 +31,7 @@ TRUSTED_SCORES = 500
 MISFIT = 8.0
 CHANCE_MISFIT = 0.65
 # Scales differ in shape for many reasons. So a histogram moves one model against the others only
-# as the separation rises from the first of these to the second, where its two modes are plain.
+# as every model's separation rises from the first of these to the second, where modes are plain.
 UNCLEAR_SEPARATION, CLEAR_SEPARATION = 1.8, 2.8
 # Scores that tell less than this are no reason for a second attempt.
 TELLING_SEPARATION = 0.45
@@ -318,6 +318,6 @@ def calibrate(scales: Sequence[Scale]) -> None:
     totals, shifts = [scale.total for scale in scales], np.subtract(margins, priors)
     level = np.average(shifts, weights=totals)
     span = UNCLEAR_SEPARATION, CLEAR_SEPARATION
-    clarity = np.interp(np.average(separations, weights=totals), span, (0.0, 1.0))
+    clarity = np.interp(min(separations), span, (0.0, 1.0))
     for scale, prior, shift, separation in zip(scales, priors, shifts, separations, strict=True):
         scale.estimate = Estimate(float(prior + level + clarity * (shift - level)), separation)
