@@ -51,6 +51,8 @@ missed, against 85%. The mean time of all completed jobs is four times 0.5.0's, 
 - **A delay for any long queue hurt clients that wait for their answers.** A hundred of them, all on time under 0.5.0, had 4% of their jobs late and some refused.
   The benchmark has no such clients, and only a scripted pool showed it. The delay now needs a queue that has grown for 8 s. With no such threshold it fed itself, since long jobs that wait add to the queued tokens.
   Their start still looks like a surge: 7 offers were refused in it, and 0.8% of jobs were late. With 150 clients that retry at once, 7% are late against 2%.
+- **That threshold alone cost misses, and the benchmark's part in CI caught it:** 39.5% became 42.9% in its two worlds. In a small pool an overload's age lapses by chance, and the order
+  then fell back to deadlines. The delay now also applies while the queue is longer than a usual deadline. That gave 39.6% there, and 0.817 on the ten worlds, from 0.825.
 - **One credit for refused and late jobs** would have gone to the late ones, which ask at every sorting. Each has its own.
 - **The queue kept every tenant that it had seen** until it was empty, which late jobs now prevent. It forgets them once they outnumber the waiting steps.
 

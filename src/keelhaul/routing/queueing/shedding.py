@@ -160,7 +160,9 @@ class Shedding:
         odds = math.pow(self._age_s / _even_age_s(deadline_s), AGE_POWER)
         lasting = odds / (1 + odds)
         crowding = min(self._queued / (mean * max(backlog.slots, 1)), 1.0)
-        surge = crowding * min(max(self._age_s / ONSET_S - 1, 0.0), 1.0)
+        # The age can lapse by chance, but a queue that no deadline can outwait leaves no doubt.
+        deadlines = self._queued * backlog.token_s / (deadline_s * max(backlog.slots, 1))
+        surge = crowding * min(max(self._age_s / ONSET_S - 1, deadlines - 1, 0.0), 1.0)
         self._token_delay_s = (SURGE_DELAY * surge + LASTING_DELAY * lasting) * deadline_s / mean
         # Late jobs stay behind after the overload too, until they are worked off.
         self._late_delay_s = max(self._token_delay_s, SURGE_DELAY * crowding * deadline_s / mean)
