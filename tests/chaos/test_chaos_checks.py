@@ -275,6 +275,7 @@ BREACHES = [
     ("always_answered", [call("read", 101.2, view("x"), wait_s=5)]),
     ("always_answered", [PoolSample("a", 120, 132, UNANSWERED)]),
     ("documented_replies", [call("read", 120, status=500, code="internal")]),
+    ("documented_replies", [call("submit", 120, status=412, code="key_ended")]),
     ("documented_replies", [call("submit", 99, flaw="has no Retry-After", **BUSY)]),
     ("time_outs_on_time", failing_job("timed_out", 101.9, timeout_s=2)),
     ("time_outs_on_time", failing_job("timed_out", 115, LATE, timeout_s=2)),

@@ -54,6 +54,8 @@ def documented_replies(history: History) -> Iterator[Violation]:
     for job in history.jobs:
         for call in job.calls:
             known = call.status in (200, 202, 204, 404) or (call.status, call.code) in _REFUSALS
+            if (call.status, call.code) == (412, "key_ended"):
+                known = job.may_be_erased(call.answered, history.run.retention_s)
             if call.flaw or (call.status > 0 and not known):
                 yield job.violation(call.sent, f"{describe(call)} {call.flaw}")
 

@@ -52,8 +52,9 @@ def errors_are_documented(h: History) -> Iterator[str]:
         unknown = (call.status, call.code) == (422, "invalid_request") and names_unknown(h, call)
         if not (failed_chat or unknown) and call.code not in CODES.get(call.status, ()):
             yield f"{call} is not an answer to a valid request: {call.reply}"
-        if not call.headers.get("content-type", "").startswith("application/problem+json"):
-            yield f"{call} is not problem+json"
+        form = "json" if call.sent.get("path") == "/v1/messages" else "problem+json"
+        if not call.headers.get("content-type", "").startswith(f"application/{form}"):
+            yield f"{call} is not {form}"
         if call.code == "busy" and "retry-after" not in call.headers:
             yield f"{call} has no Retry-After"
 

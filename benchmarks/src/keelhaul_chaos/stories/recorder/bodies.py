@@ -166,14 +166,22 @@ class Author:
         }
         if rng.random() < 0.2:
             body["live"] = rng.random() < 0.5
-        responses = rng.random() < 0.4
+        path = pick(rng, {"/v1/chat/completions": 4, "/v1/responses": 3, "/v1/messages": 3})
+        responses = path == "/v1/responses"
         body["input" if responses else "messages"] = messages
-        if tools:
+        if path == "/v1/messages":
+            body["max_tokens"] = steps[-1]["max_tokens"] = rng.choice(
+                [4096] * 9 + [4096 if tools else 4]
+            )
+            if messages[0]["role"] == "system":
+                body |= {"system": messages[0]["content"], "messages": messages[1:]}
+            if tools:
+                body["tools"] = [{"name": FUNCTION["name"], "input_schema": QUERY}]
+        elif tools:
             body["tools"] = [{"type": "function", **FUNCTION} if responses else TOOL]
         elif rng.random() < 0.08:
             body["max_output_tokens" if responses else "max_tokens"] = steps[-1]["max_tokens"] = 4
         elif rng.random() < 0.2 and not responses and (self.tricky or model != "checked"):
             body["response_format"] = steps[-1]["response_format"] = self.response_format()
         live = body["stream"] and body.get("live", model in ("auto", "lively"))
-        path = "/v1/responses" if responses else "/v1/chat/completions"
         return path, body, {"messages": messages, "steps": steps, "live": live}

@@ -1,12 +1,22 @@
-"""Reduces the four forms of a chat's reply to its text, tool calls, finish and error."""
+"""Reduces the six forms of a chat's reply to its text, tool calls, finish and error."""
 
 import json
 
 from keelhaul_chaos.stories.record import Call, Json
 
+FINISHES = {"end_turn": "stop", "tool_use": "tool_calls", "max_tokens": "length"}
+
 
 def take_whole(call: Call, body: Json) -> None:
     call.job = body["id"]
+    if body.get("type") == "message":
+        blocks = body["content"]
+        call.reply.update(
+            text="".join(block.get("text", "") for block in blocks),
+            calls=[[b["id"], b["name"], json.dumps(b["input"])] for b in blocks if "input" in b],
+            finish=FINISHES[body["stop_reason"]],
+        )
+        return
     if body["object"] == "response":
         call.reply.update(of_response(body))
         return
@@ -38,7 +48,9 @@ def take_piece(call: Call, data: str) -> None:
     reply.setdefault("text", "")
     reply.setdefault("calls", [])
     if event.get("error"):
-        reply["error"] = event["error"]
+        reply["error"] = {"code": event.get("code"), **event["error"]}
+    elif call.sent["path"] == "/v1/messages":
+        take_message_event(call, event)
     elif "choices" in event:
         call.job = event["id"]
         for choice in event["choices"]:
@@ -61,3 +73,16 @@ def take_choice(reply: Json, choice: Json) -> None:
         reply["calls"][fragment["index"]][2] += fragment["function"].get("arguments", "")
     if choice["finish_reason"]:
         reply["finish"] = choice["finish_reason"]
+
+
+def take_message_event(call: Call, event: Json) -> None:
+    reply, delta, block = call.reply, event.get("delta", {}), event.get("content_block", {})
+    if event["type"] == "message_start":
+        call.job = event["message"]["id"]
+    elif block.get("type") == "tool_use":
+        reply["calls"].append([block["id"], block["name"], ""])
+    elif "partial_json" in delta:
+        reply["calls"][-1][2] += delta["partial_json"]
+    elif "stop_reason" in delta:
+        reply["finish"] = FINISHES[delta["stop_reason"]]
+    reply["text"] += delta.get("text", "")

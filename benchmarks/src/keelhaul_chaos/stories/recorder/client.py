@@ -116,7 +116,7 @@ class Client:
             body = {"detail": data[:300].decode(errors="replace")}
         if not call.ok:
             call.code = body.get("code")
-            call.reply = {"detail": body.get("detail", "")}
+            call.reply = {"detail": body.get("detail") or body.get("error", {}).get("message", "")}
             call.reply |= {name: body[name] for name in ("follows", "through") if name in body}
             if call.op == "chat" and (named := JOB_ID.search(call.reply["detail"])):
                 call.job = named[0]
