@@ -183,5 +183,7 @@ class Author:
             body["max_output_tokens" if responses else "max_tokens"] = steps[-1]["max_tokens"] = 4
         elif rng.random() < 0.2 and not responses and (self.tricky or model != "checked"):
             body["response_format"] = steps[-1]["response_format"] = self.response_format()
+            if model == "checked":  # Its first step's output may be the answer.
+                steps[0]["response_format"] = body["response_format"]
         live = body["stream"] and body.get("live", model in ("auto", "lively"))
         return path, body, {"messages": messages, "steps": steps, "live": live}

@@ -85,4 +85,6 @@ def take_message_event(call: Call, event: Json) -> None:
         reply["calls"][-1][2] += delta["partial_json"]
     elif "stop_reason" in delta:
         reply["finish"] = FINISHES[delta["stop_reason"]]
+        # A message's arguments are an object, whose spacing is no part of the answer.
+        reply["calls"] = [[*head, json.dumps(json.loads(text))] for *head, text in reply["calls"]]
     reply["text"] += delta.get("text", "")
