@@ -23,7 +23,7 @@ still exist once for each record, and so do kills, cuts and disk faults. Merging
 - After a restore, a report was allowed no label of a job that nobody saw, and only one such job for each key. Both now follow the calls that were sent.
 - One plan expected a machine that a restore had left out to rejoin. It now runs on beside a recovered cluster, which must ignore it.
 
-**New checks** are P68 to P75 in `benchmarks/promises.md`. The mock servers also evict requests, empty or break a call's arguments, break a `pattern`, and
+**New checks** are P68 to P76 in `benchmarks/promises.md`. The mock servers also evict requests, empty or break a call's arguments, break a `pattern`, and
 think aloud with no setting. Clusters form with `init`, and never with `KEELHAUL_THROWAWAY`.
 
 **That each check can fail** is shown by spoiling a real record. A saved record would make that quick, but takes 870 KB even compressed, and goes stale. So one

@@ -63,7 +63,7 @@ def one_history(h: History) -> Iterator[str]:
             yield f"{job} was shown both as completed and as failed"
 
 
-@covers("P15 P38")
+@covers("P15 P38 P76")
 def job_shape(h: History) -> Iterator[str]:
     for job in h.jobs:
         for view in job.views:
@@ -85,6 +85,7 @@ def job_shape(h: History) -> Iterator[str]:
                 "it has the steps sent": len(job.body["steps"]) <= len(view["steps"])
                 and len(view["steps"]) <= len(job.steps),
                 "it has the tenant sent": view["tenant"] == job.submission.tenant,
+                "it has the session sent": view["session"] == job.submission.session,
                 "it has the tags sent": view["tags"] == job.body.get("tags", []),
                 "it has the priority sent": view["priority"] == job.body.get("priority", "normal"),
             }
@@ -115,7 +116,7 @@ def waits(h: History) -> Iterator[str]:
                 yield f"{call} did not wait its {call.sent['wait']} s for {job}"
 
 
-@covers("P20")
+@covers("P20 P76")
 def lists(h: History) -> Iterator[str]:
     walks = defaultdict(list)
     for call in h.calls["list"]:
@@ -149,6 +150,7 @@ def passes_filters(job: Job, call: Call) -> bool:
         tenant in (None, job.submission.tenant)
         and call.sent.get("created_since", -1) <= created < call.sent.get("created_before", NEVER)
         and call.sent.get("tag") in (None, *job.body.get("tags", []))
+        and call.sent.get("session") in (None, job.submission.session)
         and call.sent.get("workflow") in (None, job.body.get("workflow"))
     )
 

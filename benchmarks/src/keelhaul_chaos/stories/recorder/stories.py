@@ -19,6 +19,7 @@ STORIES = {
 }  # fmt: skip
 RIVALS = {"acme": 10, "birch": 10, "cedar": 0.5}  # Shares of the load in `compete`.
 SHARED_KEYS = {"nightly": 10, "hourly": 3, "weekly": 1}
+SESSIONS = {"lesson 1": 8, "lesson/2": 3, "lesson": 1}  # Every tenant uses the same ids.
 BATCH_S = 6
 TRIES = 12
 
@@ -27,8 +28,9 @@ def batch_tag(seconds: float) -> str:
     return f"batch/ü {int(seconds // BATCH_S)}"
 
 
-def key_header(submission: Submission) -> Json:
-    return {"Idempotency-Key": submission.key} if submission.key else {}
+def headers_of(submission: Submission) -> Json:
+    headers = {"Idempotency-Key": submission.key, "Keelhaul-Session": submission.session}
+    return {name: value for name, value in headers.items() if value}
 
 
 async def send_job(
@@ -36,7 +38,7 @@ async def send_job(
 ) -> Call:
     return await client.call(
         "submit", at, submission.tenant, "POST /v1/jobs", body=submission.body or submission.job,
-        headers=key_header(submission) | ({"Keelhaul-Follows": follows} if follows else {}),
+        headers=headers_of(submission) | ({"Keelhaul-Follows": follows} if follows else {}),
         note={"mark": submission.mark, "follows": follows},
     )  # fmt: skip
 
@@ -69,6 +71,8 @@ class Story:
 
     def register(self, job: Json, key: str | None, mark: str | None = None) -> Submission:
         submission = Submission(mark or job["metadata"]["mark"], self.tenant, key, job, bool(mark))
+        if self.plan.story == "run" and not self.plan.overload and self.chance(0.25):
+            submission.session = pick(self.rng, SESSIONS)
         self.client.record.submissions[submission.mark] = submission
         return submission
 
@@ -315,7 +319,7 @@ class Story:
         async def send(hang_up_s: float | None = None) -> Call:
             return await self.client.call(
                 "chat", self.anywhere(), self.tenant, f"POST {path}", body=body,
-                headers=key_header(submission), hang_up_s=hang_up_s,
+                headers=headers_of(submission), hang_up_s=hang_up_s,
                 note={"mark": submission.mark, "stream": body["stream"], "path": path},
             )  # fmt: skip
 
@@ -365,6 +369,7 @@ class Story:
                 {"tag": self.rng.choice(["hot", "warm/é", "cold %2F?"])},
                 {"status": self.rng.choice(["accepted", "in_progress", "completed", "failed"])},
                 {"workflow": "tutor"},
+                {"session": pick(self.rng, SESSIONS)},
                 {"created_since": round(time() - 8, 3)},
                 {"created_since": round(time() - 30, 3), "created_before": round(time() - 9, 3)},
                 {"workflow": "review", "status": "completed", "tag": "hot"},
