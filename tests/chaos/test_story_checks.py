@@ -279,7 +279,9 @@ def count_twice(h):
 
 @spoils("trials")
 def leave_the_split(h):
-    job = kept_job(h, lambda job: job.final["trial"] and "min_model" not in job.steps[0])
+    job = kept_job(
+        h, lambda job: job.final["trial"] and not {"min_model", "models"} & set(job.steps[0])
+    )
     job.final["steps"][0]["model"] = "large"
 
 
@@ -535,6 +537,21 @@ def show_a_discarded_round(h):
 def misreport_a_loops_end(h):
     step = kept_graph(h).final["steps"][4]
     step["exhausted"] = not step.get("exhausted")
+
+
+@spoils("prompts")
+def show_a_step_to_another_model(h):
+    job = kept_job(h, lambda job: "models" in job.steps[0])
+    other = next(name for name in MODELS if name not in job.steps[0]["models"])
+    h.record.requests.append(replace(h.requests[job.mark][0], model=other))
+
+
+@spoils("prompts")
+def drop_an_image(h):
+    job = kept_job(h, lambda job: "image_url" in json.dumps(job.body))
+    for message in h.requests[job.mark][0].messages:
+        if isinstance(message["content"], list):
+            del message["content"][0]
 
 
 @spoils("late_submits")

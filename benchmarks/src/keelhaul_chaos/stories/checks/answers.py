@@ -39,6 +39,7 @@ def names_unknown(h: History, call: Call) -> bool:
     """Whether its body names a workflow or a model that a file lacks just now."""
     job = h.record.submissions[call.sent["mark"]].job if call.op == "submit" else call.sent
     bounds = [step.get(end) for step in job.get("steps", []) for end in ("min_model", "max_model")]
+    bounds += [name for step in job.get("steps", []) for name in step.get("models", [])]
     named = {"drop_workflow": job.get("workflow") == "passing", "file_models": "large" in bounds}
     return any(named[kind] and h.timeline.under(kind, call.start - 5, call.end) for kind in named)
 

@@ -19,7 +19,8 @@ PLACEHOLDER = re.compile(r"\{\{\{\{|\{\{(\w+)\}\}")
 def allowed_models(step: Json) -> list[str]:
     names = list(MODELS)
     low, high = step.get("min_model", names[0]), step.get("max_model", names[-1])
-    return names[names.index(low) : names.index(high) + 1]
+    within = names[names.index(low) : names.index(high) + 1]
+    return [name for name in within if name in step.get("models", names)]
 
 
 def outputs_by_name(job: Job) -> dict[str, str]:
@@ -129,7 +130,7 @@ def options_arrive(h: History) -> Iterator[str]:
                     yield f"request {reply.n}, for step {index} of {job}, was changed in {wrong}"
 
 
-@covers("P5 P36 P37")
+@covers("P5 P13 P36 P37")
 def prompts(h: History) -> Iterator[str]:
     for mark, requests in h.requests.items():
         jobs = [job for job in h.jobs_of[mark] if job.latest and not job.is_graph]
@@ -150,6 +151,8 @@ def flaw_in_prompt(job: Job, request: Request) -> str | None:
     sent, outputs = job.steps[request.step], outputs_by_name(job)
     if "output" in sent or should_skip(sent.get("skip_if"), outputs):
         return "the step needs no server"
+    if request.model not in allowed_models(sent):
+        return f"the step may not be shown to {request.model}"
     *before, last = job.body.get("messages") or [{"role": "user", "content": job.body["input"]}]
     if "prompt" in sent:
         values = {**outputs, "input": last["content"]}

@@ -21,7 +21,7 @@ def outputs(step: Json) -> list[str]:
 
 
 def replies_in(request: Request) -> list[str]:
-    return REPLY.findall(" ".join(message["content"] for message in request.messages))
+    return REPLY.findall(" ".join(str(message["content"]) for message in request.messages))
 
 
 def due_in(steps: list[Json], index: int, place: int) -> list[str] | None:

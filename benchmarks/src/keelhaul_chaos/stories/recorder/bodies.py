@@ -9,6 +9,8 @@ from keelhaul_chaos.stories.record import Json
 
 T = TypeVar("T")
 COMMON_TAGS = {"hot": 20, "warm/é": 4, "cold %2F?": 1}
+PNG = "iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAAAAAA6fptVAAAACklEQVR4nGNoAAAAggCBd81ytgAAAABJRU5ErkJggg=="
+PICTURE = {"type": "image_url", "image_url": {"url": f"data:image/png;base64,{PNG}"}}
 LABELS = {"review": 6, "tutor": 2, None: 2}
 QUERY = {"type": "object", "properties": {"query": {"type": "string"}}, "required": ["query"]}
 FUNCTION = {"name": "look_up", "parameters": QUERY}
@@ -66,6 +68,8 @@ class Author:
             step["sampling"] = {"temperature": 0.5, "seed": self.rng.randrange(2**40)}
         elif roll < 0.30 and say == "text" and self.tricky:
             step["instruction"] = f"Do it. {self.directive(index, 'code', ms)}"
+        elif 0.30 < roll < 0.38:
+            step["models"] = self.rng.sample(list(MODELS), self.rng.randint(1, 2))
         return step | fields
 
     def response_format(self) -> Json:
@@ -85,6 +89,9 @@ class Author:
         if rng.random() < 0.01:
             text += rng.randbytes(12000).hex()
         job: Json = {"messages": self.messages(text)} if rng.random() < 0.2 else {"input": text}
+        if len(job.get("messages", ())) > 1 and rng.random() < 0.5:
+            hello = job["messages"][-3]
+            hello["content"] = [PICTURE, {"type": "text", "text": hello["content"]}]
         job |= {"steps": steps, "metadata": {"mark": self.mark}}
         if label := pick(rng, LABELS):
             job["workflow"] = label

@@ -131,6 +131,7 @@ class Cluster:
             "draining": urls[:1] if change == "drain" else [],
             "slots": self.plan.slots - (change == "slots"),
             "context_tokens": 32768 + self.edition,
+            "inputs": ["text", "image"],
             "side_requests": not self.plan.lean,
             "api_key": f"{SECRET_WORD}-model-key",
             **({"reasoning_tag": "think"} if name == THINKER else {}),

@@ -91,7 +91,7 @@ class Run:
             await asyncio.sleep(max(0, start + seconds - monotonic()))
             browses = self.rng.random() < 1 / self.plan.rate
             self.begin("browse" if browses else self.plan.story, seconds)
-            if seconds > (batches + 0.8) * BATCH_S:
+            if self.plan.story == "run" and seconds > (batches + 0.8) * BATCH_S:
                 batches += 1
                 self.begin("end_batch", seconds)
             while flooded < min(self.plan.background_flood, seconds * 60):
