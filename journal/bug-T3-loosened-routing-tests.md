@@ -26,3 +26,11 @@ Other lengths of learning were tried, on 12 seeds each. With a fifth of the real
 read it as over 1.8, and after 360 s most did. What held on all 12 there is that the weak score reads as 1.0 to 2.0, and the strong one as 2.1 to 2.5.
 `test_a_weak_score_is_kept_and_is_trusted_less_than_a_strong_one` now checks that, on two seeds that fail the older test. The router was not changed, since it
 overrates weak scores on purpose: reading one as too weak costs more misses than the reverse.
+
+**Since then.** Both tests of weak scores went with the code that discarded such scores. Three other tests are now looser than in 0.5.0:
+
+| test | then | now |
+| --- | --- | --- |
+| `test_many_light_tenants_keep_their_long_jobs_...` | Under 80 jobs are unfinished at the end. | Under 80 are not yet due at some moment. The old form fails, with 212. |
+| `test_quality_..._too_slow_for_the_default` | Shares under 0.4 and over 0.7 | A gap of 0.15, on a slower model |
+| `test_labels_do_not_change_how_another_tenants_scores_are_read` | A separation of at least 1.9 | At least 1.7 |
