@@ -56,6 +56,7 @@ Twelve tiny worlds take about 50 s of CPU. Two harmless changes of 3 to 5% to a 
 
 ## The held-out worlds
 
-They ran at `7b1e2bb`, before two small fixes that tests asked for. Nothing was tuned on them.
+They ran twice: at `7b1e2bb`, and at `3c6d013` after fixes that tests asked for. The second is published, but for the labels, which ran only once. The first gave 0.942 with scores,
+0.933 in a surge and 0.804 in a lasting overload. Nothing was tuned on them.
 At full scale 0.5.0 missed more than 0.3.0 in five worlds of eight, by up to 8%, and a third fewer in one, where 0.3.0 left a model idle. So its mean ratio is 0.975 ± 0.053, and eight
 worlds are too few to show a loss of a tenth. The gain without scores on recorded text fell from about 2.5 points on the 20 worlds that it was tuned on to under one.
