@@ -48,7 +48,7 @@ Later calls fall on partitions at random, and with so few slots one queue can gr
 | 95% | 12.0 16.6 16.3 23.2 46.5 34.7 | 12.0 15.6 15.8 22.8 48.4 36.5 | 12.0 16.9 16.6 25.1 47.6 35.8 | 17.5 22.1 22.9 39.1 51.1 40.7 |
 | 110% | 12.2 17.9 17.1 25.5 48.3 36.4 | 12.2 17.3 17.9 25.9 49.3 37.9 | 13.3 17.8 18.6 27.4 46.0 36.0 | 18.5 25.1 25.3 43.9 53.7 40.5 |
 
-In the final run bare chats missed far more: 32.7, 46.9 and 55.6%, against 30.4, 32.2 and 34.5% here. Between the two, 6bacbbd stopped putting long jobs back in a queue that does not grow. That was then confirmed: in worlds 1 and 2 at 95% load, its parent d992420 misses 31.0% and 6bacbbd 64.1%. Sparing jobs with no deadline the onset of that rule gave 42.2%, but failed `test_a_tenant_that_bursts_alone_counts_for_less_until_it_stops`, so it was not kept.
+In a later run bare chats missed far more: 32.7, 46.9 and 55.6%, against 30.4, 32.2 and 34.5% here. Between the two, 6bacbbd stopped putting long jobs back in a queue that does not grow. That was then confirmed: in worlds 1 and 2 at 95% load, its parent d992420 misses 31.0% and 6bacbbd 64.1%. Sparing jobs with no deadline the onset of that rule gave 42.2%, but failed `test_a_tenant_that_bursts_alone_counts_for_less_until_it_stops`, so it was not kept. The old rule's exact delay for those jobs alone gave 42.2% too, since the price of second attempts follows the pool's rule. What is kept: the onset is waived as the share of jobs with no deadline goes from a half to all. Waiving it from a share of zero gave 31.4%, but let a steep flood's long jobs in for a little longer, which a test forbids. Bare chats then miss 29.8, 32.4 and 34.4% over the six worlds. Where half or more of the jobs have deadlines, bare chats beside them are still served in turn, and that was not measured.
 
 Each is one seed, and differences of a point or two in one world go both ways. An earlier run on one router (quillmark, 1 and 2; 200 s) had sessions with labels within 0.4 of whole jobs, and those with none
 0.8, 1.6 and 0.7 above them. The parts were not measured apart: the deadline, the calls left and the earlier steps came together. Misses were not measured on real nodes, nor with pauses between calls.
@@ -74,7 +74,7 @@ The deadline is unknown, so no bookkeeping could bring back the whole job's plan
 | 4.5 | 15.7 | 20.4 | 26.8 |
 | 6 | 15.8 | 22.8 | 30.5 |
 
-4 was chosen from these. Over the six worlds it leaves 44%, 59% and 55% of bare chats' excess misses at the three loads by the earlier figures for those, and 35%, 21% and 17% by the final ones. So the aim of half is met at the higher loads only because bare chats got worse. That is against chats of
+4 was chosen from these. Over the six worlds it leaves 44%, 59% and 55% of bare chats' excess misses at the three loads by the earlier figures for those, and 57%, 54% and 53% by the final ones. So the aim of half is narrowly missed. That is against chats of
 one message, which missed about as many as unhurried conversations in the three worlds above. The price falls on conversations that really have a minute for each call: in quillmark at 4.5, wrong jobs went from 5.4% to 9.8%. Hurrying every chat with no deadline gained about as much,
 but would have charged single chats that price too. So a call counts only where its tenant's calls with a turn more or less are common. That needs no hashes of messages, and works on a sample of the calls.
 

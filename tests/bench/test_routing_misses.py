@@ -4,6 +4,9 @@ Any change to the router moves each figure by chance, by about a third of the ri
 After a real gain, lower the figures to those that a failure of this test would print.
 """
 
+import subprocess
+import sys
+from pathlib import Path
 from statistics import geometric_mean
 
 import pytest
@@ -23,3 +26,11 @@ def test_misses_have_not_risen(row, worlds, usual, allowed):
     trials = (ROWS[row].trial(Source(), number, SIZES["tiny"]) for number in worlds)
     found = geometric_mean(trial.run("ours").miss for trial in trials)
     assert found < allowed * usual, f"{found:.4f} of jobs were missed"
+
+
+def test_agents_that_send_bare_chats_are_not_served_in_turn_by_a_full_pool():
+    """Their calls have no deadline. Served in the order of arrival, 63% of them miss their own."""
+    script = Path(__file__).parents[2] / "benchmarks" / "routing" / "sessions.py"
+    words = "--worlds 1 --partitions 3 --scale 0.0125 --seconds 120 --styles bare --loads 0.95"
+    said = subprocess.check_output([sys.executable, script, *words.split()], text=True)
+    assert float(said.split()[3]) < 30, said

@@ -98,6 +98,7 @@ class Shedding:
         self._worth = SURGE_WORTH
         # The seconds by which each predicted token puts a job back, and a late one.
         self._token_delay_s = self._late_delay_s = 0.0
+        self._share_without_deadline = 0.0
         self._for_long, self._for_late = _Credit(), _Credit()
 
     def delay_s(self, job: RoutedJob) -> float:
@@ -133,6 +134,8 @@ class Shedding:
         self._offers += self._offers < MEAN_OF_JOBS
         tokens = job.remaining_tokens
         self.mean_tokens += (tokens - self.mean_tokens) / self._offers
+        excess = _has_no_deadline(job) - self._share_without_deadline
+        self._share_without_deadline += excess / self._offers
         self._urgency += (tokens / min(job.deadline_s, HORIZON_S) - self._urgency) / self._offers
 
     def note_refusal(self, job: RoutedJob) -> None:
@@ -162,7 +165,10 @@ class Shedding:
         crowding = min(self._queued / (mean * max(backlog.slots, 1)), 1.0)
         # The age can lapse by chance, but a queue that no deadline can outwait leaves no doubt.
         deadlines = self._queued * backlog.token_s / (deadline_s * max(backlog.slots, 1))
-        surge = crowding * min(max(self._age_s / ONSET_S - 1, deadlines - 1, 0.0), 1.0)
+        # Where most jobs have no deadline, an order by deadline gains nothing in any queue.
+        undated = 2 * self._share_without_deadline - 1
+        onset = max(self._age_s / ONSET_S - 1, deadlines - 1, undated, 0.0)
+        surge = crowding * min(onset, 1.0)
         self._token_delay_s = (SURGE_DELAY * surge + LASTING_DELAY * lasting) * deadline_s / mean
         # Late jobs stay behind after the overload too, until they are worked off.
         self._late_delay_s = max(self._token_delay_s, SURGE_DELAY * crowding * deadline_s / mean)
