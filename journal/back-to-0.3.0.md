@@ -108,3 +108,5 @@ Forty-two constants were moved at once, in 1,800 opposite pairs of runs, and tho
 
 Our wrong guess was that better estimates of each model's error rate were the way forward. Told the true rates, the planner gained nothing (+0.2 ± 0.9).
 The truth about how attempts correlate is worth 1.6 ± 0.6, about which steps matter 1.2 ± 0.7, about a job's length 2.9 ± 0.7, and about its difficulty 3.9 ± 1.1.
+
+The stand-in's source is in [back-to-0.3.0-stand-in.patch](back-to-0.3.0-stand-in.patch). It is a record of the method, and its exporter needs a world module that is not kept.

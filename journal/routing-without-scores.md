@@ -46,3 +46,5 @@ and that is checked at each offer, since a flood can come within one tick.
 ## Why 3 points is out of reach this way
 
 The strongest model was already 90 to 100% busy in most worlds. Without a signal, all that is left is to choose which jobs get it. More must come from a signal, such as a judge.
+
+The levers that were not kept are in [routing-without-scores.patch](routing-without-scores.patch), which applies to 126a7fc and includes a draft of the repair with scores.
