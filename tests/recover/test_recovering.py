@@ -143,9 +143,10 @@ def test_jobs_are_kept_after_a_backup_whose_archive_is_ahead_of_its_log(tmp_path
         try:
             assert within(30, lambda: [*m.root.glob("backup-*/*/log/manifest")])
             jobs |= m.completed("n1", 50, "during")
-            # They end in any order, and the backup is due to hold only those that are archived.
             for job in jobs.values():
                 place_of(m, "n1", job["id"])
+            # A job's text is written before the catalog's commit, which the next batch follows.
+            place_of(m, "n1", m.completed("n1", 1, "next")["next-0"]["id"])
         finally:
             os.close(lock)
         backup.result()
