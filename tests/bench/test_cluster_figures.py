@@ -5,6 +5,7 @@ import pytest
 from keelhaul.sim.load.ledger import Event, Ledger, read_rows
 from keelhaul_bench.cluster.clients import admitted, notices
 from keelhaul_bench.cluster.limit import next_rate
+from keelhaul_bench.cluster.surge import surge_figures
 
 
 @pytest.fixture
@@ -54,3 +55,17 @@ def test_admitted_jobs_are_judged_only_if_their_deadlines_fell_under_load(ledger
 )
 def test_the_search_for_the_limit_widens_then_narrows_then_ends(held, failed, rate):
     assert next_rate(held, failed) == rate
+
+
+def test_a_surge_is_judged_by_the_jobs_that_complete_during_it(tmp_path):
+    ledger = Ledger(tmp_path, 0)
+    for due_s in range(34):
+        ledger.add(Event.OFFERED, due_s, 0.0)
+        if due_s >= 20 and due_s % 2:
+            ledger.add(Event.BUSY, due_s, 0.1)
+        else:
+            ledger.add(Event.COMPLETED, due_s, 0.5)
+    ledger.flush()
+    figures = surge_figures(read_rows(tmp_path), peak=1.0, surge_s=30)
+    assert (figures["share_of_peak"], figures["share_of_peak_in_worst_interval"]) == (0.75, 0.5)
+    assert figures["refusals_outlast_surge_by_s"] == 3

@@ -43,6 +43,11 @@ _LISTING = "\b\nScenarios:\n" + "\n".join(f"  {n:13} {s.about}" for n, s in SCEN
 )
 @click.option("--nodes", type=click.IntRange(1, 32))
 @click.option("--workers", type=click.IntRange(1, 16))
+@click.option(
+    "--node-cores", type=click.IntRange(1), help="Cores that the nodes get to themselves."
+)
+@click.option("--kill", "killed", type=click.IntRange(0), help="Nodes to kill after the warm-up.")
+@click.option("--rate", type=POSITIVE, help="Jobs a second. For cpu-overload, the known peak.")
 @click.option("--speed", type=POSITIVE, help="Speed up servers, deadlines and traffic alike.")
 @click.option("--warmup", "warmup_s", type=POSITIVE, help="Seconds. Default: 40.")
 @click.option("--measure", "measure_s", type=POSITIVE, help="Seconds. Default: mostly 30.")

@@ -20,19 +20,23 @@ _QUIET_STREAMS = 10
 
 
 def measure_limit(setup: Setup, system: System, folder: Path) -> Figures:
+    with setup.staged(system, folder) as stage:
+        return find_limit(stage, setup, system)
+
+
+def find_limit(stage: Stage, setup: Setup, system: System) -> Figures:
     held, failed = 0.0, math.inf
     best: Figures = {}
     beyond: Figures = {}
-    with setup.staged(system, folder) as stage:
-        rate: float | None = stage.pool.spec.jobs_per_s(setup.load)
-        while rate:
-            summary, figures = _trial(stage, system, rate, seed=setup.seed + round(rate))
-            if _keeps_up(summary):
-                held, best = rate, figures
-            else:
-                failed, beyond = rate, figures
-                _await_quiet(stage)
-            rate = next_rate(held, failed)
+    rate: float | None = setup.jobs_per_s(stage)
+    while rate:
+        summary, figures = _trial(stage, setup, system, rate)
+        if _keeps_up(summary):
+            held, best = rate, figures
+        else:
+            failed, beyond = rate, figures
+            _await_quiet(stage)
+        rate = next_rate(held, failed)
     return best | prefixed("beyond", beyond)
 
 
@@ -55,14 +59,15 @@ def _keeps_up(summary: Summary) -> bool:
     )
 
 
-def _trial(stage: Stage, system: System, rate: float, seed: int) -> tuple[Summary, Figures]:
-    plan = stage.plan(
+def _trial(stage: Stage, setup: Setup, system: System, rate: float) -> tuple[Summary, Figures]:
+    plan = setup.plan(
+        stage,
+        system,
         jobs_per_s=rate,
         duration_s=_TRIAL_S,
         warmup_s=_TRIAL_S / 2,
         drain_s=_DRAIN_S,
-        seed=seed,
-        sticky=system.is_peer,
+        seed=setup.seed + round(rate),
     )
     with LoadRun(plan) as run:
         run.wait_until(plan.warmup_s)

@@ -9,6 +9,7 @@ from keelhaul_bench.cluster.limit import measure_limit
 from keelhaul_bench.cluster.retained import measure_retained
 from keelhaul_bench.cluster.setup import Setup, System
 from keelhaul_bench.cluster.steady import measure_beside_calm, measure_idle, measure_steady
+from keelhaul_bench.cluster.surge import measure_surge
 
 
 @dataclass(frozen=True)
@@ -44,6 +45,20 @@ SCENARIOS = {
         # Long enough for most deadlines to fall within it.
         Setup(load=10, measure_s=90),
         measure_beside_calm,
+    ),
+    "cpu-overload": Scenario(
+        "twice what 3 nodes on one core carry, for five minutes, and then half of it",
+        Setup(
+            nodes=3,
+            node_cores=1,
+            servers=120,
+            servers_per_process=60,
+            speed=10,
+            load=0.06,
+            measure_s=300,
+            drain_s=30,
+        ),
+        measure_surge,
     ),
     "waiters": Scenario("4 clients wait for each job: 50,000 in all", Setup(jobs={"waiters": 4})),
     "events": Scenario("clients follow event streams", Setup(jobs={"follow": "events"})),

@@ -1,5 +1,6 @@
 """What is measured, and on what."""
 
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -7,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from keelhaul.config.schema import Cluster
+from keelhaul.sim.load.plan import LoadPlan
 from keelhaul.sim.servers.spec import USUAL_LOAD, PoolSpec
 from keelhaul.sim.stage import Stage, staged
 
@@ -29,6 +31,10 @@ class System:
 class Setup:
     nodes: int = 12
     workers: int | None = None
+    # Confines the nodes to this many cores, and the servers and clients to the others.
+    node_cores: int | None = None
+    # How many nodes are killed as the measurement begins.
+    killed: int = 0
     servers: int = 600
     # Packed, so that the servers leave the machine to the nodes.
     servers_per_process: int = 25
@@ -37,6 +43,8 @@ class Setup:
     tokens_per_chunk: int = 16
     # The share of the pool's capacity for usual jobs that is offered.
     load: float = USUAL_LOAD
+    # Jobs a second, in place of that share.
+    rate: float | None = None
     # Further fields of `LoadPlan`.
     jobs: dict[str, Any] = field(default_factory=dict)
     warmup_s: float = 40.0
@@ -44,6 +52,13 @@ class Setup:
     drain_s: float = 300.0
     retained: int = 200_000
     seed: int = 1
+
+    def jobs_per_s(self, stage: Stage) -> float:
+        return self.rate or stage.pool.spec.jobs_per_s(self.load)
+
+    def plan(self, stage: Stage, system: System, **fields: Any) -> LoadPlan:
+        usual = {"drain_s": self.drain_s, "seed": self.seed, "sticky": system.is_peer}
+        return stage.plan(**usual | self.jobs | fields)
 
     @contextmanager
     def staged(self, system: System, folder: Path, *, record: bool = False) -> Iterator[Stage]:
@@ -57,9 +72,28 @@ class Setup:
             record_dir=folder / "records" if record else None,
         )
         nodes, cluster = system.peer_processes or self.nodes, Cluster(workers=self.workers)
-        with staged(folder, spec, nodes, command=system.command, cluster=cluster) as stage:
+        with (
+            _setting_aside(self.node_cores) as prefix,
+            staged(
+                folder, spec, nodes, command=[*prefix, *system.command], cluster=cluster
+            ) as stage,
+        ):
             try:
                 yield stage
             finally:
                 if system.is_peer:
                     stage.cluster.stop(timeout_s=10)
+
+
+@contextmanager
+def _setting_aside(count: int | None) -> Iterator[list[str]]:
+    """Leaves some cores, and yields the words that start a command on them."""
+    if count is None:
+        yield []
+        return
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[count:] or cores)
+    try:
+        yield ["taskset", "-c", ",".join(map(str, cores[:count]))]
+    finally:
+        os.sched_setaffinity(0, cores)

@@ -23,20 +23,20 @@ _MOST_UNFINISHED = 0.002
 
 def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
     with setup.staged(system, folder, record=True) as stage:
-        plan = stage.plan(
-            jobs_per_s=stage.pool.spec.jobs_per_s(setup.load),
+        plan = setup.plan(
+            stage,
+            system,
+            jobs_per_s=setup.jobs_per_s(stage),
             duration_s=setup.warmup_s + setup.measure_s + _MARGIN_S,
             warmup_s=setup.warmup_s,
-            drain_s=setup.drain_s,
-            seed=setup.seed,
-            sticky=system.is_peer,
-            **setup.jobs,
         )
         with LoadRun(plan) as run:
             began_at = time.time() - run.elapsed_s
             run.wait_until(setup.warmup_s / 2)
             elections_before = meter.elections(stage)
             run.wait_until(setup.warmup_s)
+            for name in stage.cluster.names[: setup.killed]:
+                stage.cluster.children.pop(name).kill()
             first = meter.read(stage, run.children)
             run.wait_until(setup.warmup_s + setup.measure_s)
             last, midway = meter.read(stage, run.children), run.so_far()
@@ -64,7 +64,7 @@ def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
         **_outcomes(report),
         **clients.admitted(rows, setup.warmup_s, setup.warmup_s + setup.measure_s),
     }
-    if elections is not None and elections_before is not None:
+    if elections is not None and elections_before is not None and not setup.killed:
         figures["elections"] = elections - elections_before
     if not system.is_peer:
         figures["largest_node_mib"] = last.largest_node_mib
@@ -129,6 +129,7 @@ def _outcomes(report: Report) -> Figures:
     return {
         "jobs_verified": total.completed,
         "jobs_busy": total.busy,
+        "share_busy": warm.busy / max(1, warm.offered),
         "jobs_failed": total.failed + total.rejected,
         "jobs_unanswered": total.unanswered,
         "jobs_unfinished": total.unfinished,
