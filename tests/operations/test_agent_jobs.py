@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import json
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
 
+import aiohttp
 import pytest
 import pytest_asyncio
 from support.scripted_server import (
@@ -30,6 +33,7 @@ from keelhaul.local.processes import KEELHAUL
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 EXAMPLE = Path(__file__).parents[2] / "examples/code_reviewer.py"
+GUIDE = Path(__file__).parents[2] / "docs/agent-jobs.md"
 CALL = {"id": "c1", "type": "function", "function": {"name": "add", "arguments": "{}"}}
 WORKFLOW = """
 [[workflows]]
@@ -134,6 +138,55 @@ async def test_of_rival_appends_one_wins_and_wrong_ones_add_nothing(stage):
     assert await client.append(job, close=True) == closed
     assert await refusal(client.append(closed, [{}])) == (409, "conflict")
     assert await refusal(client.append(await client.run("say 1", [{}]), [{}])) == (409, "conflict")
+
+
+async def test_the_guides_loop_ends_with_the_whole_job(stage):
+    (program,) = re.findall(r"```python\n(.*?)```", GUIDE.read_text(), re.S)
+    env = os.environ | {"KEELHAUL_URL": stage.cluster.urls[0]}
+    command = [sys.executable, "-c", program]
+    shown = await asyncio.to_thread(subprocess.check_output, command, env=env, text=True)
+    assert shown == "11 what to read next.\n"
+
+
+async def test_a_client_downloads_each_step_once_and_gives_whole_jobs(stage):
+    sizes = []
+    async with AsyncClient(stage.cluster.urls) as client:
+        request = client._transport.request
+
+        async def counted(*args, **options):
+            sizes.append(len(reply := await request(*args, **options)))
+            return reply
+
+        client._transport.request = counted
+        job = await client.run("say 1", [{}], open=True)
+        for n in range(8):
+            job = await client.append(job, [{"output": f"{n}" * 10_000}, {"prompt": f"say {n}"}])
+            job = await client.wait(job.id)
+            async with AsyncClient(stage.cluster.urls[n % 3]) as stranger:
+                assert job == await stranger.get(job.id) == await client.get(job.id)
+        assert [step.output for step in job.steps[2::2]] == list("01234567")
+        assert (await client.append(job, close=True)).steps == job.steps
+    assert sum(sizes) < 110_000
+
+
+async def test_each_event_leaves_out_what_earlier_ones_showed(stage):
+    job = await stage.client.run("say 1", [{}, {"output": "2"}], open=True)
+    async with (
+        aiohttp.ClientSession(stage.cluster.urls[0]) as http,
+        http.get(f"/v1/jobs/{job.id}/events?from_step=1") as events,
+        contextlib.aclosing(stage.client.events(job.id)) as whole,
+    ):
+        assert await anext(whole) == job
+        for n in range(3, 7):
+            await stage.client.append(job, [{"prompt": f"say {n}"}], close=n == 6)
+            job = await stage.client.wait(job.id)
+        parts = [json.loads(data) for data in re.findall("data: (.*)", await events.text())]
+        outputs = [step.get("output") for part in parts for step in part["steps"]]
+        assert list(filter(None, outputs)) == list("23456")
+        assert [each async for each in whole][-1] == job
+        for wrong in ("-1", "x", "257"):
+            async with http.get(f"/v1/jobs/{job.id}?from_step={wrong}") as reply:
+                assert reply.status == 400 and "from_step" in await reply.text()
 
 
 async def test_a_waiting_job_times_out_and_a_result_for_no_call_fails(stage):

@@ -6,18 +6,22 @@ from aiohttp import web
 from keelhaul.api import replies
 from keelhaul.api.call import Call
 from keelhaul.api.jobs import check_models
-from keelhaul.api.parsing import decode_body
+from keelhaul.api.parsing import decode_body, decode_query
+from keelhaul.api.shapes import AppendQuery
 from keelhaul.api.submitting import all_rounds
 from keelhaul.jobs.bodies import AppendBody
 from keelhaul.jobs.problem import Problem, invalid
+from keelhaul.jobs.request import MAX_STEPS_IN_ALL
 
 
 class _Job(msgspec.Struct):
     tenant: str
     steps: list[msgspec.Raw]
+    from_step: int = 0
 
 
 async def append(call: Call) -> web.Response:
+    from_step = decode_query(call.http.query, AppendQuery).from_step
     wanted = decode_body(await call.body(), AppendBody)
     if not wanted.steps and not wanted.close:
         raise invalid("`steps` may be empty only with `close`.")
@@ -29,12 +33,13 @@ async def append(call: Call) -> web.Response:
             check_models(wanted.steps, config, tenant)
         except Problem:
             # The settings may have allowed an earlier try. Where steps are, none can be added.
-            if len((await _read(call)).steps) <= wanted.after:
+            found = await _read(call)
+            if found.from_step + len(found.steps) <= wanted.after:
                 raise
-        job = await call.service.append(call.id, tenant, wanted)
+        job = await call.service.append(call.id, tenant, wanted, from_step)
     return replies.encoded(call.shown(job).json)
 
 
 async def _read(call: Call) -> _Job:
-    job = await call.service.read(call.id, call.tenant)
+    job = await call.service.read(call.id, call.tenant, from_step=MAX_STEPS_IN_ALL)
     return msgspec.json.decode(job.json, type=_Job)

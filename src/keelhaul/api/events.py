@@ -26,9 +26,11 @@ _PAUSE_S = 0.2
 _NO_VERSION = 1 << 62
 
 
-async def next_change(call: Call, job_id: str, after_version: int = _NO_VERSION) -> Rendered | None:
+async def next_change(
+    call: Call, job_id: str, after_version: int = _NO_VERSION, from_step: int = 0
+) -> Rendered | None:
     """The job once it has ended or passed that version, or None when a heartbeat is due."""
-    job = await read_patiently(call, job_id, limits.HEARTBEAT_S, after_version)
+    job = await read_patiently(call, job_id, limits.HEARTBEAT_S, after_version, from_step=from_step)
     return job if job.ended or job.version > after_version else None
 
 
@@ -39,11 +41,14 @@ async def read_patiently(
     after_version: int | None = None,
     *,
     with_request: bool = False,
+    from_step: int = 0,
 ) -> Rendered:
     failing_since = None
     while True:
         try:
-            return await call.read(job_id, wait_s, after_version, with_request=with_request)
+            return await call.read(
+                job_id, wait_s, after_version, with_request=with_request, from_step=from_step
+            )
         except Problem as problem:
             failing_since = failing_since or time.monotonic()
             is_final = problem.status < 500 or problem.lag is Lag.HOPELESS
@@ -63,12 +68,12 @@ def watching(call: Call, job_id: str) -> Iterator[DraftWatcher]:
 
 async def stream(call: Call) -> web.StreamResponse:
     seen = _last_event_id(call)
-    wants_drafts = decode_query(call.http.query, EventsQuery).drafts
+    query = decode_query(call.http.query, EventsQuery)
     call.need_room_to_wait()
     response = replies.event_stream()
     try:
         with call.waiting():
-            await _follow(call, response, seen, wants_drafts=wants_drafts)
+            await _follow(call, response, seen, query)
     except Problem:
         # Once the status line is gone, closing is the only way left to say "resume elsewhere".
         if not response.prepared:
@@ -76,16 +81,15 @@ async def stream(call: Call) -> web.StreamResponse:
     return response
 
 
-async def _follow(
-    call: Call, response: web.StreamResponse, seen: int, *, wants_drafts: bool
-) -> None:
+async def _follow(call: Call, response: web.StreamResponse, seen: int, query: EventsQuery) -> None:
     """A job may be megabytes, so it is let go of before each wait."""
-    job: Rendered | None = await call.read(call.id)
+    from_step = query.from_step or 0
+    job: Rendered | None = await call.read(call.id, from_step=from_step)
     await response.prepare(call.http)
     # A large job is written in pieces, and no draft may come between them.
     writing, version = asyncio.Lock(), 0
     with contextlib.ExitStack() as stack:
-        if wants_drafts:
+        if query.drafts:
             stack.callback(asyncio.create_task(_send_drafts(call, response, writing)).cancel)
         while True:
             async with writing:
@@ -93,6 +97,8 @@ async def _follow(
                     await response.write(HEARTBEAT)
                 elif call.reserve_reply(size := len(job.json)):
                     await call.send(response, b"id: %d\ndata: " % job.version, job.json, b"\n\n")
+                    if query.from_step is not msgspec.UNSET:
+                        from_step = max(from_step, job.finished_steps)
                 else:
                     version, job = job.version - 1, None
                     while not call.reserve_reply(size):
@@ -103,7 +109,7 @@ async def _follow(
                     return
                 version, job = job.version, None
             await call.pace_next_look("events")
-            job = await next_change(call, call.id, version)
+            job = await next_change(call, call.id, version, from_step)
 
 
 async def _send_drafts(call: Call, response: web.StreamResponse, writing: asyncio.Lock) -> None:

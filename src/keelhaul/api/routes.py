@@ -32,6 +32,7 @@ from keelhaul.api.responses_request import ResponsesRequest
 from keelhaul.api.route import Route
 from keelhaul.api.service import MembershipChange, Upgrade, WantedNodes, WantedSettings
 from keelhaul.api.shapes import (
+    AppendQuery,
     ClusterStatus,
     EndedPage,
     EndedQuery,
@@ -79,7 +80,7 @@ ROUTES = (
     Route("GET", "/v1/jobs/{id}/events", events.stream, "tenant", "Follow a job as it changes",
           headers=("Last-Event-ID",), query=EventsQuery, media="text/event-stream"),
     Route("POST", "/v1/jobs/{id}/steps", appending.append, "tenant", "Add steps to an open job",
-          body=AppendBody, reply=Job, refusals=(409, 429, 504)),
+          query=AppendQuery, body=AppendBody, reply=Job, refusals=(409, 429, 504)),
     Route("POST", "/v1/jobs/{id}/cancel", jobs.cancel, "tenant", "Cancel a job",
           reply=Job, refusals=(504,)),
     Route("POST", "/v1/jobs/{id}/feedback", jobs.feedback, "tenant", "Say if a job was right",

@@ -137,9 +137,12 @@ class NodeService(Generic[_Worker]):
         after_version: int | None = None,
         *,
         with_request: bool = False,
+        from_step: int = 0,
     ) -> Rendered:
         partition, job = self._locate(job_id, tenant)
-        read = requests.Read(job.key_hash, job_id, tenant, wait_s, after_version, with_request)
+        read = requests.Read(
+            job.key_hash, job_id, tenant, wait_s, after_version, with_request, from_step=from_step
+        )
         return await self._ask(partition, read, Rendered, wait_s=wait_s)
 
     def watch(self, job_id: str, tenant: str | None, *, awaits: bool = False) -> Watcher:
@@ -149,8 +152,11 @@ class NodeService(Generic[_Worker]):
             self._feeds[partition] = DraftFeed(ask, self._draft_turns)
         return self._feeds[partition].watch(job, awaits=awaits)
 
-    async def append(self, job_id: str, tenant: str | None, append: Append) -> Rendered:
+    async def append(
+        self, job_id: str, tenant: str | None, append: Append, from_step: int = 0
+    ) -> Rendered:
         partition, job = self._locate(job_id, tenant)
+        job = msgspec.structs.replace(job, from_step=from_step)
         models = models_named_by(append.steps, self.config.models)
         # Only the job's partition knows whether it has images.
         text_only = tuple(

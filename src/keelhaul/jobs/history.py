@@ -21,12 +21,13 @@ from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, Ste
 from keelhaul.jobs.request import JobFields, JobRequest
 from keelhaul.jobs.result import SKIPPED
 from keelhaul.jobs.row import LOST, Row
-from keelhaul.jobs.shown_steps import shown_steps
+from keelhaul.jobs.shown_steps import servers_in, shown_step, shown_steps
 from keelhaul.jobs.view import (
     Job,
     JobError,
     Rendered,
     Status,
+    crc_with,
 )
 
 _to_json = msgspec.json.Encoder().encode
@@ -66,7 +67,13 @@ class JobState:
     error: JobError | None = None
     # Its first feedback, which is not among its records.
     correct: bool | None = None
+    # How many entries of its history it has taken in.
+    entries: int = 1
     progress: JobProgress = field(init=False)
+    # For the steps that a reader has had left out so far: the first to show each server, and
+    # the CRC of all before each place.
+    _servers: dict[str, int] = field(default_factory=dict)
+    _crcs: tuple[int, ...] = (0,)
 
     def __post_init__(self) -> None:
         self.progress = JobProgress(self.submitted)
@@ -76,9 +83,14 @@ class JobState:
         accepted = acceptance(history)
         if accepted.body == LOST:
             raise unreadable(accepted.job_id)
-        job = cls(accepted, unpack_request(accepted.body), history[0].time_s, history[-1].time_s)
-        progress = job.progress
-        for entry in history:
+        job = cls(accepted, unpack_request(accepted.body), history[0].time_s)
+        job.catch_up(history)
+        return job
+
+    def catch_up(self, history: list[Entry]) -> None:
+        """Take in the entries that its history has gained."""
+        progress = self.progress
+        for entry in history[self.entries :]:
             record = entry.record
             if isinstance(record, StepDone):
                 result = unpack_result(record.body)
@@ -86,14 +98,14 @@ class JobState:
                     result = progress.inputs(record.step).skipped_result()
                 progress.commit(record.step, result)
             elif isinstance(record, Failed):
-                job.error = JobError(record.code, record.message)
+                self.error = JobError(record.code, record.message)
             elif isinstance(record, Appended):
-                progress.extend(with_append(job.request, record))
-                job.appends += 1
-        job.appended_after_s = due_from_s(history) - job.accepted_s
-        if job.ended:
-            job.late_s = late_s(history, job.request.time_limits_s[1])
-        return job
+                progress.extend(with_append(self.request, record))
+                self.appends += 1
+        self.entries, self.changed_s = len(history), history[-1].time_s
+        self.appended_after_s = due_from_s(history) - self.accepted_s
+        if self.ended:
+            self.late_s = late_s(history, self.request.time_limits_s[1])
 
     @property
     def request(self) -> JobRequest:
@@ -120,16 +132,18 @@ class JobState:
     def version(self) -> int:
         return 1 + len(self.progress.outputs) + self.appends + (self.error is not None)
 
-    def render(self, *, with_request: bool = False) -> Rendered:
+    def render(self, *, with_request: bool = False, from_step: int = 0) -> Rendered:
+        """Steps before `from_step` are left out, up to the first that is pending."""
         request, progress, status = self.request, self.progress, self.status
-        ended = self.ended
+        ended, finished = self.ended, progress.finished_steps
+        first = min(from_step, finished)
         job = Job(
             id=self.accepted.job_id,
             status=status,
             version=self.version,
             tenant=self.accepted.tenant,
             workflow=request.workflow,
-            steps=shown_steps(progress),
+            steps=shown_steps(progress, first),
             output=progress.finished[request.output_index].output
             if status == "completed"
             else None,
@@ -156,4 +170,17 @@ class JobState:
             job.request = {
                 name: fields[name] for name in JobFields.__struct_fields__ if name in fields
             }
-        return Rendered(job.id, job.version, ended, _to_json(job), request.live)
+        servers: tuple[str, ...] = ()
+        if first:
+            self._sum_up(first)
+            job.from_step, job.earlier_crc = first, self._crcs[first]
+            servers = tuple([server for server, index in self._servers.items() if index < first])
+        return Rendered(job.id, job.version, ended, _to_json(job), request.live, finished, servers)
+
+    def _sum_up(self, steps: int) -> None:
+        for index in range(len(self._crcs) - 1, steps):
+            step = shown_step(self.progress, index)
+            assert step.status != "pending"
+            self._crcs += (crc_with(step, self._crcs[-1]),)
+            for server in servers_in(step):
+                self._servers.setdefault(server, index)

@@ -67,6 +67,13 @@ class JobProgress:
         """Whether every step is finished. An open job may get more."""
         return len(self.finished) == len(self.request.steps)
 
+    @property
+    def finished_steps(self) -> int:
+        """How many steps come before the first that is not finished."""
+        if self.is_chain:
+            return len(self.finished)
+        return (self._done ^ (self._done + 1)).bit_length() - 1
+
     def ready(self) -> list[StepId]:
         """What is not committed, though all that it needs is."""
         if self.is_chain:

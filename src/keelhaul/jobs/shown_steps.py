@@ -9,17 +9,28 @@ from keelhaul.jobs.step_ids import item_id
 from keelhaul.jobs.view import CompletedStep, PendingStep, SkippedStep, Step
 
 
-def shown_steps(progress: JobProgress) -> list[Step]:
-    asked, finished = progress.request.steps, progress.finished
-    steps = [_shown(step, finished.get(index)) for index, step in enumerate(asked)]
-    for index, step in enumerate(() if progress.is_chain else steps):
-        if index in progress.graph.loops:
-            step.rounds = [_shown(asked[index], result) for result in progress.rounds(index)]
-            step.exhausted = progress.is_exhausted(index)
-        elif step.status != "skipped" and (items := progress.items(index)) is not None:
-            results = (progress.outputs.get(item_id(index, item)) for item in range(len(items)))
-            step.items = [_shown(asked[index], result) for result in results]
-    return steps
+def shown_steps(progress: JobProgress, first: int = 0) -> list[Step]:
+    return [shown_step(progress, index) for index in range(first, len(progress.request.steps))]
+
+
+def shown_step(progress: JobProgress, index: int) -> Step:
+    asked = progress.request.steps[index]
+    step = _shown(asked, progress.finished.get(index))
+    if progress.is_chain:
+        return step
+    if index in progress.graph.loops:
+        step.rounds = [_shown(asked, result) for result in progress.rounds(index)]
+        step.exhausted = progress.is_exhausted(index)
+    elif step.status != "skipped" and (items := progress.items(index)) is not None:
+        results = (progress.outputs.get(item_id(index, item)) for item in range(len(items)))
+        step.items = [_shown(asked, result) for result in results]
+    return step
+
+
+def servers_in(step: Step) -> list[str]:
+    """In the order of its JSON."""
+    parts = [step, *(step.items or ()), *(step.rounds or ())]
+    return [d.server for part in parts if isinstance(part, CompletedStep) for d in part.routing]
 
 
 def _shown(step: StepRequest, result: StepResult | None) -> Step:

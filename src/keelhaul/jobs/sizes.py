@@ -14,6 +14,8 @@ MAX_OUTPUT_BYTES = 1 << 20
 MAX_SHOWN_BYTES = 40 << 20
 # For one job, with all that was appended to it.
 MAX_OBJECT_BYTES = 128 << 20
+# About what an unpacked record takes beside its text. Most of that tells how a step was routed.
+RECORD_OBJECT_BYTES = 2 << 10
 # About what Python takes for an object, for an array, and for each member of either.
 _BYTES_BY_MARK = {b"{": 200, b"[": 100, b",": 50}
 
@@ -52,5 +54,9 @@ def object_bytes(steps: Iterable[StepRequest]) -> int:
         )
         if value
     ]
+    return parsed_bytes(free_form)
+
+
+def parsed_bytes(free_form: object) -> int:
     encoded = without_strings(_to_json(free_form)) if free_form else b""
     return sum([size * encoded.count(mark) for mark, size in _BYTES_BY_MARK.items()])

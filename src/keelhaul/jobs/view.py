@@ -1,5 +1,6 @@
 """A job as a client reads it."""
 
+import zlib
 from typing import Any, ClassVar, Literal
 
 import msgspec
@@ -71,6 +72,13 @@ def parts_of(step: Step) -> list[Step]:
     )
 
 
+def crc_with(step: CompletedStep | SkippedStep, crc: int) -> int:
+    """Carries a CRC-32 on over what a finished step said."""
+    calls = step.tool_calls if isinstance(step, CompletedStep) else None
+    texts = [step.output, *[call.id + call.function.arguments for call in calls or ()]]
+    return zlib.crc32("".join(texts).encode(), crc)
+
+
 class Draft(msgspec.Struct, omit_defaults=True):
     """Provisional text of one attempt at a step, from `offset` code points on."""
 
@@ -122,6 +130,10 @@ class Job(msgspec.Struct):
     request: dict[str, Any] | msgspec.UnsetType = msgspec.UNSET
     # Only if it was given.
     output_from: str | msgspec.UnsetType = msgspec.UNSET
+    # Only if steps were left out, as `?from_step=` asks: the place of the first of `steps`.
+    from_step: int | msgspec.UnsetType = msgspec.UNSET
+    # Of those steps. A cluster that was restored from a backup may have run them again.
+    earlier_crc: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def output_index(self) -> int:
@@ -148,3 +160,7 @@ class Rendered(msgspec.Struct, frozen=True, array_like=True, gc=False):
     json: bytes
     # Whether the step that gives its output keeps to its first text, so that this may be streamed.
     live: bool = False
+    # How many steps come before the first pending one.
+    finished_steps: int = 0
+    # The servers in the steps that were left out, in the order in which those would show them.
+    servers_left_out: tuple[str, ...] = ()
