@@ -3,6 +3,7 @@
 import json
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from support.recovering import back_up, recover, restore
 from support.releases import release
 from support.waiting import within
 
+from keelhaul.client import Client, NotFound
 from keelhaul.config.schema import Cluster, Key, Model, Workflow
 from keelhaul.jobs.request import StepRequest
 from keelhaul.local.ports import free_ports
@@ -349,3 +351,67 @@ def test_an_upgrade_takes_a_majoritys_files_and_keeps_stored_steps_within_their_
     for id in ids:
         ended = site.call("n1", f"/v1/jobs/{id}?wait=12")[1]
         assert [step["model"] for step in ended["steps"]] == ["big", "tiny"]
+
+
+def test_issued_keys_work_everywhere_at_once_until_they_are_deleted(site):
+    site.form()
+
+    def issue(number):
+        tenant = f"tenant {number}"
+        status, key = site.call(NODES[number % 3], "/v1/keys", {"tenant": tenant})
+        assert (status, set(key), key["tenant"]) == (201, {"id", "token", "tenant"}, tenant)
+        bearer = {"Authorization": f"Bearer {key['token']}"}
+        made = site.call(NODES[(number + 1) % 3], "/v1/jobs", job(), headers=bearer)[1]
+        assert made["tenant"] == tenant
+        return key
+
+    with ThreadPoolExecutor(30) as threads:
+        keys = list(threads.map(issue, range(30)))
+    listed = site.call("n2", "/v1/keys")[1]["keys"]
+    assert sorted(map(str, listed)) == sorted(
+        str({"id": k["id"], "tenant": k["tenant"]}) for k in keys
+    )
+    gone, kept = (Key(key["token"]) for key in keys[:2])
+    assert site.status_for(kept, "n1", "/v1/keys") == 403
+    for body in {}, {"tenant": None}, {"tenant": " "}, {"tenant": "a\nb"}, {"tenant": "a" * 999}:
+        assert site.call("n1", "/v1/keys", body, method="POST")[0] == 422
+
+    words = "--url", site.url("n3"), "--key", OPERATOR.token
+    assert site.run("keys", "delete", keys[0]["id"], *words).returncode == 0
+    assert site.call("n1", f"/v1/keys/{keys[0]['id']}", method="DELETE")[0] == 404
+    assert within(5, lambda: {site.status_for(gone, node) for node in NODES} == {401})
+    site.edit("n1", keys=(OPERATOR, SECOND))
+    assert site.apply(keys=(OPERATOR,)).returncode == 0
+    site.kill(*NODES)
+    site.start(*NODES)
+    site.wait_ready(*NODES)
+    assert [site.status_for(key, node) for node in NODES for key in (gone, kept)] == [401, 200] * 3
+    stored = [path.read_bytes() for path in site.root.rglob("*.log")]
+    assert stored and not any(kept.token.encode() in content for content in stored)
+
+
+def test_a_recovery_suspends_issued_keys_until_apply(site):
+    site.form(["n1"])
+    with Client(site.url("n1"), key=OPERATOR.token) as client:
+        gone, kept = client.create_key("acme"), client.create_key("birch")
+        back_up(site, "n1")
+        client.delete_key(gone.id)
+        with pytest.raises(NotFound):
+            client.delete_key(gone.id)
+        site.kill("n1")
+        restore(site, "n1")
+        recover(site, "n1")
+        assert [(key.id, key.suspended) for key in client.list_keys()] == [
+            (gone.id, True),
+            (kept.id, True),
+        ]
+        assert [site.status_for(key, "n1") for key in (gone, kept)] == [401, 401]
+        client.delete_key(gone.id)
+    assert site.apply().returncode == 0
+    assert [site.status_for(key, "n1") for key in (gone, kept)] == [401, 200]
+
+
+def test_a_cluster_with_no_keys_issues_none(site):
+    site.form(["n1"], keys=())
+    assert site.call("n1", "/v1/keys", {"tenant": "acme"})[0] == 409
+    assert site.call("n1", "/v1/keys")[0] == 409

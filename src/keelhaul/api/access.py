@@ -8,7 +8,8 @@ from aiohttp import web
 from keelhaul.api.service import SettingsAccess
 from keelhaul.config.rules import is_loopback
 from keelhaul.jobs.problem import Problem
-from keelhaul.settings.keys import Keyring
+from keelhaul.settings.keys import ISSUED_PREFIX, Keyring
+from keelhaul.settings.schema import IssuedKey
 
 _STATUS_PATHS = ("/v1/status", "/v1/cluster", "/metrics")
 _AUTHORITY = re.compile(r"(?:\[([0-9a-f:.]+)\]|([0-9a-z.]+))(?::[0-9]+)?")
@@ -20,10 +21,28 @@ def tenant_of(request: web.BaseRequest, keyring: Keyring) -> str | None:
         return None
     if (key := keyring.find(_token(request))) is None:
         raise Problem(401, "unauthorized", "This key is not known.")
+    if isinstance(key, IssuedKey) and key.suspended:
+        detail = "This key is suspended since a recovery, until an operator runs `keelhaul apply`."
+        raise Problem(401, "unauthorized", detail)
     return key.tenant
 
 
-async def confirm_keys(request: web.BaseRequest, settings: SettingsAccess) -> None:
+async def identify(request: web.BaseRequest, settings: SettingsAccess) -> str | None:
+    """As `tenant_of`, by keys that are current."""
+    if not settings.is_current:
+        await _confirm_keys(request, settings)
+    try:
+        return tenant_of(request, settings.keyring)
+    except Problem:
+        if not _token(request).startswith(ISSUED_PREFIX):
+            raise
+    # Another process may have issued the key a moment ago.
+    await settings.catch_up()
+    await settings.confirm()
+    return tenant_of(request, settings.keyring)
+
+
+async def _confirm_keys(request: web.BaseRequest, settings: SettingsAccess) -> None:
     """For when the settings are not known to be current, so that any key may have been removed."""
     if settings.keyring:
         _token(request)

@@ -16,6 +16,7 @@ from keelhaul.jobs.sampling import STANDARD_OPTIONS
 _Json = dict[str, Any]
 _MEANINGS = {
     200: "Done.",
+    201: "Created.",
     202: "Saved on a majority of nodes.",
     204: "Done.",
     304: "The job is as it was in the reply with this ETag. A wait is never answered so.",

@@ -79,6 +79,9 @@ class Client:
     reconfigure = _blocking(AsyncClient.reconfigure)
     finalize = _blocking(AsyncClient.finalize)
     apply = _blocking(AsyncClient.apply)
+    create_key = _blocking(AsyncClient.create_key)
+    list_keys = _blocking(AsyncClient.list_keys)
+    delete_key = _blocking(AsyncClient.delete_key)
     nodes_change = _blocking(AsyncClient.nodes_change)
 
     def add_urls(self, urls: Iterable[str]) -> None:

@@ -93,9 +93,12 @@ def _require_distinct(entries: Iterable[tuple[str, str]], *, secret: bool = Fals
             raise ConfigError(f"{key}: {shown} is already used by {first}")
 
 
+def is_label(value: str) -> bool:
+    return bool(value.strip()) and len(value) <= MAX_LABEL_CHARS and not _CONTROL.search(value)
+
+
 def _require_label(value: str, key: str) -> None:
-    holds = bool(value.strip()) and len(value) <= MAX_LABEL_CHARS and not _CONTROL.search(value)
-    _require(holds, key, f"must be 1 to {MAX_LABEL_CHARS} characters on one line")
+    _require(is_label(value), key, f"must be 1 to {MAX_LABEL_CHARS} characters on one line")
 
 
 def _check_cluster(config: Config) -> None:

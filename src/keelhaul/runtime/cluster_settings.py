@@ -74,6 +74,7 @@ class ClusterSettings:
         self._refusal: Refusal | None = None
         self._stale_since: float | None = time.monotonic()
         self._heard = asyncio.Event()
+        self._changing = asyncio.Lock()
         self.take_file(file)
 
     def take_file(self, file: Config) -> None:
@@ -133,6 +134,12 @@ class ClusterSettings:
         if not self.is_current:
             raise unavailable(self.trouble(), self._refusal[1] if self._refusal else None)
 
+    async def catch_up(self) -> None:
+        """Waits for the usual news, so that callers with no key can cause no messages."""
+        began = time.monotonic()
+        while self._copy.current_at < began and time.monotonic() - began < _PATIENCE_S:
+            await next_tick(_ASK_AT_FIRST_S)
+
     async def seek_majority(self) -> None:
         """Returns once the settings are current, or no majority has been in reach for a while."""
         left_s = (self._stale_since or time.monotonic()) + _PATIENCE_S - time.monotonic()
@@ -185,7 +192,9 @@ class ClusterSettings:
             changed = change(self.committed)
             return None if changed is self.committed else pack(changed)
 
-        await self.amend(SETTINGS, body)
+        # Changes made at once would all be built on one version, and all but one be made again.
+        async with self._changing:
+            await self.amend(SETTINGS, body)
 
     async def apply(self, wanted: WantedSettings) -> None:
         entries, version = normalized(wanted.entries), wanted.version
@@ -270,7 +279,7 @@ class ClusterSettings:
         settings = self.committed
         self.config = self.file if settings is None else in_force(settings.entries, self.file)
         if settings is not None and (settings.entries.keys or not self._is_exposed):
-            self.keyring = Keyring(settings.entries.keys, settings.salt)
+            self.keyring = Keyring((*settings.issued_keys, *settings.entries.keys), settings.salt)
             self._are_keys_committed = True
         else:
             self.keyring = Keyring(hashed_keys(self.file.keys, b""), b"")

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Model
+from keelhaul.settings.issuing import with_suspension
 from keelhaul.settings.keys import has_operator, sorted_keys
 from keelhaul.settings.model_identity import with_model_ids
 from keelhaul.settings.schema import NAMED_SECTIONS, Entries, HashedKey, Settings, is_same
@@ -40,7 +41,7 @@ def applied(settings: Settings, entries: Entries, *, shorten_retention: bool) ->
         )
     if _locks_out(settings.entries.keys, entries.keys):
         raise ConfigError("keys: the last operator's key cannot be removed")
-    return _changed(settings, entries)
+    return with_suspension(_changed(settings, entries), suspended=False)
 
 
 def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> Reload:
@@ -76,7 +77,8 @@ def recovered(settings: Settings, cluster: bytes, keys: tuple[HashedKey, ...]) -
             "keys: a recovered cluster needs an operator's key that was never removed"
         )
     entries = replace(settings.entries, keys=kept)
-    return replace(_changed(settings, entries), version=settings.version + 1, cluster=cluster)
+    changed = with_suspension(_changed(settings, entries), suspended=True)
+    return replace(changed, version=settings.version + 1, cluster=cluster)
 
 
 def differences(first: Entries, second: Entries) -> list[str]:

@@ -4,7 +4,9 @@ import hashlib
 from collections.abc import Iterable
 
 from keelhaul.config.schema import Key
-from keelhaul.settings.schema import HashedKey
+from keelhaul.settings.schema import HashedKey, IssuedKey
+
+ISSUED_PREFIX = "kh-"
 
 
 def hashed_keys(keys: Iterable[Key], salt: bytes) -> tuple[HashedKey, ...]:
@@ -27,12 +29,13 @@ def has_operator(keys: Iterable[HashedKey]) -> bool:
 class Keyring:
     """Looks a key up by its digest, so the time taken says nothing about any token."""
 
-    def __init__(self, keys: Iterable[HashedKey], salt: bytes) -> None:
+    def __init__(self, keys: Iterable[HashedKey | IssuedKey], salt: bytes) -> None:
         self._by_digest = {key.digest: key for key in keys}
         self._salt = salt
+        self.has_tenants = any(key.tenant for key in self._by_digest.values())
 
     def __bool__(self) -> bool:
         return bool(self._by_digest)
 
-    def find(self, token: str) -> HashedKey | None:
+    def find(self, token: str) -> HashedKey | IssuedKey | None:
         return self._by_digest.get(digest_of(token, self._salt))

@@ -21,6 +21,16 @@ class HashedKey(Section, frozen=True):
     tenant: str | None = None
 
 
+class IssuedKey(Section, frozen=True):
+    """A key that the API made."""
+
+    id: str
+    digest: str
+    tenant: str
+    # A recovered log may be from before the key's deletion, so it waits for `keelhaul apply`.
+    suspended: bool = False
+
+
 class Entries(Section, frozen=True):
     """The part of a file that belongs to the cluster, with no secret in it."""
 
@@ -54,6 +64,8 @@ class Settings(Section, frozen=True):
     last_model_id: int = 0
     # Newest first, so that a model which returns gets its id back.
     former_models: tuple[KnownModel, ...] = ()
+    # Oldest first.
+    issued_keys: tuple[IssuedKey, ...] = ()
 
 
 def pack(value: object) -> bytes:
