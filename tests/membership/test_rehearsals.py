@@ -31,7 +31,6 @@ def test_one_that_is_started_without_a_recovery_runs_no_live_job_and_restarts_no
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(raises=AssertionError, reason="C84: at times the copies run no job")
 def test_a_false_vouch_for_copied_disks_costs_the_live_cluster_nothing(tmp_path):
     """The copies replace n3 with n4, and call n3 at the address that they have saved."""
     with machines_in(tmp_path, 3) as m:
@@ -52,6 +51,32 @@ def test_a_false_vouch_for_copied_disks_costs_the_live_cluster_nothing(tmp_path)
             {200},
             {404},
         )
+
+
+@pytest.mark.heavy
+def test_falsely_vouched_copies_run_no_job_of_the_live_cluster(tmp_path):
+    with machines_in(tmp_path, 3, models={"only": {"slots": 10_000}}) as m:
+        m.kill(*m.founders)
+        for name in m.founders:
+            shutil.copytree(m.folder(name), m.folder(f"copy-{name}"))
+        m.start(*m.founders)
+        m.wait_ready(*m.founders)
+        # The live leader's term must be above any that the copies reach.
+        for _ in range(3):
+            m.stop(leader := m.leader())
+            m.start(leader)
+            m.wait_ready(*m.founders)
+        leader, models = m.leader(), (replace(m.models[0], api_key="rehearsal"),)
+        copies = {name: f"copy-{name}" for name in set(m.founders) - {leader}}
+        for name, machine in copies.items():
+            m.start(machine, name=name, file=m.file(copies, "rehearsal", models=models), vouch=True)
+        m.wait_ready(*copies.values())
+        assert not within(2, lambda: not m.is_ready(*m.founders))
+        m.completed(leader, 40)
+        chats = [request for request in m.servers["only"].requests if request.body]
+        assert {request.headers.get("authorization") for request in chats} == {None}
+        m.completed(min(copies.values()), 1, "rehearsal")
+        assert any("authorization" in r.headers for r in m.servers["only"].requests if r.body)
 
 
 def test_callers_that_are_adding_a_node_are_not_taken_for_one(tmp_path):

@@ -32,11 +32,10 @@ class Members(msgspec.Struct, array_like=True, tag=33):
     """A node's view of the cluster. After a change of membership, a guest's file is out of date."""
 
     book: AddressBook
-    # The rest are about that node, for its own workers.
+    # The rest are about that node.
     is_leaving: bool
-    # Whether it hears a leader. A leader calls only the members' own addresses, so no backup that
-    # is restored elsewhere hears the live one.
-    has_leader: bool = False
+    # The term of the leader that it follows or is, or 0.
+    term: int = 0
 
 
 def read_guest(greeting: bytes) -> Guest | None:

@@ -54,8 +54,10 @@ class Uplink:
         # What each node in reach last said, this process's own included, and the newest ever heard.
         self._told: dict[str, Members] = {}
         self._newest = AddressBook()
-        # Each node's latest invitation or its end, until this process's own node has had a leader.
-        self._held: dict[str, list[Order]] | None = None if guest.profile.is_runner else {}
+        # The nodes that have followed the same leader as this process's own, on their present link.
+        self._trusted: set[str] = set()
+        # Each other node's latest invitation or its end.
+        self._held: dict[str, list[Order]] = {}
         # The nodes that it may ask. It dials the rest of its file too, which may be newer.
         self._members: set[str] = set()
         # A node's place here is its number in the mesh.
@@ -117,11 +119,8 @@ class Uplink:
             self._newest = members.book
         if self._guest.profile.is_runner:
             self._keep_to_members()
-        elif self._held is not None and self.own is not None and self.own.has_leader:
-            # A backup that is restored elsewhere calls the live nodes, and must not run their jobs.
-            held, self._held = self._held, None
-            for name, orders in held.items():
-                self._take_orders(name, orders)
+        elif self.own is not None and self.own.term:
+            self._trust_followers_of(self.own.term)
 
     def identify(self, link: Link) -> int:
         hello = read_greeting(link.greeting)
@@ -158,13 +157,22 @@ class Uplink:
         self._calls.disconnected(link)
         if (name := self._names[link.peer]) != self._machine:
             self._told.pop(name, None)
-        if self._held is not None:
-            self._held.pop(name, None)
+        self._trusted.discard(name)
+        self._held.pop(name, None)
         if self._executor is not None:
             self._executor.disconnected(name)
 
+    def _trust_followers_of(self, term: int) -> None:
+        """A copy of a disk that is started elsewhere calls the live nodes, and must not serve them.
+
+        A leader calls only the members' own addresses, so no copy ever follows the live one.
+        """
+        self._trusted |= {name for name, told in self._told.items() if told.term == term}
+        for name in self._trusted & self._held.keys():
+            self._take_orders(name, self._held.pop(name))
+
     def _take_orders(self, node: str, orders: list[Order]) -> None:
-        if self._held is not None:
+        if not (node in self._trusted or self._guest.profile.is_runner):
             self._held[node] = orders
         elif self._executor is not None:
             self._executor.receive(node, orders)
@@ -184,7 +192,9 @@ class Uplink:
         if self._guest.profile.is_runner and not is_own:
             usable = self._told.keys() & self._members
             return {n: link for n, link in links if names[n] in usable}
-        return {n: link for n, link in links if (names[n] == self._machine) == is_own}
+        found = {n: link for n, link in links if (names[n] == self._machine) == is_own}
+        # A node whose disk has yet to open follows nobody, but needs the settings.
+        return {n: link for n, link in found.items() if names[n] in self._trusted} or found
 
     def _addresses(self) -> dict[int, Addresses]:
         addresses, nodes = {}, self._nodes()
