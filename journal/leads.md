@@ -19,10 +19,6 @@ Each has been followed.
 
 ## Leaders and links
 
-- One of 600 schedules waits for an operator, and loses nothing: `python -m simulation replay 3 274 --workload graphs`. A node of three has lost its archive and then its log, and a second has
-  crashed. The first keeps a gap for an entry that the others hold but do not know to be committed, so no peer can offer its row and no leader can be elected. By reading, `CatchUp.lacks_copies`
-  could pass over gaps beyond the commit index, and 0.5.0 had the same rule. It needs the Spin model first.
-
 - A leader that was replaced for its narrow link stands for election on stale heartbeats, and costs its successor up to 1 s.
 - Five nodes with two partitions on full links accepted about 10% fewer jobs than before the bandwidth probe, and the lead moved in one run of four.
 

@@ -89,6 +89,8 @@ def growth(name, switches, breaks=None, *, large=False):
 MUST_HOLD = [
     Case("3 nodes", "N=3 TERMS=2 CRASHES=1"),
     Case("5 nodes", f"N=5 TERMS=1 CRASHES=1 {LEAN}"),
+    Case("an archive ahead of its log", f"N=3 ARCHIVES=1 {LEAN}"),
+    Case("an archive and a planned stop", f"{STOP} ARCHIVES=1 CRASHES=1"),
     large("2 nodes", "N=2 TERMS=2 ENTRIES=2 CRASHES=2"),
     large("3 nodes, 2 crashes", f"N=3 TERMS=2 CRASHES=2 {LEAN}"),
     large("3 nodes, 3 terms", f"N=3 TERMS=3 CRASHES=1 {LEAN}"),
@@ -143,6 +145,7 @@ MUST_HOLD = [
 # Each removes one safeguard, but for those that show a stated limit.
 MUST_FAIL = [
     Case("no recovery", f"NO_RECOVERY N=3 {HARM} {LEAN}", LOST),
+    Case("later pages show commits", f"LATER_PAGES_COUNT N=3 ARCHIVES=1 {LEAN}", LOST),
     Case("one report fewer", f"FEWER_REPORTS N=3 {HARM} {LEAN}", LOST),
     large("empty disks report", f"TRUST_EMPTY_DISKS {UNWARY} N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
     Case("recovery forgets the term", f"FORGET_TERM N=3 {LEAN}", TWO_LEADERS),

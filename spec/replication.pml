@@ -52,6 +52,10 @@
 #define STOPS 0     /* 1 lets one of the crashes be a planned stop */
 #endif
 
+#ifndef ARCHIVES
+#define ARCHIVES 0  /* 1 checks that a node may commit as far as its archive reached at its start */
+#endif
+
 /* The voters before and after the change of membership, as sets of bits. */
 #define EVERYONE ((1 << N) - 1)
 #ifndef FROM
@@ -125,6 +129,7 @@ typedef Node {
     byte attested;              /* the witnesses that named this incarnation */
     byte relayed;               /* the reporters that had heard of no start since the planned stop */
     byte shaky;                 /* as an empty disk: the reporters that were recovering */
+    byte archived;              /* the most that its archive can show to be committed */
     byte stage_at_start         /* only for the switch OWN_MEMBERSHIP */
 }
 Node node[N];
@@ -348,6 +353,7 @@ inline restart(n) {
     node[n].term = node[n].disk_term;
     node[n].position = node[n].disk_position;
     node[n].successor = 0;
+    node[n].archived = ARCHIVES * committed;
 #ifdef OWN_MEMBERSHIP
     node[n].stage_at_start = stage(n);
 #endif
@@ -513,6 +519,11 @@ inline finish_recovery(n) {
     }
     if
     :: may_finish(n, set) && outranks_earlier_memberships(n) ->
+#ifdef LATER_PAGES_COUNT
+        node[n].archived = committed;
+#endif
+        assert_log_holds(node[n].position, node[n].archived);
+        node[n].archived = 0;
         forget_replies(n);
         node[n].as_stopped = false;
         node[n].stage_at_start = 0;

@@ -30,6 +30,13 @@ def upgrade_beside_n3(m):
     assert within(20, lambda: "another history" in why_unready(m, "n3"))
 
 
+def abandon_missing_jobs(m):
+    m.stop("n2")
+    words = ["node", "--config", m.root / "keelhaul.toml", "--name", "n2"]
+    words += ["--data", m.folder("n2"), "--abandon-missing-jobs"]
+    m.spawn("n2", words, command=release("0.5.0"))
+
+
 def rejoin_n3(m):
     m.kill("n3")
     shutil.rmtree(m.folder("n3"))
@@ -84,10 +91,7 @@ def test_jobs_that_were_abandoned_stay_gone_and_a_backup_from_before_that_is_no_
         for node in "n1", "n2":
             shutil.rmtree(archive_of(m, node))
         start_old(m, "n1", "n2", vouch=True)
-        m.stop("n2")
-        words = ["node", "--config", m.root / "keelhaul.toml", "--name", "n2"]
-        words += ["--data", m.folder("n2"), "--abandon-missing-jobs"]
-        m.spawn("n2", words, command=release("0.5.0"))
+        abandon_missing_jobs(m)
         assert statuses(m, "n1", abandoned) == statuses(m, "n2", abandoned) == {404}
         jobs = m.completed("n1", 3, "later")
 
@@ -98,3 +102,37 @@ def test_jobs_that_were_abandoned_stay_gone_and_a_backup_from_before_that_is_no_
         restore(m, "n3")
         recover(m, "n3", "n1")
         assert statuses(m, "n3", jobs | abandoned) == {200}
+
+
+def test_a_machine_with_abandoned_jobs_stays_out_though_it_took_part_in_the_last_vouch(tmp_path):
+    with Machines(tmp_path) as m:
+        m.file(four := [*THREE, "n4"])
+        start_old(m, *four)
+        back_up(m, *four, command=release("0.5.0"))
+        m.kill(*four)
+        for node in four:
+            restore(m, node, command=release("0.5.0"))
+        start_old(m, *four, vouch=True)
+        abandoned = m.completed("n1", 2)
+        for node in four:
+            place_of(m, node, abandoned["job-1"]["id"])
+        compact_logs(m, four)
+        m.kill(*four)
+        for node in THREE:
+            shutil.rmtree(archive_of(m, node))
+        # Three of four need no vouch.
+        start_old(m, *THREE)
+        abandon_missing_jobs(m)
+        assert [statuses(m, node, abandoned) for node in THREE] == [{404}] * 3
+
+        m.stop(*THREE)
+        m.start(*four)
+        m.wait_ready(*THREE)
+        assert within(20, lambda: "another history" in why_unready(m, "n4")), statuses(
+            m, "n4", abandoned
+        )
+        m.kill("n4")
+        shutil.rmtree(m.folder("n4"))
+        m.start("n4")
+        m.wait_ready("n4")
+        assert statuses(m, "n4", abandoned) == {404}

@@ -49,6 +49,10 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
     assert workload != "graphs" or counters["steps committed out of order"] > count
 
 
+def test_a_gap_that_no_log_knows_to_be_committed_is_filled():
+    assert run_schedule(3, 274, "graphs").counters["commits"]
+
+
 @pytest.mark.parametrize("workload", ["records", "jobs"])
 def test_a_seed_replays_exactly_in_another_process(workload):
     def replay(hash_seed):

@@ -46,6 +46,24 @@ class Fork(msgspec.Struct, frozen=True, array_like=True):
     commit: int = 0
 
 
+class _Format3State(msgspec.Struct, array_like=True):
+    recovering: bool
+    vouched: bool
+    serial: msgspec.Raw
+    incarnations: msgspec.Raw
+    witnessed: msgspec.Raw
+    terms: msgspec.Raw
+    last_terms: msgspec.Raw
+    last_indexes: msgspec.Raw
+    # By shard: each range (after, through] that was given up, and the commit index at that time.
+    abandoned: dict[int, list[tuple[int, int, int]]] = {}
+
+
+class _Format3Batch(msgspec.Struct, array_like=True):
+    changes: msgspec.Raw
+    durable: _Format3State
+
+
 _decode = msgspec.msgpack.Decoder(_Batch).decode
 
 
@@ -63,6 +81,17 @@ def read_format_1(payload: bytes) -> Batch:
         old.last_indexes,
     )
     return Batch(batch.changes, durable, batch.commits, batch.clock_offsets_s, batch.clock_id)
+
+
+def count_abandoned(payload: bytes) -> int:
+    """How many of the log's indexes `--abandon-missing-jobs` had given up by this record."""
+    count = 0
+    for ranges in msgspec.msgpack.decode(payload, type=_Format3Batch).durable.abandoned.values():
+        counted = 0
+        for after, through, _ in sorted(ranges):
+            count += max(0, through - max(after, counted))
+            counted = max(counted, through)
+    return count
 
 
 def lineage_of(checkpoint: Transfer) -> Lineage:

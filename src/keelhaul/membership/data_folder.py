@@ -3,16 +3,19 @@
 import logging
 import os
 import re
+from collections import deque
 from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from keelhaul.config.schema import Config
+from keelhaul.consensus.old_formats import count_abandoned
 from keelhaul.consensus.replay import founding_batch
 from keelhaul.membership.identity import (
     DISK_FORMAT,
     CannotStart,
+    ClusterLayout,
     Identity,
     check_settings,
     read_identity,
@@ -22,7 +25,7 @@ from keelhaul.membership.mark import MARK_NAME, has_mark, put_mark
 from keelhaul.storage import files
 from keelhaul.storage.backup import CONTENTS_FILE
 from keelhaul.storage.errors import Damaged
-from keelhaul.storage.log import WriteAheadLog
+from keelhaul.storage.log import WriteAheadLog, read_intact
 
 _log = logging.getLogger(__name__)
 _WORKER = re.compile(r"worker-([0-9]+)(\.damaged-[0-9]+)?")
@@ -188,6 +191,7 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
         files.sync(data)
     opened = replace(saved, format=DISK_FORMAT, addresses=saved.addresses | _listed(config))
     if saved.format != DISK_FORMAT:
+        opened = replace(opened, layout=_with_abandonments(data, saved.layout))
         # This makes an earlier release refuse the folder before it reads any more.
         opened.save(data)
     elif opened != saved:
@@ -195,6 +199,18 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
         with suppress(OSError):
             opened.save(data)
     return opened
+
+
+def _with_abandonments(data: Path, layout: ClusterLayout) -> ClusterLayout:
+    """Moves the epoch on by the jobs that were given up, to keep out a machine that has them.
+
+    Only a cluster that had been vouched for could lack jobs, and only its logs say which.
+    """
+    count = 0
+    for partition in range(layout.partitions) if layout.epoch else ():
+        last = deque(read_intact(worker_folder(data, partition) / "log"), maxlen=1)
+        count += sum(map(count_abandoned, last))
+    return replace(layout, epoch=layout.epoch + count)
 
 
 def wait_as(data: Path, name: str, config: Config, saved: Identity | None) -> Identity:
