@@ -111,7 +111,7 @@ def test_imports_run_one_way():
             ["statistics", "pool", "prediction", "quality_signals", "state", "attempts", "router"],
         ),
         ("runtime", ["partition", "worker", "process"]),
-        ("gateway", ["leader_requests", "leader_calls", "front", "host", "service"]),
+        ("gateway", ["caller", "front", "job_path"]),
     ],
 )
 def test_imports_run_one_way_inside_the_large_packages(package, layers):

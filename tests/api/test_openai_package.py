@@ -76,10 +76,12 @@ async def test_a_failed_job_raises_and_is_not_run_again(api, client, stream):
     assert (caught.value.code, len(api.service.jobs)) == ("timed_out", 1)
 
 
-async def test_busy_and_unknown_outcomes_end_in_one_job(api, client):
+async def test_a_busy_chat_is_repeated_and_one_of_unknown_outcome_is_not(api, client):
     api.service.automatic = True
     api.service.refusals = [busy("Full.", 0), outcome_unknown()]
-    assert [(await client.chat.completions.create(**ASK)).id] == list(api.service.jobs)
+    with pytest.raises(openai.InternalServerError) as caught:
+        await client.chat.completions.create(**ASK)
+    assert (caught.value.code, len(api.service.jobs)) == ("outcome_unknown", 1)
 
 
 async def test_a_node_that_loses_sight_of_the_job_names_it(api, client, monkeypatch):

@@ -15,12 +15,6 @@ from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.trials import Trial, draw_trial
 
 
-@pytest.fixture(autouse=True)
-def without_real_deadlines(monkeypatch):
-    """The tests keep their own clock, so a slow machine must not run out a request's time."""
-    monkeypatch.setattr(intake, "RELAY_S", 3600)
-
-
 class Leader:
     """Each turn reads all that has arrived, and then confirms the reads that were waiting."""
 

@@ -19,4 +19,4 @@ async def test_a_runner_looks_for_the_nodes_of_its_file_but_asks_no_removed_one(
     assert len(uplink._addresses()) == 3
     for name in "ab":
         uplink.hear(name, shrunk)
-    assert list(uplink._links(is_own=False)) == [2]
+    assert list(uplink._links(is_own=False)) == ["c"]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from functools import partial
 
 import msgspec
 
@@ -18,6 +19,7 @@ from keelhaul.peers.requests import Read
 from simulation.checks import require
 from simulation.clients import JobWorkload
 from simulation.promises import Promises
+from simulation.worker import ask_leader
 
 _FIRST = StepRequest("Begin.", name="first")
 # The test is on a server's output, which is "output N".
@@ -117,7 +119,7 @@ class AgentWorkload(JobWorkload):
 
     async def _watch(self, front, wait_s):
         job = self._promises.jobs[self._acknowledged[-1]]
-        watcher = DraftFeed(front.ask_leader, Turns(LoadSignal())).watch(read_of(job))
+        watcher = DraftFeed(partial(ask_leader, front), Turns(LoadSignal())).watch(read_of(job))
         with contextlib.closing(watcher), contextlib.suppress(TimeoutError):
             async with asyncio.timeout(2):
                 draft = await watcher.next()

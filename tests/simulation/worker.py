@@ -12,8 +12,10 @@ import msgspec
 
 from keelhaul.admission.controller import Controller
 from keelhaul.config.schema import Model
+from keelhaul.eventloop.request_context import in_time
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
+from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.condition import Condition
 from keelhaul.gateway.job_path import JobPath
 from keelhaul.leader import sizing
@@ -43,6 +45,11 @@ def _raise(error):
     raise error
 
 
+async def ask_leader(front, request):
+    async with in_time() as context:
+        return await front._caller.call(request, object, context)
+
+
 class Worker:
     def __init__(self, process, promises, retention_s):
         self.process, self.loop = process, EventLoop(process)
@@ -68,17 +75,21 @@ class Worker:
         self.leader.executors.connected(LOCAL)
         with self.loop.running():
             self.calls = Calls(self._serve)
+            caller = Caller(self.calls, dict, self._link_to, "")
             self.path = JobPath(
                 replica,
                 self.leader,
                 _Archiver(process),
                 SimpleNamespace(outgoing=self._outgoing),
                 self.calls,
+                caller,
                 Condition(replica, {}),
                 _Controller(self.leader.account, self._random),
                 disk_trouble=self._disk_trouble,
                 pump=process.settle,
+                tell_lead=caller.follow,
             )
+            caller.own = replica.membership.members[process.me].name, self.path.serve
             self.front = self.path.front
 
     def handle(self, event):
@@ -133,6 +144,9 @@ class Worker:
             with self.loop.running():
                 self.calls.received(end, message)
         self.process.settle()
+
+    def _link_to(self, name):
+        return self._outgoing.get(self.process.replica.membership.id_of(name))
 
     def _start_some(self):
         self._will_start = False
@@ -224,7 +238,7 @@ class _End:
     def __init__(self, worker, *, dialled):
         self.worker, self.dialled = worker, dialled
         self.other = None
-        self.closed = False
+        self.closed, self.silent_s = False, 0.0
 
     def write(self, message):
         if self.closed:

@@ -15,14 +15,13 @@ from keelhaul.api.jobs import check_image_models, check_models
 from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.protocols import ClientProtocol, Fields
 from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
-from keelhaul.api.submitting import all_rounds, find, submit_keyed
+from keelhaul.api.submitting import find, submit_job
 from keelhaul.api.workflows import chat_workflow, no_such_model, placeholder
-from keelhaul.jobs.problem import TURNED_AWAY, Problem, in_doubt, outcome_unknown
+from keelhaul.jobs.problem import TURNED_AWAY, Problem
 from keelhaul.jobs.repeated_requests import digest_body
 from keelhaul.jobs.request import DEFAULT_TENANT, MAX_LABEL_CHARS, JobRequest
 from keelhaul.jobs.view import Rendered
 
-_SUBMIT_TRIES = 3
 _AGAIN_S = 1.0
 # How long a proxy has to repeat a request. It may first try a dead node for a second.
 _REPEAT_S = 2.0
@@ -53,22 +52,23 @@ async def submit_chat(
         if key is None:
             return Submitted(chat, request, await _submit_keyless(call, request))
         try:
-            return Submitted(chat, request, await _submit(call, request, key, is_drawn=False))
+            return Submitted(
+                chat, request, (await submit_job(call, request, key, call.follows()))[0]
+            )
         except Problem as problem:
             if problem.code != "key_reused":
                 raise
             refusal = problem.with_traceback(None)
     call.need_room_to_wait()
-    async with all_rounds(call.taken_s):
-        for chat, request in _earlier_jobs(call, [fields, *protocol.as_earlier_chats(given)]):
-            try:
-                if (job := await find(call, replace(request, body_digest=digest), key)) is None:
-                    break
-                return Submitted(chat, request, job)
-            except Problem as problem:
-                if problem.code != "key_reused":
-                    raise
-                refusal = problem.with_traceback(None)
+    for chat, request in _earlier_jobs(call, [fields, *protocol.as_earlier_chats(given)]):
+        try:
+            if (job := await find(call, replace(request, body_digest=digest), key)) is None:
+                break
+            return Submitted(chat, request, job)
+        except Problem as problem:
+            if problem.code != "key_reused":
+                raise
+            refusal = problem.with_traceback(None)
     raise refusal
 
 
@@ -162,7 +162,7 @@ def _earlier_jobs(call: Call, forms: list[Fields]) -> Iterator[tuple[ChatRequest
 async def _submit_keyless(call: Call, request: JobRequest) -> Rendered:
     key = call.proxy_key() or f"chat-{secrets.token_hex(16)}"
     try:
-        return await _submit(call, request, key, is_drawn=True)
+        return (await submit_job(call, request, key))[0]
     except Problem as problem:
         if problem.code != "outcome_unknown" or not call.connection.has_hung_up():
             raise
@@ -176,17 +176,3 @@ async def _submit_keyless(call: Call, request: JobRequest) -> Rendered:
         await asyncio.sleep(_AGAIN_S)
     call.connection.abort()
     raise ConnectionResetError
-
-
-async def _submit(call: Call, request: JobRequest, key: str, *, is_drawn: bool) -> Rendered:
-    """Settle an unknown outcome here, since OpenAI's clients have no key to repeat a call with."""
-    async with all_rounds(call.taken_s):
-        for earlier_tries in range(_SUBMIT_TRIES):
-            try:
-                if is_drawn:
-                    return (await call.service.submit(request, key))[0]
-                return (await submit_keyed(call, request, key))[0]
-            except Problem as problem:
-                if problem.code != "outcome_unknown":
-                    raise in_doubt(problem) if earlier_tries else problem from None
-    raise outcome_unknown()

@@ -5,10 +5,11 @@ knows that the request is new.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable
 from contextlib import asynccontextmanager
 
 from keelhaul.api.call import Call
+from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.jobs.problem import Problem, outcome_unknown
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.view import Rendered
@@ -29,15 +30,17 @@ async def all_rounds(taken_s: float = 0.0) -> AsyncIterator[None]:
         raise outcome_unknown() from None
 
 
-async def submit_keyed(call: Call, request: JobRequest, key: str) -> tuple[Rendered, bool]:
-    """The job of the caller's own key, and whether this call created it."""
-    return await call.service.submit(request, key, call.follows())
+def submit_job(
+    call: Call, request: JobRequest, key: str | None, follows: int = 0
+) -> Awaitable[tuple[Rendered, bool]]:
+    """The job, and whether this call created it."""
+    return call.service.submit(request, key, follows, RequestContext(_ROUNDS_S - call.taken_s))
 
 
 async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:
     """The key's job, which must have this request. It creates none."""
     try:
-        return (await call.service.submit(request, key, _FIND_ONLY))[0]
+        return (await submit_job(call, request, key, _FIND_ONLY))[0]
     except Problem as problem:
         # Both say that no job has the key.
         if problem.code in ("key_ended", "busy"):

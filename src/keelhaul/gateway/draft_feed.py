@@ -145,7 +145,7 @@ class DraftFeed:
                         await self._is_urgent.wait()
                 continue
             try:
-                await self._ask(ForLeader(Subscribe(feed_id, [each.wanted() for each in due])))
+                await self._ask(Subscribe(feed_id, [each.wanted() for each in due]))
             except Problem:
                 await asyncio.sleep(_RETRY_S)
                 self._renew_all()
@@ -156,7 +156,7 @@ class DraftFeed:
         answers = 0
         while True:
             try:
-                pieces = await self._ask(ForLeader(NextDrafts(feed_id, answers)))
+                pieces = await self._ask(NextDrafts(feed_id, answers))
             except Problem:
                 await asyncio.sleep(_RETRY_S)
                 continue

@@ -5,7 +5,7 @@ from typing import Protocol, TypeVar
 
 from keelhaul.admission.load import LoadSignal
 from keelhaul.eventloop.pacing import Pacer
-from keelhaul.gateway.front import Front
+from keelhaul.gateway.caller import Caller
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.peers.requests import Request
 
@@ -17,8 +17,8 @@ class Host(Protocol):
     load: LoadSignal
     pacer: Pacer
 
-    def front(self, number: int) -> Front | None:
-        """That partition's, if this process has it open."""
+    def caller(self, number: int) -> Caller:
+        """The way to that partition."""
 
     def ask(
         self, number: int, request: Request, result: type[_T], wait_s: float = 0.0

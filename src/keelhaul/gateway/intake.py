@@ -16,7 +16,6 @@ from keelhaul.admission.controller import FEWEST_OFFERS_WANTED
 from keelhaul.admission.door import Door
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.admission.refusal import Refusal
-from keelhaul.gateway.leader_calls import RELAY_S, in_time
 from keelhaul.jobs.problem import Problem, busy
 
 _T = TypeVar("_T")
@@ -57,15 +56,8 @@ class Intake:
             return await self._send(partition, tenant, likeness, send)
         if refusal is not None and not keyed:
             raise _busy(refusal)
-        # One limit covers both the wait and the submission.
-        async with in_time(RELAY_S) as doubt:
-            await self._wait(partition, tenant, likeness, refusal, is_taken)
-            doubt.raised = True
-            try:
-                return await self._send(partition, tenant, likeness, send)
-            except Problem:
-                doubt.raised = False  # Its own code already says what is sure.
-                raise
+        await self._wait(partition, tenant, likeness, refusal, is_taken)
+        return await self._send(partition, tenant, likeness, send)
 
     def _refusal(self, tenant: str, likeness: Hashable) -> Refusal | None:
         """A leader's refusal speaks for jobs like the one that it saw, and the window's for all."""

@@ -15,13 +15,15 @@ from keelhaul.admission.controller import Controller
 from keelhaul.consensus.outbox import Event
 from keelhaul.consensus.replica import Replica
 from keelhaul.disk.archiver import Archiver
+from keelhaul.eventloop.request_context import in_time
+from keelhaul.gateway.caller import Caller, Lead
 from keelhaul.gateway.condition import Condition
 from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.front import Front
-from keelhaul.gateway.leader_calls import LeaderCalls
 from keelhaul.gateway.leader_requests import LeaderRequests
 from keelhaul.gateway.listing import list_jobs, room_for_lists
 from keelhaul.gateway.local_jobs import LocalJobs
+from keelhaul.gateway.naming import shard_of
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.results import Results
 from keelhaul.jobs.problem import TURNED_AWAY, Lag, Problem
@@ -44,12 +46,15 @@ class JobPath:
         archiver: Archiver,
         mesh: Mesh,
         calls: Calls,
+        caller: Caller,
         condition: Condition,
         admission: Controller,
         *,
         disk_trouble: Callable[[], str],
         pump: Callable[[], None],
+        tell_lead: Callable[[Lead], None],
     ) -> None:
+        """`tell_lead` must reach `caller`, and those of the partition's guests."""
         # Has another node serve a request. It is given the result's type and the request's wait.
         self.pass_on: Callable[[requests.Request, type, float], Awaitable[Any]] | None = None
         self._replica = replica
@@ -61,10 +66,11 @@ class JobPath:
         self._leading = LeaderRequests(
             replica, leader, jobs, read_barrier, admission, disk_trouble, pump
         )
-        self._leaders = LeaderCalls(replica, self._leading, mesh, calls, condition.unusable)
+        self._caller, self._tell_lead = caller, tell_lead
+        self._lead: Lead | None = None
         self._results = Results(replica, jobs, self._archived, read_barrier)
         self._lists = room_for_lists()
-        self.front = Front(replica, jobs, self._leaders, condition, read_barrier)
+        self.front = Front(replica, jobs, caller, condition, read_barrier)
 
     async def serve(self, request: requests.JobsRequest) -> Any:
         began_at = asyncio.get_running_loop().time()
@@ -85,11 +91,9 @@ class JobPath:
         match request:
             case requests.Read():
                 return await self.front.read(request)
-            case requests.Submit():
+            case requests.ReadRepeat():
                 job = msgspec.json.decode(request.json, type=JobRequest)
-                return await self.front.submit(
-                    request.key_hash, job, keyed=request.keyed, follows=request.follows
-                )
+                return await self.front.read_repeat(request.job, job)
             case requests.IsTaken():
                 return await self.front.is_taken(request.key_hash)
             case requests.Stop() if request.delay_s:
@@ -99,8 +103,12 @@ class JobPath:
             case requests.Extend():
                 append = msgspec.json.decode(request.json, type=AllowedAppend)
                 return await self.front.append(request.job, append)
-            case requests.ForLeader():
-                return await self.front.ask_leader(request)
+            case requests.Forward():
+                # Its sender keeps the time limit and the doubt.
+                return await self._caller.call(request.request, object, in_time(), once=True)
+            case requests.Accept() if (shards := len(self._replica.shards)) > 1:
+                shard = shard_of(request.record.key_hash, shards)
+                return await self._leading.serve(replace(request, shard=shard))
             case requests.Delete():
                 return await self.front.delete(request.job)
             case requests.Feedback():
@@ -143,15 +151,28 @@ class JobPath:
     def review(self) -> None:
         """Wake the requests that what the replica has just heard may have settled."""
         self._leading.review()
-        self._leaders.notice_new_leaders()
+        lead = self._lead
+        if lead is None or lead.trouble or lead.term != self._replica.following[0]:
+            self._review_lead()
         self.read_barrier.review()
 
     def tick(self) -> None:
         self._leading.clock.read()
         if self._condition.tick():
             self._jobs.wake_jobs()
+        self._review_lead()
+
+    def _review_lead(self) -> None:
+        replica, trouble = self._replica, self._condition.unusable()
+        node = replica.leader_of(0) if replica.up else None
+        leader = None if node is None else replica.membership.members.get(node)
+        lead = Lead(replica.following[0], leader.name, trouble) if leader else Lead(0, "", trouble)
+        if lead != self._lead:
+            self._lead = lead
+            self._tell_lead(lead)
 
     def end_waits(self) -> None:
+        self._review_lead()
         self.front.closing = True
         self._jobs.wake_jobs()
         for task in self._late_cancels:

@@ -10,9 +10,9 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from keelhaul.consensus.status import ReplicaStatus
+from keelhaul.eventloop.request_context import PATIENCE_S, in_time
 from keelhaul.eventloop.room import Room
 from keelhaul.gateway.ended_jobs import EndedJobs
-from keelhaul.gateway.leader_calls import PATIENCE_S, in_time
 from keelhaul.gateway.naming import key_hash_of_id
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.ledger import History, Ledger, acceptance

@@ -6,9 +6,9 @@ import msgspec
 
 from keelhaul.consensus.shard import Shard
 from keelhaul.consensus.status import ReplicaStatus
+from keelhaul.eventloop.request_context import in_time
 from keelhaul.eventloop.room import Room
 from keelhaul.gateway.ended_jobs import EndedJobs
-from keelhaul.gateway.leader_calls import in_time
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.gateway.read_barrier import ReadBarrier

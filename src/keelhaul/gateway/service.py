@@ -25,7 +25,8 @@ from keelhaul.api.service import (
 from keelhaul.config.permitted import may_see_images, models_named_by
 from keelhaul.config.schema import Config
 from keelhaul.eventloop.pacing import Pacer
-from keelhaul.gateway.condition import BACKFILLING
+from keelhaul.eventloop.request_context import RequestContext
+from keelhaul.gateway import submission
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.gateway.draft_feed import DraftFeed, Watcher
 from keelhaul.gateway.host import Host
@@ -51,8 +52,6 @@ _Worker = TypeVar("_Worker", bound=Host)
 _FEED_S = 1.0
 _FEED_MOST_S = 7.5
 _SLOW_FEED = "The feed could not be read in time."
-# Tries of a keyless job. What the leader lacks may change between two, as may the leader.
-_MOST_TRIES = 5
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
@@ -77,18 +76,18 @@ class NodeService(Generic[_Worker]):
         return self._pacer_at_start if self.worker is None else self.worker.pacer
 
     async def submit(
-        self, request: JobRequest, key: str | None, follows: int = 0
+        self, request: JobRequest, key: str | None, follows: int, context: RequestContext
     ) -> tuple[Rendered, bool]:
         if request.session is None:
-            return await self._submit(request, key, follows)
+            return await self._submit(request, key, follows, context)
         layout = self._started().layout
         name = hash_key(layout.key_id, request.tenant or DEFAULT_TENANT, request.session.id)
         ask_home = partial(self._ask, partition_of(name, layout.partitions), result=object)
-        submit = partial(self._submit, key=key, follows=follows)
+        submit = partial(self._submit, key=key, follows=follows, context=context)
         return await submit_call(request, submit, ask_home, self.read)
 
     async def _submit(
-        self, request: JobRequest, key: str | None, follows: int
+        self, request: JobRequest, key: str | None, follows: int, context: RequestContext
     ) -> tuple[Rendered, bool]:
         worker = self._started()
         tenant = request.tenant or DEFAULT_TENANT
@@ -98,36 +97,17 @@ class NodeService(Generic[_Worker]):
             request = msgspec.structs.replace(request, model_lists=((0, models),))
         key_hash = random_key_hash() if key is None else hash_key(worker.layout.key_id, tenant, key)
         partition = partition_of(key_hash, worker.layout.partitions)
-        keyed = key is not None
-
-        def send_once(follows: int) -> Awaitable[tuple[Rendered, bool]]:
-            if (front := worker.front(partition)) is not None:
-                return front.submit(key_hash, request, keyed=keyed, follows=follows)
-            submit = requests.Submit(key_hash, keyed, msgspec.json.encode(request), follows)
-            return self._ask(partition, submit, tuple[Rendered, bool])
-
-        async def send() -> tuple[Rendered, bool]:
-            named = follows
-            for _ in range(_MOST_TRIES):
-                try:
-                    return await send_once(named)
-                except Problem as problem:
-                    if keyed or problem.code != "key_ended":
-                        raise
-                    # The leader lacks rows. No try is in doubt, so this job cannot be among them.
-                    named = int(problem.members["follows"])
-            raise unavailable(BACKFILLING)
-
-        def is_taken() -> Awaitable[bool]:
-            return self._ask(partition, requests.IsTaken(key_hash), bool)
-
+        keyed, caller = key is not None, worker.caller(partition)
+        send = partial(
+            submission.submit, caller, context, key_hash, request, keyed=keyed, follows=follows
+        )
+        is_taken = partial(caller.call, requests.IsTaken(key_hash), bool, context)
         # The two priorities are refused for different reasons, so the intake keeps them apart.
         sender = f"{tenant}\0background" if request.is_background else tenant
-        job, created = await self._intake.submit(
-            partition, sender, send, is_taken, keyed=keyed, likeness=likeness(request)
-        )
-        # A relay's second try may find the job that its first created.
-        return job, created or not keyed
+        async with context:
+            return await self._intake.submit(
+                partition, sender, send, is_taken, keyed=keyed, likeness=likeness(request)
+            )
 
     async def read(
         self,

@@ -15,7 +15,7 @@ from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sessions import MAX_EARLIER_STEPS
 from keelhaul.jobs.view import CompletedStep, Job, Rendered, parts_of
 from keelhaul.leader.sessions import CallReport, Ended, Standing, Unread, earlier_step
-from keelhaul.peers.requests import ForLeader, JoinSession, ReportCall
+from keelhaul.peers.requests import JoinSession, ReportCall
 
 # The submission itself must still have the time for a fail-over.
 _JOIN_S, _READ_S, _REPORT_S = 1.5, 0.5, 0.5
@@ -25,7 +25,7 @@ _GONE = Ended(0.0, ())
 async def submit_call(
     request: JobRequest,
     submit: Callable[[JobRequest], Awaitable[tuple[Rendered, bool]]],
-    ask_home: Callable[[ForLeader], Awaitable[Any]],
+    ask_home: Callable[[JoinSession | ReportCall], Awaitable[Any]],
     read: Callable[[str, str], Awaitable[Rendered]],
 ) -> tuple[Rendered, bool]:
     assert request.session is not None
@@ -34,7 +34,7 @@ async def submit_call(
     ended: dict[str, Ended] = {}
 
     async def join(idle_s: float | None) -> Standing:
-        asked = ask_home(ForLeader(JoinSession(tenant, name, deadline_s, idle_s)))
+        asked = ask_home(JoinSession(tenant, name, deadline_s, idle_s))
         return msgspec.convert(await asked, Standing)
 
     async def hear_of(calls: tuple[Unread, ...]) -> None:
@@ -54,7 +54,7 @@ async def submit_call(
             news = CallReport.of(standing.serial, request, ended, job_id)
             with suppress(Problem, TimeoutError):
                 async with asyncio.timeout(_REPORT_S):
-                    await ask_home(ForLeader(ReportCall(tenant, name, news)))
+                    await ask_home(ReportCall(tenant, name, news))
 
     try:
         async with asyncio.timeout(_JOIN_S):

@@ -82,10 +82,6 @@ class Coordinator:
         layout = self._own.identity.layout
         return layout.id.hex() if layout else ""
 
-    def link_to_leader(self) -> Link | None:
-        leader = self._replica.leader_of(0)
-        return None if leader is None else self._mesh.outgoing.get(leader)
-
     async def finalize(self) -> Upgrade:
         """Order the newest protocol that any machine speaks, and say whether that is committed."""
         await self._confirm(0)

@@ -6,14 +6,12 @@ import time
 from collections.abc import Awaitable, Callable
 
 import msgspec
-from msgspec.structs import replace
 
 from keelhaul.consensus.replica import Replica
+from keelhaul.gateway.caller import RETRY_S
 from keelhaul.gateway.condition import Condition
-from keelhaul.gateway.leader_calls import RETRY_S, in_time
-from keelhaul.jobs.problem import outcome_unknown, unavailable
+from keelhaul.jobs.problem import DEPOSED, not_leader
 from keelhaul.jobs.records import Document
-from keelhaul.peers.calls import Interrupted
 from keelhaul.peers.requests import Amend, DigestFile
 from keelhaul.runtime.partition_peers import PartitionPeers
 from keelhaul.settings.copy import News
@@ -50,23 +48,13 @@ class DocumentLog:
 
     async def amend(self, request: Amend) -> News:
         """The answer holds all that was committed before the request, and perhaps its document."""
-        replica = self._replica
-        async with in_time():
-            if replica.serves(0):
-                async with self._turn:
-                    await self._confirm(0)
-                    if request.document is not None:
-                        await self._commit(request.document, request.known)
-                return News.of(replica.shards[0].ledger.documents, request.known, 0.0)
-            leader = replica.leader_of(0)
-            link = None if leader is None else self._peers.mesh.outgoing.get(leader)
-            if link is None or request.is_passed_on:
-                raise unavailable("The cluster has no leader in reach.")
-            try:
-                answer = await self._peers.calls.call(link, replace(request, is_passed_on=True))
-            except Interrupted:
-                raise outcome_unknown() from None
-        return msgspec.msgpack.decode(answer, type=News)
+        if not self._replica.serves(0):
+            raise not_leader()
+        async with self._turn:
+            await self._confirm(0)
+            if request.document is not None:
+                await self._commit(request.document, request.known)
+        return News.of(self._replica.shards[0].ledger.documents, request.known, 0.0)
 
     async def compare_files(self, name: str, own: dict[str, bytes], salt: bytes) -> Odd | None:
         """Empty if a majority's files have these digests, and None if too few nodes answer."""
@@ -88,10 +76,10 @@ class DocumentLog:
         if known.get(name) != (before and before.nonce):
             return
         if not replica.serves(0):
-            raise unavailable("The cluster has no leader in reach.")
+            raise not_leader()
         replica.propose(asyncio.get_running_loop().time(), 0, document)
         self._pump()
         while shard.ledger.documents.get(name) == before:
             if shard.term != term:
-                raise outcome_unknown()
+                raise not_leader(DEPOSED)
             await asyncio.sleep(RETRY_S)

@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from keelhaul.gateway.caller import Lead
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Order, Orders, Profile
 from keelhaul.membership.address_book import AddressBook
@@ -58,7 +59,7 @@ class Guests:
     ) -> None:
         self.links: dict[Link, Guest] = {}
         # This process is no guest of its own partition, but is one of the other nodes'.
-        self.tell_own_process: Callable[[Members], None] = lambda members: None
+        self.tell_own_process: Callable[[Members | Lead], None] = lambda news: None
         self._layout = layout
         self._partition = partition
         self._leader = leader
@@ -66,7 +67,8 @@ class Guests:
         self._pump = pump
         self._numbers = itertools.count(-1, -1)
         self._by_number: dict[int, Link] = {}
-        self._members: Members | None = None
+        # The latest of each kind.
+        self._news: dict[type, Members | Lead] = {}
 
     def identify(self, guest: Guest) -> int:
         self._layout.require_same(guest.layout or self._layout)
@@ -77,8 +79,8 @@ class Guests:
     def connected(self, number: int, link: Link) -> None:
         self.links[link] = guest = msgspec.msgpack.decode(link.greeting, type=Guest)
         self._by_number[number] = link
-        if self._members is not None:
-            link.write(_encode(self._members))
+        for news in self._news.values():
+            link.write(_encode(news))
         if guest.has_executor:
             self._leader.executors.connected(number)
             self._pump()
@@ -107,12 +109,12 @@ class Guests:
         if (link := self._by_number.get(number)) is not None:
             link.write(_encode(Orders(orders)))
 
-    def tell_members(self, members: Members) -> None:
-        if members != self._members:
-            self._members = members
-            self.tell_own_process(members)
+    def tell(self, news: Members | Lead) -> None:
+        if news != self._news.get(type(news)):
+            self._news[type(news)] = news
+            self.tell_own_process(news)
             for link in self.links:
-                link.write(_encode(members))
+                link.write(_encode(news))
 
     def executors(self, machine: str | None) -> list[Link]:
         """Those of one machine, or of all."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -10,7 +11,7 @@ from typing import Any
 import msgspec
 
 from keelhaul.config.schema import Config
-from keelhaul.gateway.relay import Relay
+from keelhaul.gateway.caller import Caller, Lead
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Notice, Notices, Order, Orders
 from keelhaul.membership.address_book import AddressBook, at_partition
@@ -26,7 +27,7 @@ from keelhaul.telemetry.alerts import Alert
 _log = logging.getLogger(__name__)
 _HEALTH_S = 5.0
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members).decode
+_decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members | Lead).decode
 
 
 class Uplink:
@@ -62,10 +63,14 @@ class Uplink:
         self._members: set[str] = set()
         # A node's place here is its number in the mesh.
         self._names: list[str] = []
-        self.to_others = Relay(self._calls, partial(self._links, is_own=False), "No node answers.")
-        # A node answers its clients itself, so its workers ask only one another.
+        # What each other node in reach last said of the leader, and the last that its own named.
+        self._leads: dict[str, Lead] = {}
+        self._own_leader = ""
+        others, own = partial(self._links, is_own=False), partial(self._links, is_own=True)
+        self.to_others = Caller(self._calls, others, self._link_to, "No node answers.")
+        # A node answers its clients itself, so its workers ask only one another and its leader.
         absent = "One of this node's workers does not answer."
-        self.to_own_node = Relay(self._calls, partial(self._links, is_own=True), absent)
+        self.to_own_node = Caller(self._calls, own, self._link_to, absent)
 
     @property
     def own(self) -> Members | None:
@@ -109,7 +114,27 @@ class Uplink:
             raise unavailable("No node answers.")
         return view
 
-    def hear(self, node: str, members: Members) -> None:
+    def hear(self, node: str, news: Members | Lead) -> None:
+        if isinstance(news, Members):
+            self._hear_members(node, news)
+        elif node == self._machine:
+            self._own_leader = news.leader or self._own_leader
+            self.to_own_node.follow(news)
+        else:
+            self._leads[node] = news
+        self._follow_others()
+
+    def _follow_others(self) -> None:
+        """Goes by what most nodes say, since a paused node's word stays as it was."""
+        leads = [self._leads[name] for name in self._links(is_own=False) if name in self._leads]
+        votes = Counter(lead for lead in leads if lead.term and lead.trouble is None)
+
+        def rank(lead: Lead) -> tuple[int, bool, int]:
+            return votes[lead], lead.trouble is None, lead.term
+
+        self.to_others.follow(max(leads, key=rank, default=Lead()))
+
+    def _hear_members(self, node: str, members: Members) -> None:
         self._told[node] = members
         # Nodes may know one member by different addresses, and this process's own node knows best.
         wins_ties = node == self._machine or self.own is None
@@ -145,7 +170,7 @@ class Uplink:
     def received(self, link: Link, message: memoryview) -> None:
         assert link.peer is not None
         decoded = _decode(message)
-        if isinstance(decoded, Members):
+        if isinstance(decoded, Members | Lead):
             self.hear(self._names[link.peer], decoded)
         elif not isinstance(decoded, Orders):
             self._calls.received(link, decoded)
@@ -157,8 +182,12 @@ class Uplink:
         self._calls.disconnected(link)
         if (name := self._names[link.peer]) != self._machine:
             self._told.pop(name, None)
+            self._leads.pop(name, None)
+        else:
+            self.to_own_node.follow(Lead())
         self._trusted.discard(name)
         self._held.pop(name, None)
+        self._follow_others()
         if self._executor is not None:
             self._executor.disconnected(name)
 
@@ -187,14 +216,19 @@ class Uplink:
             if (link := self.mesh.outgoing.get(self._names.index(name))) is not None:
                 link.close()
 
-    def _links(self, *, is_own: bool) -> dict[int, Link]:
-        links, names = self.mesh.outgoing.items(), self._names
-        if self._guest.profile.is_runner and not is_own:
+    def _link_to(self, node: str) -> Link | None:
+        return self.mesh.outgoing.get(self._names.index(node)) if node in self._names else None
+
+    def _links(self, *, is_own: bool) -> dict[str, Link]:
+        if is_own:
+            return {self._machine: own} if (own := self._link_to(self._machine)) else {}
+        links = {self._names[number]: link for number, link in self.mesh.outgoing.items()}
+        links.pop(self._machine, None)
+        if self._guest.profile.is_runner:
             usable = self._told.keys() & self._members
-            return {n: link for n, link in links if names[n] in usable}
-        found = {n: link for n, link in links if (names[n] == self._machine) == is_own}
+            return {name: link for name, link in links.items() if name in usable}
         # A node whose disk has yet to open follows nobody, but needs the settings.
-        return {n: link for n, link in found.items() if names[n] in self._trusted} or found
+        return {name: link for name, link in links.items() if name in self._trusted} or links
 
     def _addresses(self) -> dict[int, Addresses]:
         addresses, nodes = {}, self._nodes()
@@ -216,6 +250,7 @@ class Uplink:
         config, newest, own, listed = self._config(), self._newest, self.own, self._listed()
         nodes: dict[str, tuple[str, ...]] = {}
         # A node needs the others only for its executors, and to pass requests on as it leaves.
+        # But it always needs the leader.
         is_leaving = own is not None and own.is_leaving
         needs_others = self._executor is not None or is_leaving or self.needs_others()
         if self._guest.profile.is_runner or needs_others:
@@ -223,6 +258,8 @@ class Uplink:
             if 2 * len(newest.peers.keys() & self._told.keys()) <= len(newest.peers):
                 nodes |= listed
             nodes |= newest.addresses(config)
+        elif address := newest.addresses(config).get(self._own_leader):
+            nodes[self._own_leader] = address
         nodes.pop(self._machine, None)
         if not self._guest.profile.is_runner and not self._is_kept_here:
             nodes[self._machine] = listed[self._machine]

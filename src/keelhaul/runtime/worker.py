@@ -24,18 +24,25 @@ from keelhaul.disk.monitor import Reopen
 from keelhaul.disk.opening import open_once_there_is_room
 from keelhaul.eventloop.event_batching import EventBatching
 from keelhaul.eventloop.pacing import Pacer
+from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.executor.shared_slots import SharedSlots
-from keelhaul.gateway.front import Front
-from keelhaul.gateway.leader_calls import RELAY_S, in_time
+from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.paced_calls import serve_own
-from keelhaul.gateway.relay import Relay
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
 from keelhaul.leader.slots import shares_slots
 from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
-from keelhaul.peers.requests import ForLeader, Health, LearnMembership, Read, Request, Stop
+from keelhaul.peers.requests import (
+    ForLeader,
+    Health,
+    LeaderRequest,
+    LearnMembership,
+    Read,
+    Request,
+    Stop,
+)
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
@@ -132,6 +139,7 @@ class Worker:
     async def keep(self, number: int, data: Path, own: OwnIdentity, *, vouched: bool) -> None:
         """Keep this node's copy of a partition until cancelled."""
         folder, executor = worker_folder(data, number), self.executors[number]
+        caller = self.uplinks[number].to_own_node
         while True:
             disk = await open_once_there_is_room(folder, own.identity, number, vouched=vouched)
             self.partitions[number] = partition = Partition(
@@ -143,6 +151,7 @@ class Worker:
                 self._counters,
                 settings=self._settings,
                 executor=executor,
+                caller=caller,
                 pacer=self.pacer,
                 report=partial(self.report, number),
                 on_busy=self._batching.stir,
@@ -153,20 +162,24 @@ class Worker:
             )
             partition.peers.first_partition = lambda: self.uplinks[0].own
             partition.path.pass_on = partial(_pass_on, self.uplinks[number].to_others)
+            caller.own = own.identity.name, partition.serve
             try:
                 await partition.run()
             except* Reopen:
                 _log.info("opening a partition afresh", extra={"partition": number})
             del self.partitions[number]
+            caller.own = None
             vouched = False
 
-    def front(self, number: int) -> Front | None:
-        partition = self.partitions.get(number)
-        return None if partition is None else partition.path.front
+    def caller(self, number: int) -> Caller:
+        if number in self.kept and number not in self.partitions:
+            raise unavailable("This node is starting, and waits for its disk.")
+        uplink = self.uplinks[number]
+        return uplink.to_others if self._profile.is_runner else uplink.to_own_node
 
     async def ask(self, number: int, request: Request, result: type[_T], wait_s: float = 0.0) -> _T:
         """Have a partition serve a request, in whichever process keeps it."""
-        if not (wait_s or isinstance(request, ForLeader | Stop)):
+        if not (wait_s or isinstance(request, LeaderRequest | Stop)):
             return await self._ask_as_usual(number, request, result, wait_s)
         uplink, until = self.uplinks[number], self._now() + wait_s
         if not uplink.is_removed:
@@ -185,15 +198,11 @@ class Worker:
     async def _ask_as_usual(
         self, number: int, request: Request, result: type[_T], wait_s: float
     ) -> _T:
-        if (partition := self.partitions.get(number)) is not None:
+        if (partition := self.partitions.get(number)) and not isinstance(request, ForLeader):
             return cast(_T, await serve_own(self.pacer, partition.serve, request))
-        if number in self.kept:
-            raise unavailable("This node is starting, and waits for its disk.")
-        uplink = self.uplinks[number]
         if self._profile.is_runner and isinstance(request, Health):
-            return msgspec.msgpack.decode(await uplink.health(), type=result)
-        relay = uplink.to_others if self._profile.is_runner else uplink.to_own_node
-        return await _pass_on(relay, request, result, wait_s)
+            return msgspec.msgpack.decode(await self.uplinks[number].health(), type=result)
+        return await _pass_on(self.caller(number), request, result, wait_s)
 
     def news_at_hand(self, known: dict[str, int]) -> News | None:
         first = self.partitions.get(0)
@@ -277,7 +286,6 @@ class Worker:
         return Uplink(guest, self._config, executor, report, is_kept_here=number in self.kept)
 
 
-async def _pass_on(relay: Relay, request: Request, result: type[_T], wait_s: float) -> _T:
-    async with in_time(wait_s + RELAY_S) as doubt:
-        raw = await relay.call(request, doubt)
-    return msgspec.msgpack.decode(raw, type=result)
+async def _pass_on(caller: Caller, request: Request, result: type[_T], wait_s: float) -> _T:
+    async with in_time(wait_s + RELAY_S) as context:
+        return await caller.call(request, result, context)

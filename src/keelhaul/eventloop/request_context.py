@@ -1,0 +1,48 @@
+"""A request's time limit, and what it may claim if it fails."""
+
+import asyncio
+from types import TracebackType
+
+from keelhaul.jobs.problem import Problem, in_doubt, outcome_unknown, unavailable
+
+# How long a request may take, beside its own wait. The rest of 10 s is slack for a busy process.
+PATIENCE_S = 6.0
+# More for a request that is passed on, so that a second node can be tried.
+RELAY_S = 2.5
+
+
+class RequestContext:
+    """Its block ends in time, and says that nothing was done only if that is sure."""
+
+    __slots__ = ("_limit", "doubtful_tries", "until")
+
+    def __init__(self, within_s: float) -> None:
+        self.until = asyncio.get_running_loop().time() + within_s
+        # The tries that may have taken effect, or may yet. Any one makes every refusal a 504.
+        self.doubtful_tries = 0
+
+    @property
+    def in_doubt(self) -> bool:
+        return self.doubtful_tries > 0
+
+    async def __aenter__(self) -> "RequestContext":
+        self._limit = await asyncio.timeout_at(self.until).__aenter__()
+        return self
+
+    async def __aexit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        try:
+            await self._limit.__aexit__(kind, error, traceback)
+        except TimeoutError:
+            no_leader = unavailable("The job's leader or a majority is out of reach.")
+            raise outcome_unknown() if self.in_doubt else no_leader from None
+        if self.in_doubt and isinstance(error, Problem):
+            raise in_doubt(error) from None
+
+
+def in_time(extra_s: float = 0.0) -> RequestContext:
+    return RequestContext(PATIENCE_S + extra_s)
