@@ -30,7 +30,7 @@ class Stage:
     async def ask(self, passed_on):
         self.asked += 1
         self.lose_by_chance()
-        if isinstance(request := passed_on.request, Subscribe):
+        if isinstance(request := passed_on, Subscribe):
             answer = self.leading.subscribe(request, self.term)
         else:
             answer = await self.leading.poll(request, self.term)

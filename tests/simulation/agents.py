@@ -78,7 +78,7 @@ class AgentWorkload(JobWorkload):
 
     def __init__(self, cluster):
         super().__init__(cluster)
-        self._kinds |= {self._append: 6, self._watch: 1}
+        self._kinds |= {self._append: 6, self._watch: 2}
         self._sent = []
 
     def _new_request(self):
