@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from keelhaul.jobs import packing
 from keelhaul.jobs.history import JobState, history_of
 from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.messages import Message
 from keelhaul.jobs.records import Accepted, Entry, Facts, Failed, RetrySpent, StepDone
-from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.request import JobRequest, SkipIf, StepRequest
 from keelhaul.jobs.result import Decision, Option, StepResult
 
 SLOT = b"s" * 16
@@ -45,7 +46,7 @@ def row_of(records, *, by_a_leader, late=None):
 
 
 def state_of(row):
-    state = JobState.from_history(history_of(row))
+    state = JobState.from_history(history_of(row), with_input=True)
     return state.request, state.progress.results, state.render()
 
 
@@ -84,6 +85,39 @@ def test_a_step_that_commits_just_before_a_failure_is_kept():
 def test_a_large_job_is_left_as_it_is(text):
     records = job(text)
     assert row_of(records, by_a_leader=True) == row_of(records, by_a_leader=False)
+
+
+LONG = "é\n😀" + Random(1).randbytes(100_000).hex()
+TOOLS = ({"type": "function", "function": {"name": "f", "description": LONG, "z": 10**30}},)
+LARGE = {
+    "input": JobRequest(LONG, (StepRequest(),)),
+    "messages": JobRequest("", (StepRequest(),), messages=(Message("user", LONG),)),
+    "tools": JobRequest("Hi", (StepRequest(), StepRequest(tools=TOOLS), StepRequest(tools=()))),
+}
+
+
+@pytest.mark.parametrize("large", LARGE)
+def test_a_large_request_ends_and_is_shown_without_its_frames_being_read(large):
+    request = replace(LARGE[large], workflow="w", metadata={"a": 1})
+    accepted = replace(job("x")[0], body=packing.pack_request(request))
+    failure = Failed(SLOT, "cancelled", "No.", accepted.nonce)
+    assert packing.expanded_bytes(accepted.body) >= len(msgspec.json.encode(request)) - 30
+    with pytest.MonkeyPatch.context() as patch:
+        patch.delattr(packing, "_decode_frames")
+        row = row_of([accepted, failure], by_a_leader=True)
+        state = JobState.from_history(history_of(row))
+        shown = state.render()
+    assert shown == state_of(row)[2] and row.facts.workflow == "w" and accepted.body in row.records
+    assert msgspec.json.encode(state.submitted) == msgspec.json.encode(request)
+
+
+def test_a_skipped_step_shows_a_large_input():
+    step = StepRequest(skip_if=SkipIf("input", "input", contains="é"))
+    accepted, done = job("x", steps=1)
+    accepted = replace(accepted, body=packing.pack_request(JobRequest(LONG, (step,))))
+    done = replace(done, body=packing.pack_result(StepResult(LONG, "", None, 0, "skipped", 0)))
+    state = JobState.from_history(history_of(row_of([accepted, done], by_a_leader=True)))
+    assert json.loads(state.render().json)["output"] == LONG
 
 
 def test_a_job_with_an_unreadable_record_can_still_be_failed_and_counted():

@@ -87,7 +87,7 @@ class RunningJob:
 
     @classmethod
     def from_history(cls, history: list[Entry], accepted_at: float) -> "RunningJob":
-        job = JobState.from_history(history)
+        job = JobState.from_history(history, with_input=True)
         record, progress = job.accepted, job.progress
         if metadata := job.request.metadata:
             # It is only passed on, and parsed it can take 40 times the room.

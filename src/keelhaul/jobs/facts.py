@@ -8,7 +8,7 @@ import zstandard
 from msgspec.structs import replace
 
 from keelhaul.jobs.lateness import late_s
-from keelhaul.jobs.packing import model_and_tokens, unpack_history, unpack_request
+from keelhaul.jobs.packing import model_and_tokens, unpack_head, unpack_history
 from keelhaul.jobs.records import Accepted, Entry, Facts, Failed, StepDone
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, JobRequest
 from keelhaul.jobs.row import Row
@@ -20,7 +20,7 @@ def facts_of(accepted: Accepted, history: list[Entry]) -> Facts:
     steps = [entry.record for entry in history if isinstance(entry.record, StepDone)]
     try:
         outputs = [model_and_tokens(step.body) for step in steps]
-        return timed(untimed_facts(unpack_request(accepted.body), outputs), accepted, history)
+        return timed(untimed_facts(unpack_head(accepted.body), outputs), accepted, history)
     except _UNREADABLE:
         # The leader is failing the job for this very record, and has logged that. It must still
         # end, and reports must count it.
@@ -33,7 +33,7 @@ def workflow_of(accepted: Accepted) -> str | None:
     if not accepted.timeout_s:
         # A job that cannot be read is about to be failed, and must not fail every list until then.
         with suppress(*_UNREADABLE):
-            return unpack_request(accepted.body).workflow
+            return unpack_head(accepted.body).workflow
     return accepted.workflow
 
 
@@ -76,7 +76,7 @@ def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts:
     """Add the part that depends on the shard's clock."""
     if accepted.is_background:
         return Facts(facts.workflow, 0, False, {}, is_reported=False)
-    deadline_s = accepted.deadline_s or unpack_request(accepted.body).time_limits_s[1]
+    deadline_s = accepted.deadline_s or unpack_head(accepted.body).time_limits_s[1]
     on_time = not late_s(history, deadline_s) and not isinstance(history[-1].record, Failed)
     ended_s = history[-1].time_s
     return replace(facts, milliseconds=round(1000 * (ended_s - history[0].time_s)), on_time=on_time)

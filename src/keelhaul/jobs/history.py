@@ -10,6 +10,7 @@ from keelhaul.jobs.lateness import due_from_s, late_s
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.packing import (
     expanded_bytes,
+    unpack_head,
     unpack_history,
     unpack_request,
     unpack_result,
@@ -22,6 +23,7 @@ from keelhaul.jobs.request import JobFields, JobRequest
 from keelhaul.jobs.result import SKIPPED
 from keelhaul.jobs.row import LOST, Row
 from keelhaul.jobs.shown_steps import servers_in, shown_step, shown_steps
+from keelhaul.jobs.template import INPUT
 from keelhaul.jobs.view import (
     Job,
     JobError,
@@ -53,10 +55,15 @@ def with_append(request: JobRequest, record: Appended) -> JobRequest:
     return replace(request, steps=steps, open=not record.close, model_lists=lists)
 
 
+def _may_show_input(head: JobRequest) -> bool:
+    return any(INPUT in (test.step, test.use) for step in head.steps if (test := step.skip_if))
+
+
 @dataclass(slots=True)
 class JobState:
     accepted: Accepted
-    submitted: JobRequest
+    # As it was submitted, but perhaps without its input.
+    head: JobRequest
     # On the shard's clock.
     accepted_s: float = 0.0
     changed_s: float = 0.0
@@ -76,14 +83,17 @@ class JobState:
     _crcs: tuple[int, ...] = (0,)
 
     def __post_init__(self) -> None:
-        self.progress = JobProgress(self.submitted)
+        self.progress = JobProgress(self.head)
 
     @classmethod
-    def from_history(cls, history: list[Entry]) -> "JobState":
+    def from_history(cls, history: list[Entry], *, with_input: bool = False) -> "JobState":
+        """Unless `with_input` is set, a large input stays packed if no reader could see it."""
         accepted = acceptance(history)
         if accepted.body == LOST:
             raise unreadable(accepted.job_id)
-        job = cls(accepted, unpack_request(accepted.body), history[0].time_s)
+        if with_input or accepted.open_steps or _may_show_input(head := unpack_head(accepted.body)):
+            head = unpack_request(accepted.body)
+        job = cls(accepted, head, history[0].time_s)
         job.catch_up(history)
         return job
 
@@ -106,6 +116,10 @@ class JobState:
         self.appended_after_s = due_from_s(history) - self.accepted_s
         if self.ended:
             self.late_s = late_s(history, self.request.time_limits_s[1])
+
+    @property
+    def submitted(self) -> JobRequest:
+        return self.head if self.head.open else unpack_request(self.accepted.body)
 
     @property
     def request(self) -> JobRequest:

@@ -3,6 +3,9 @@
 A record's body is compressed once, by its author, and stays so on the wire, in memory and on disk.
 But a job's steps have much in common. So when it ends, all of it is compressed again as one text,
 which is about a third smaller, and every replica archives that.
+
+A large request is a small head, and then frames with what only a model needs to see. Nodes pass
+those on and store them unread, also when the job ends.
 """
 
 import struct
@@ -15,7 +18,7 @@ from msgspec.structs import astuple, replace
 
 from keelhaul.jobs import format_1
 from keelhaul.jobs.compression import compress, compress_harder, decompress
-from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.messages import Message, ToolCall
 from keelhaul.jobs.records import Accepted, Appended, Entry, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, Decision, Option, StepResult
@@ -25,12 +28,18 @@ _MOST_REPACKED_BYTES = 64 << 10
 # These precede a repacked job: a mark, and when it was accepted and ended. Only its leader knows.
 _TIMES, _TIMES_MARK = struct.Struct("<cdd"), b"t"
 
+# These precede a large request's head: a mark, the head's size, and that of all the text, expanded.
+_HEAD, _HEAD_MARK = struct.Struct("<cII"), b"h"
+_LEAST_FRAMED_BYTES = 8 << 10
+# No frame depends on another, so the turns of a conversation begin with equal ones.
+_FRAME_BYTES = 64 << 10
+
 # JSON, because metadata may hold numbers that MessagePack cannot, and because the routing records'
 # rounded numbers take half as much room in decimal.
 _to_json = msgspec.json.Encoder().encode
 _from_json = msgspec.json.Decoder().decode
 _decode_request = msgspec.json.Decoder(JobRequest).decode
-_encode_history = msgspec.msgpack.Encoder().encode
+_to_msgpack = msgspec.msgpack.Encoder().encode
 _decode_history = msgspec.msgpack.Decoder(list[Entry]).decode
 _ROUTING = StepResult.__struct_fields__.index("routing")
 _OPTIONS = Decision.__struct_fields__.index("options")
@@ -43,7 +52,17 @@ class _ResultStart(msgspec.Struct, array_like=True, gc=False):
     output_tokens: int
 
 
+class _Input(msgspec.Struct, array_like=True, gc=False):
+    """What the frames hold, with what changes least from turn to turn first."""
+
+    tools_by_step: list[tuple[dict[str, Any], ...] | None]
+    input: str
+    messages: tuple[Message, ...] | None
+
+
 _decode_start = msgspec.json.Decoder(_ResultStart).decode
+_decode_input = msgspec.json.Decoder(_Input).decode
+_decode_frames = msgspec.msgpack.Decoder(list[bytes]).decode
 
 
 def expand(body: bytes) -> bytes:
@@ -52,21 +71,47 @@ def expand(body: bytes) -> bytes:
 
 
 def expanded_bytes(body: bytes) -> int:
-    is_compressed = body.startswith(zstandard.FRAME_HEADER)
-    return zstandard.frame_content_size(body) if is_compressed else len(body)
+    if body.startswith(zstandard.FRAME_HEADER):
+        return zstandard.frame_content_size(body)
+    return _HEAD.unpack_from(body)[2] if body.startswith(_HEAD_MARK) else len(body)
 
 
 def pack_request(request: JobRequest) -> bytes:
     if request.body_digest is not None:
         request = replace(request, overrides_digest=None)
-    return compress(_to_json(request))
+    steps = request.steps
+    text = _to_json(_Input([step.tools for step in steps], request.input, request.messages))
+    if len(text) < _LEAST_FRAMED_BYTES:
+        return compress(_to_json(request))
+    steps = tuple([step if step.tools is None else replace(step, tools=None) for step in steps])
+    rest = _to_json(replace(request, input="", messages=None, steps=steps))
+    head = compress(rest)
+    frames = [compress(text[at : at + _FRAME_BYTES]) for at in range(0, len(text), _FRAME_BYTES)]
+    return _HEAD.pack(_HEAD_MARK, len(head), len(rest) + len(text)) + head + _to_msgpack(frames)
 
 
-def unpack_request(body: bytes) -> JobRequest:
+def unpack_head(body: bytes) -> JobRequest:
+    """The request, which may lack its `input`, its `messages` and its steps' `tools`."""
+    if body.startswith(_HEAD_MARK):
+        body = body[_HEAD.size : _HEAD.size + _HEAD.unpack_from(body)[1]]
+        return _decode_request(decompress(body))
     request = _decode_request(expand(body))
     if (digest := format_1.digest_after(body)) is not None:
         return replace(request, overrides_digest=digest)
     return request
+
+
+def unpack_request(body: bytes) -> JobRequest:
+    head = unpack_head(body)
+    if not body.startswith(_HEAD_MARK):
+        return head
+    frames = _decode_frames(memoryview(body)[_HEAD.size + _HEAD.unpack_from(body)[1] :])
+    rest = _decode_input(b"".join(map(decompress, frames)))
+    steps = [
+        step if tools is None else replace(step, tools=tools)
+        for step, tools in zip(head.steps, rest.tools_by_step, strict=True)
+    ]
+    return replace(head, input=rest.input, messages=rest.messages, steps=tuple(steps))
 
 
 def pack_steps(steps: tuple[StepRequest, ...]) -> bytes:
@@ -125,7 +170,7 @@ def model_and_tokens(body: bytes) -> tuple[str, int]:
 
 def pack_history(history: list[Entry]) -> bytes:
     """With each body left as it is, which any replica can afford."""
-    return _encode_history(history)
+    return _to_msgpack(history)
 
 
 def repack_history(history: list[Entry]) -> bytes | None:
@@ -139,7 +184,7 @@ def repack_history(history: list[Entry]) -> bytes | None:
             record = entry.record
             if record is not None and (body := getattr(record, "body", None)):
                 room -= expanded_bytes(body)
-                if room < 0 or (isinstance(record, Accepted) and format_1.digest_after(body)):
+                if room < 0 or (isinstance(record, Accepted) and _is_more_than_a_frame(body)):
                     return None
                 if isinstance(record, StepDone):
                     record = StepDone(
@@ -152,7 +197,11 @@ def repack_history(history: list[Entry]) -> bytes | None:
     except zstandard.ZstdError:
         # The job is being failed for this very record, and that must still work.
         return None
-    return compress_harder(_encode_history(entries))
+    return compress_harder(_to_msgpack(entries))
+
+
+def _is_more_than_a_frame(request: bytes) -> bool:
+    return request.startswith(_HEAD_MARK) or format_1.digest_after(request) is not None
 
 
 def with_times(repacked: bytes, accepted_s: float, ended_s: float) -> bytes:

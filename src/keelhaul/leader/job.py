@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.ledger import held_bytes
-from keelhaul.jobs.packing import unpack_request
+from keelhaul.jobs.packing import unpack_head
 from keelhaul.jobs.records import Accepted, Appended, RetrySpent
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.leader.drafts import LatestDraft
@@ -80,7 +80,7 @@ class LiveJob:
     def of(cls, record: Accepted, shard: int, accepted_at: float, stage: JobStage) -> "LiveJob":
         timeout_s, deadline_s = record.timeout_s, record.deadline_s
         if not timeout_s:
-            timeout_s, deadline_s = unpack_request(record.body).time_limits_s
+            timeout_s, deadline_s = unpack_head(record.body).time_limits_s
         size = unpacked_bytes(record)
         job = cls(record, record.nonce, shard, accepted_at, timeout_s, deadline_s, size, stage)
         job.total_steps, job.is_open = record.open_steps, record.open_steps > 0

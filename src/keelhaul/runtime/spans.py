@@ -25,7 +25,7 @@ from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapProp
 from keelhaul.backends.client import ModelClient
 from keelhaul.config.addresses import without_queries
 from keelhaul.config.schema import Model
-from keelhaul.jobs.packing import unpack_request
+from keelhaul.jobs.packing import unpack_head
 from keelhaul.jobs.records import Accepted, Appended, Failed, StepDone
 from keelhaul.jobs.step_ids import index_of
 from keelhaul.leader.job import LiveJob
@@ -91,7 +91,7 @@ class Spans:
         began_ns = min(now_ns, int(accepted.created_at * 1e9))
         if not isinstance(place := job.trace, _JobTrace):
             job.trace = place = self._trace_of(
-                accepted.job_id, unpack_request(accepted.body).traceparent
+                accepted.job_id, unpack_head(accepted.body).traceparent
             )
             # After a fail-over, it is not known when the running step began.
             place.step_began_ns = began_ns
