@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition, pool
 
+from keelhaul.jobs import kept
 from keelhaul.jobs.ledger import setbacks
 from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.records import Appended
@@ -254,6 +255,61 @@ def test_an_append_to_an_old_job_waits_behind_a_job_that_is_due_sooner():
     partition.pump()
     partition.run(0.5, answering=True)
     assert [attempt.task.request.input for attempt in partition.sent[-2:]] == ["Fresh.", "Old."]
+
+
+def open_job(partition):
+    record = replace(partition.record("In.", open=True, deadline_s=60), open_steps=1)
+    job = partition.leader.offer(partition.now, 0, record)
+    partition.run(1, answering=True)
+    return job
+
+
+def take_turn(partition, job):
+    """Returns the step that it sent to a server."""
+    job, steps = (
+        partition.leader.find(job.record.key_hash),
+        (StepRequest(output="Tool."), StepRequest()),
+    )
+    more = Appended(job.record.key_hash, job.nonce, job.total_steps, 2, False, pack_steps(steps))
+    appended_at = partition.now
+    assert partition.leader.append(appended_at, job, more)
+    partition.run(3, answering=True)
+    state, task = partition.state(job), partition.sent[-1].task
+    assert state.waiting and task.progress.results == state.progress.results
+    assert task.run.due_at == pytest.approx(appended_at + 60, abs=0.2)
+    return task
+
+
+def test_an_open_job_is_unpacked_only_once(partition):
+    partition.add_executor()
+    job = open_job(partition)
+    run = partition.sent[0].task.run
+    assert [take_turn(partition, job).run for _ in range(3)] == [run] * 3
+
+
+@pytest.mark.parametrize("event", ["idle", "full", "election", "death"])
+def test_an_open_job_goes_on_though_it_is_parked_no_more(partition, monkeypatch, event):
+    monkeypatch.setattr(kept, "IDLE_S", 5 if event == "idle" else 300)
+    monkeypatch.setattr(kept, "MOST_BYTES", 0 if event == "full" else 1 << 20)
+    executor = partition.add_executor()
+    job = open_job(partition)
+    if event == "election":
+        partition.elect()
+    elif event == "death":
+        partition.kill(executor)
+        executor = partition.add_executor()
+    partition.run(6)
+    assert not executor.parked
+    assert take_turn(partition, job).run is not partition.sent[0].task.run
+
+
+def test_a_parked_jobs_text_goes_when_the_job_ends(partition):
+    executor = partition.add_executor()
+    job = open_job(partition)
+    assert executor.parked
+    partition.leader.fail(partition.now, job, "cancelled", "")
+    partition.run(0.5)
+    assert not executor.parked
 
 
 @pytest.mark.parametrize("event", ["the holder stops", "the leader changes"])

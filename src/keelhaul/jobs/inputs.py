@@ -26,7 +26,7 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
     # What its default prompt holds, in order, and the step of each.
     earlier: Sequence[StepResult]
     earlier_steps: Sequence[StepRequest]
-    # The outputs that it may name. Empty if it has no field that could.
+    # The outputs that it names, and perhaps others that it may name.
     named: Mapping[str, str]
     # With `for_each`.
     items: Items | None = None

@@ -1,7 +1,7 @@
 """One shard's jobs, as its committed entries leave them. Every replica derives the same."""
 
 from collections import Counter, deque
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from itertools import takewhile
 
 import msgspec
@@ -59,7 +59,7 @@ class History(list[Entry]):
     caches by then, and every replica would pay to read them again.
     """
 
-    __slots__ = ("_workflow", "done", "is_background", "nonce", "size", "was_open")
+    __slots__ = ("_workflow", "appends", "done", "is_background", "nonce", "size", "was_open")
 
     def __init__(self, entries: list[Entry]) -> None:
         super().__init__(entries)
@@ -68,7 +68,9 @@ class History(list[Entry]):
         self.was_open = acceptance(entries).open_steps > 0
         # Most jobs of a large batch have none, and share this.
         self.done: Set[StepId] = _NONE_DONE
+        self.appends: tuple[Appended, ...] = ()
         if len(entries) > 1:
+            self.appends = tuple([e.record for e in entries if isinstance(e.record, Appended)])
             self.done = {e.record.step for e in entries if isinstance(e.record, StepDone)}
         self.size = sum([entry.size for entry in entries])
 
@@ -125,6 +127,8 @@ class Ledger:
             history.append(entry)
             if isinstance(record, StepDone):
                 history.note_done(record.step)
+            elif isinstance(record, Appended):
+                history.appends += (record,)
             history.size += (size := entry.size)
             self.live_bytes += size
             if history.is_background:
@@ -259,9 +263,9 @@ def finished_steps(history: list[Entry]) -> int:
     return 0
 
 
-def appends(history: list[Entry]) -> list[Appended]:
-    if not acceptance(history).open_steps:
-        return []
+def appends(history: list[Entry]) -> Sequence[Appended]:
+    if isinstance(history, History):
+        return history.appends
     return [entry.record for entry in history if isinstance(entry.record, Appended)]
 
 

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
+from keelhaul.jobs import template
 from keelhaul.jobs.conditions import holds
 from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.inputs import Inputs
@@ -37,7 +38,7 @@ class JobProgress:
 
     def __init__(self, request: JobRequest, outputs: Iterable[StepResult] = ()) -> None:
         """Each of `outputs` is committed for the first step that is ready by then."""
-        # It stays empty while each step runs once, after the one before. Most jobs are such chains.
+        # It is not needed while each step runs once, after the one before. Most jobs are chains.
         self.graph = Graph()
         self.is_chain = True
         # What is committed, in that order.
@@ -50,7 +51,7 @@ class JobProgress:
         # By index, for steps with `for_each`: their items, and how many are yet to be committed.
         self._items: dict[int, Items] = {}
         self._items_left: dict[int, int] = {}
-        # The items and rounds that the job is known to have, or may have.
+        # The items that came from steps' outputs. The graph counts the other items, and rounds.
         self._parts = 0
         self.request = _NO_REQUEST
         self.extend(request)
@@ -158,17 +159,21 @@ class JobProgress:
 
     def extend(self, request: JobRequest) -> list[StepId]:
         """Take the request as an append has left it. Returns what has become ready."""
-        steps, graph, known = request.steps, self.graph, len(self.request.steps)
+        steps, known = request.steps, len(self.request.steps)
         self.request = request
         if self.is_chain and not any(step.shapes_a_graph for step in steps[known:]):
             return [known] if len(self.finished) == known < len(steps) else []
         if self.is_chain:
             self.is_chain, self._done = False, (1 << len(self.finished)) - 1
             self._ready = {len(self.finished): None} if len(self.finished) < known else {}
-        for index in range(len(graph.sees), len(steps)):
-            graph.add(steps[index])
-            self._parts += graph.most_parts(steps[index], index)
+        self.whole_graph()
         return self._start(range(known, len(steps)))
+
+    def whole_graph(self) -> Graph:
+        """With all its steps, even if they are a chain."""
+        for step in self.request.steps[len(self.graph.sees) :]:
+            self.graph.add(step)
+        return self.graph
 
     def _start(self, candidates: Iterable[int]) -> list[StepId]:
         ready: list[StepId] = []
@@ -190,7 +195,7 @@ class JobProgress:
             return False
         if step.for_each.items is None:
             self._parts += len(items.texts)
-            if self._parts > MAX_PARTS:
+            if self.graph.parts + self._parts > MAX_PARTS:
                 cause = f"would pass the job's limit of {MAX_PARTS} items and rounds"
                 self._items[index] = Items((), cause)
                 return False
@@ -252,7 +257,14 @@ class JobProgress:
     def _named(self, step: StepId) -> dict[str, str]:
         steps, index, turn = self.request.steps, index_of(step), round_of(step)
         own_loop = self.graph.loops.get(index, range(index, index))
-        latest = {each: self.finished.get(each) for each in self.graph.seen_by(own_loop.start)}
+        names, sees = (
+            [*template.names_in(steps[index].prompt or "")],
+            self.graph.sees[own_loop.start],
+        )
+        if (test := steps[index].skip_if) is not None:
+            names += test.step, test.use
+        places = [self.graph.places[name] for name in names if name in self.graph.places]
+        latest = {each: self.finished.get(each) for each in places if sees >> each & 1}
         for each in own_loop:
             last_turn = turn if each < index else turn - 1
             latest[each] = self.outputs[round_id(each, last_turn)] if last_turn >= 0 else None

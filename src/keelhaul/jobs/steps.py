@@ -18,12 +18,16 @@ class Objection(NamedTuple):
 
 
 def first_objection(
-    steps: Sequence[StepRequest], earlier: Sequence[StepRequest] = ()
+    steps: Sequence[StepRequest], earlier: Sequence[StepRequest] = (), known: Graph | None = None
 ) -> tuple[int, Objection] | None:
-    """The first of `steps` that cannot follow those before it, and why."""
-    graph, marks, parts = Graph(), 0, 0
+    """The first of `steps` that cannot follow those before it, and why.
+
+    `known` is the graph of `earlier`, if that is at hand.
+    """
+    graph, marks = Graph() if known is None else known.copy(), 0
     whole = [*earlier, *steps]
-    for index, step in enumerate(whole):
+    for index in range(len(graph.sees), len(whole)):
+        step = whole[index]
         if index >= len(earlier):
             if (marks := marks + (step.prompt or "").count("{{")) > template.MAX_MARKS:
                 cause = f"passes the limit of {template.MAX_MARKS} `{{{{` in one request's prompts"
@@ -31,7 +35,7 @@ def first_objection(
             if objection := _to_fields(step) or _to_place(step, whole, len(earlier), graph):
                 return index - len(earlier), objection
         graph.add(step)
-        if (parts := parts + graph.most_parts(step, index)) > MAX_PARTS:
+        if graph.parts > MAX_PARTS:
             cause = f"passes the limit of {MAX_PARTS} items and rounds in a job"
             return index - len(earlier), Objection("repeat" if step.repeat else "for_each", cause)
     # What a step may name depends on its loop, which only a later step says.

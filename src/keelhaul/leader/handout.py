@@ -17,6 +17,7 @@ from keelhaul.leader.protocol import (
     Drop,
     Extend,
     Offer,
+    Resume,
     Watch,
     fingerprint,
     fingerprints,
@@ -52,6 +53,8 @@ class Handout:
         # A heap, with the job that is due first on top. An entry is stale if its job no longer
         # needs an executor.
         self._waiting: list[tuple[float, int, LiveJob]] = []
+        # The jobs that their last executor has parked, and with how many steps.
+        self._parked: dict[LiveJob, int] = {}
         self._order = itertools.count()
         self._last_handout = 0
         self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
@@ -119,6 +122,20 @@ class Handout:
                 self.executors.outbox[job.executor].append(Drop(job.record.key_hash, job.nonce))
             job.executor, job.is_unasked = None, False
 
+    def release(self, job: LiveJob, parked_steps: int) -> None:
+        if parked_steps and job.executor is not None:
+            self._parked[job] = parked_steps
+            # The release may be older than the latest hand-out.
+            drop = Drop(job.record.key_hash, job.nonce, stays_parked=True)
+            self.executors.outbox[job.executor].append(drop)
+        self.take_back(job, tell=not parked_steps)
+        self.queue(job)
+
+    def unpark(self, job: LiveJob) -> None:
+        """The job will not be resumed where it was parked, if it was."""
+        if self._parked.pop(job, 0) and job.last_executor in self.executors.attached:
+            self.executors.outbox[job.last_executor].append(Drop(job.record.key_hash, job.nonce))
+
     def queue(self, job: LiveJob, *, first: bool = False) -> None:
         if not _needs_executor(job):
             return
@@ -174,16 +191,24 @@ class Handout:
         return is_open and min(self._jobs_left, self._bytes_left) > 0
 
     def _assign(self, now: float, job: LiveJob, executor: Attached) -> None:
-        history = list(self._history(job))
+        history, outbox = self._history(job), self.executors.outbox[executor.connection]
+        parked_steps = self._parked.get(job, 0) if job.last_executor == executor.connection else 0
+        if appends := _appends_since(history, parked_steps):
+            del self._parked[job]
         self._give(job, executor)
         self._last_handout = job.handout = self._last_handout + 1
-        assign = Assign(history, now - job.accepted_at, job.handout)
-        self.executors.outbox[executor.connection].append(assign)
+        if appends:
+            outbox.append(Resume(job.record.key_hash, job.nonce, parked_steps, job.handout))
+            outbox += appends
+            self._bytes_left -= sum([len(append.record.body) for append in appends])
+        else:
+            outbox.append(Assign(list(history), now - job.accepted_at, job.handout))
+            self._bytes_left -= job.request_bytes + sum([entry.size for entry in history])
         self.tell_watched(job)
         self._jobs_left -= 1
-        self._bytes_left -= job.request_bytes + sum([entry.size for entry in history])
 
     def _give(self, job: LiveJob, executor: Attached) -> None:
+        self.unpark(job)
         job.executor = job.last_executor = executor.connection
         executor.jobs_like(job)[job.record.key_hash] = job
 
@@ -216,6 +241,18 @@ class Handout:
         outputs += [output.record for output in job.outputs.values()]
         is_own = {output.attempt for output in outputs} <= set(claim.attempts)
         return missed if is_own else None
+
+
+def _appends_since(history: list[Entry], steps: int) -> list[Extend]:
+    """Those since the job had this many steps. Empty if anything else has happened since."""
+    appends: list[Extend] = []
+    for entry in reversed(history):
+        if not isinstance(record := entry.record, Appended):
+            break
+        appends.insert(0, Extend(record, entry.time_s - history[0].time_s))
+        if record.after == steps:
+            return appends
+    return []
 
 
 def _wants_background(executor: Attached) -> bool:
