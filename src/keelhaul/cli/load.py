@@ -12,6 +12,7 @@ from keelhaul.config.load import load_config
 from keelhaul.config.schema import Tls
 from keelhaul.jobs.request import MAX_STEPS
 from keelhaul.sim.load.display import figures, figures_table, progress_line, timeline_table
+from keelhaul.sim.load.plan import IMAGE_BYTES
 from keelhaul.sim.load.run import LoadPlan, LoadRun
 from keelhaul.sim.world import QUILLMARK, WORLDS
 
@@ -41,6 +42,12 @@ _SECONDS = Number(0, 1e6)
     "--most-input-chars", type=click.IntRange(1, 1 << 24), help="Spread inputs up to this size."
 )
 @click.option("--chats", type=Number(0, 1), default=0.0, help="The share sent as live chats.")
+@click.option("--graphs", type=Number(0, 1), default=0.0, help="The share with items and a loop.")
+@click.option("--sessions", type=Number(0, 1), default=0.0, help="The share sent a step at a time.")
+@click.option("--images", type=Number(0, 1), default=0.0, help="The share that holds an image.")
+@click.option(
+    "--image-bytes", type=click.IntRange(1, 1 << 24), default=IMAGE_BYTES, help="Of each."
+)
 @click.option("--one-tenant", is_flag=True, help="One tenant sends everything.")
 @click.option("--skips", is_flag=True, help="Jobs skip `revise` after a `check` that passes.")
 @click.option("--json", "as_json", is_flag=True, help="Print the results as JSON.")
@@ -52,6 +59,8 @@ def command(config: Path | None, urls: tuple[str, ...], as_json: bool, **fields:
     """
     if fields["most_input_chars"] and not fields["input_chars"]:
         raise click.UsageError("--most-input-chars needs --input-chars, which is the least.")
+    if round(sum(fields[name] for name in ("chats", "graphs", "sessions", "images")), 9) > 1:
+        raise click.UsageError("--chats, --graphs, --sessions and --images add up to more than 1.")
     with supervising():
         plan = LoadPlan(**fields | _target(config, urls, fields["token"]))
         with LoadRun(plan) as run:

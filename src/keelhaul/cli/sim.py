@@ -37,6 +37,7 @@ _MARK = "# Written by `keelhaul sim`, which replaces it unless this line is remo
     "--tokens-per-chunk", type=click.IntRange(1), default=1, help="Unless a request asks for more."
 )
 @click.option("--servers-per-process", type=click.IntRange(1), default=1)
+@click.option("--images", is_flag=True, help="The models take images.")
 @click.option("--slots", type=click.IntRange(1), help="Replaces every model's own number.")
 @click.option(
     "--host",

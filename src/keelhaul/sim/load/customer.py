@@ -12,6 +12,7 @@ from typing import TypeVar
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.jobs.request import JobRequest
 from keelhaul.sim.load.chat import SeenChat, chat_body
@@ -19,8 +20,9 @@ from keelhaul.sim.load.feed import Feed
 from keelhaul.sim.load.ledger import Event, Ledger
 from keelhaul.sim.load.nodes import NodeLink, Nodes
 from keelhaul.sim.load.plan import LoadPlan
-from keelhaul.sim.load.verdict import SeenJob, decode_job, grade_job
+from keelhaul.sim.load.verdict import SeenError, SeenJob, SeenStep, decode_job, grade_job
 from keelhaul.sim.servers.record import digest
+from keelhaul.sim.world.images import as_read
 
 # A node answers within 10 s plus the request's own wait.
 _SUBMIT_TIMEOUT = aiohttp.ClientTimeout(total=12)
@@ -76,38 +78,82 @@ class Customer:
             return
         event = Event.UNANSWERED
         if self._feed is not None:
-            request = msgspec.structs.replace(request, tags=(self._feed.tag,))
+            request = replace(request, tags=(self._feed.tag,))
         try:
             async with self._submitting:
-                event, job, node = await self._submit(
-                    "/v1/jobs", msgspec.json.encode(request), _SUBMIT_TIMEOUT, _read_job
-                )
+                event, job, node = await self._submit_job(request, [])
         finally:
             self._ledger.add(event, due_s, self._since(due_s), deadline_s=request.deadline_s)
         if job is None:
             return
-        watch = partial(
-            self._watch, job, node if self._sticky else None, digest(request.input), due_s
-        )
+        request = as_read(request)
         try:
-            if self._waiters == 1:
-                first, others = await watch(), []
-            else:
-                first, *others = await asyncio.gather(*(watch() for _ in range(self._waiters)))
+            ended = await self._end_of(job, node, request, due_s)
+            if ended is not None and request.session is not None:
+                ended = await self._finish_session(request, ended, due_s)
         except asyncio.CancelledError:
             self._note(Event.UNFINISHED, due_s)
             raise
+        if ended is not None:
+            is_right = self._grade(request, ended, due_s)
+            self._ledger.notes.count_in_trial(ended.trial, ended=1, right=is_right)
+            if random.random() < self._labelled:
+                await self._label(ended, is_right)
+
+    async def _submit_job(
+        self, request: JobRequest, done: list[SeenStep]
+    ) -> tuple[Event, SeenJob | None, NodeLink | None]:
+        """Of a session, only the step after these, with the prompt that a whole job would give."""
+        headers = {}
+        if request.session is not None:
+            headers["Keelhaul-Session"] = request.session.id
+            if request.deadline_s is not None:
+                headers["Keelhaul-Deadline"] = f"{request.deadline_s:.3f}"
+            text = "\n\n".join([request.input, *[step.output for step in done]])
+            steps = (request.steps[len(done)],)
+            request = replace(request, input=text, steps=steps, deadline_s=None, session=None)
+        body = msgspec.json.encode(request)
+        return await self._submit("/v1/jobs", body, _SUBMIT_TIMEOUT, _read_job, **headers)
+
+    async def _finish_session(
+        self, request: JobRequest, call: SeenJob, due_s: float
+    ) -> SeenJob | None:
+        """Makes the calls after the first, and returns them all as one job."""
+        steps = list(call.steps)
+        while call.status == "completed" and len(steps) < len(request.steps):
+            event, job, node = await self._submit_job(request, steps)
+            if job is None:
+                error = SeenError(f"a session's later call was {event.name.lower()}")
+                call = replace(call, status="failed", output=None, error=error)
+            elif (ended := await self._end_of(job, node, request, due_s)) is None:
+                return None
+            else:
+                call = ended
+                steps += call.steps
+        return replace(
+            call, steps=steps + [SeenStep("pending")] * (len(request.steps) - len(steps))
+        )
+
+    async def _end_of(
+        self, job: SeenJob, node: NodeLink | None, request: JobRequest, due_s: float
+    ) -> SeenJob | None:
+        """None if the job has been noted as lost or broken."""
+        watch = partial(
+            self._watch, job, node if self._sticky else None, digest(request.input), due_s
+        )
+        if self._waiters == 1:
+            first, others = await watch(), []
+        else:
+            first, *others = await asyncio.gather(*(watch() for _ in range(self._waiters)))
         if first is None or None in others:
             self._ledger.notes.tell(f"{job.id} was acknowledged and then not found")
             self._note(Event.LOST, due_s)
-        elif any(other != first for other in others):
+            return None
+        if any(other != first for other in others):
             self._ledger.notes.tell(f"{job.id} ended differently for two clients")
             self._note(Event.BROKEN, due_s)
-        else:
-            is_right = self._grade(request, first, due_s)
-            self._ledger.notes.count_in_trial(first.trial, ended=1, right=is_right)
-            if random.random() < self._labelled:
-                await self._label(first, is_right)
+            return None
+        return first
 
     async def _chat(self, request: JobRequest, due_s: float) -> None:
         """A chat counts as acknowledged once its whole stream has come."""
@@ -162,8 +208,9 @@ class Customer:
         body: bytes,
         limits: aiohttp.ClientTimeout,
         read: Callable[[aiohttp.ClientResponse], Awaitable[_Seen]],
+        **headers: str,
     ) -> tuple[Event, _Seen | None, NodeLink | None]:
-        headers = {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
+        headers |= {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
         give_up_at = time.monotonic() + _SUBMIT_PATIENCE_S
         tries = 0
         while self._is_patient or time.monotonic() < give_up_at:

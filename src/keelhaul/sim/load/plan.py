@@ -3,13 +3,17 @@
 import itertools
 import math
 import random
+import uuid
 from collections.abc import Iterator
 from typing import Literal
 
 import msgspec
 
 from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.sessions import SessionCall
 from keelhaul.sim.world import QUILLMARK, WORLDS, Traffic, World, steps_of
+from keelhaul.sim.world.graphs import ITEMS, as_graph
+from keelhaul.sim.world.images import with_image
 from keelhaul.sim.world.skipping import with_skips
 
 _JOBS_PER_S_A_PROCESS = 400
@@ -18,6 +22,7 @@ _CONNECTIONS_A_PROCESS = 4000
 _USUAL_JOB_S = 20
 _MOST_PROCESSES = 64
 BACKGROUND_TENANT = "batch"
+IMAGE_BYTES = 300_000
 
 
 class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,6 +61,12 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     most_input_chars: int | None = None
     # The share of offers that are live chats of one step.
     chats: float = 0.0
+    # The shares that are graphs, that come as a session with a call for each step, and that hold an
+    # image. No offer is of two of these four kinds.
+    graphs: float = 0.0
+    sessions: float = 0.0
+    images: float = 0.0
+    image_bytes: int = IMAGE_BYTES
     one_tenant: bool = False
     # A factor on the lengths of outputs.
     stretch: float = 1.0
@@ -86,11 +97,18 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
             if (chars := self.input_chars) and self.most_input_chars:
                 chars = round(chars * (self.most_input_chars / chars) ** rng.random())
             job = traffic.next_job(tenant=tenant, stretch=self.stretch, input_chars=chars)
-            if rng.random() < self.chats:
+            if (draw := rng.random()) < self.chats:
                 yield msgspec.structs.replace(job.request, steps=steps_of(("solve",)), live=True)
                 continue
             request = _with_steps(job.request, self.steps) if self.steps else job.request
-            request = with_skips(request) if self.skips else request
+            if (draw := draw - self.chats) < self.graphs:
+                request = as_graph(request, rng.randint(2, len(ITEMS)))
+            elif (draw := draw - self.graphs) < self.sessions:
+                request = msgspec.structs.replace(request, session=SessionCall(uuid.uuid4().hex))
+            else:
+                request = with_skips(request) if self.skips else request
+                if draw - self.sessions < self.images:
+                    request = with_image(request, rng, self.image_bytes)
             yield _in_the_background(request) if self.background else request
 
 

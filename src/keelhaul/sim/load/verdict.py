@@ -6,6 +6,7 @@ import msgspec
 
 from keelhaul.jobs.request import JobRequest
 from keelhaul.sim.world import Grade, World, grade, markers
+from keelhaul.sim.world.graphs import Run, grade_graph
 
 
 class SeenAttempt(msgspec.Struct, gc=False):
@@ -18,6 +19,13 @@ class SeenStep(msgspec.Struct, gc=False):
     output: str = ""
     model: str | None = None
     routing: list[SeenAttempt] = []
+    items: "list[SeenStep] | None" = None
+    rounds: "list[SeenStep] | None" = None
+
+    @property
+    def parts(self) -> "list[SeenStep]":
+        """Its items, its rounds, or else the step."""
+        return next((parts for parts in (self.items, self.rounds) if parts is not None), [self])
 
 
 class SeenError(msgspec.Struct, gc=False):
@@ -41,7 +49,8 @@ class SeenJob(msgspec.Struct, gc=False):
 
     @property
     def committed(self) -> list[SeenStep]:
-        return [step for step in self.steps if step.status in ("completed", "skipped")]
+        parts = [part for step in self.steps for part in step.parts]
+        return [part for part in parts if part.status in ("completed", "skipped")]
 
     @property
     def slot_waits(self) -> int:
@@ -65,18 +74,30 @@ def grade_job(
     `model_ids` says which simulated model each of the cluster's names stands for. A name that is
     neither in it nor a simulated model's own is added, and from then on held to that one model.
     """
+    ids = {} if model_ids is None else model_ids
+    if job.status == "failed" and job.error is None:
+        return Grade(False, "it failed without a reason")
+    if job.status == "completed" and job.output is None:
+        return Grade(False, "it completed without its last step's output")
+    if request.output_from is not None and len(job.steps) == len(request.steps):
+        runs = [[_run(world, part, ids) for part in step.parts] for step in job.steps]
+        return grade_graph(world, request, runs, job.output)
     done = job.committed
     if len(job.steps) != len(request.steps) or done != job.steps[: len(done)]:
         return Grade(False, "its steps are not the submitted ones, committed in order")
     if job.status == "completed" and (len(done) < len(job.steps) or job.output != done[-1].output):
         return Grade(False, "it completed without its last step's output")
-    if job.status == "failed" and job.error is None:
-        return Grade(False, "it failed without a reason")
-    ids = {} if model_ids is None else model_ids
-    for step in done:
-        is_known = step.model in ids or step.model in world.model_index
-        if step.model and not is_known and (fields := markers.OUTPUT.last_in(step.output)):
-            ids[step.model] = world.models[fields[1]].name
-    models = [step.model and ids.get(step.model, step.model) for step in done]
+    models = [_model_of(world, step, ids) for step in done]
     result = grade(world, request, [step.output for step in done], models)
     return Grade(result.right and job.status == "completed", result.violation)
+
+
+def _run(world: World, step: SeenStep, ids: dict[str, str]) -> Run:
+    return None if step.status == "pending" else (step.output, _model_of(world, step, ids))
+
+
+def _model_of(world: World, step: SeenStep, ids: dict[str, str]) -> str | None:
+    is_known = step.model in ids or step.model in world.model_index
+    if step.model and not is_known and (fields := markers.OUTPUT.last_in(step.output)):
+        ids[step.model] = world.models[fields[1]].name
+    return step.model and ids.get(step.model, step.model)

@@ -7,6 +7,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from keelhaul.jobs.messages import ImageUrl
 from keelhaul.sim.servers import wire
 from keelhaul.sim.servers.batch import Batch
 from keelhaul.sim.servers.condition import Condition
@@ -16,6 +17,7 @@ from keelhaul.sim.servers.record import Arrival, Recorder
 from keelhaul.sim.servers.spec import Placement
 from keelhaul.sim.servers.stream import Stream
 from keelhaul.sim.world import World, answer, count_tokens
+from keelhaul.sim.world.images import caption
 
 _REFUSALS = {"loading": 503, "http_429": 429, "http_500": 500, "http_503": 503}
 _PROBES = (b"/v1/models", b"/health")
@@ -23,6 +25,7 @@ _PROBES = (b"/v1/models", b"/health")
 
 class _Part(msgspec.Struct, gc=False):
     text: str = ""
+    image_url: ImageUrl | None = None
 
 
 class _Message(msgspec.Struct, gc=False):
@@ -32,7 +35,10 @@ class _Message(msgspec.Struct, gc=False):
     @property
     def text(self) -> str:
         if isinstance(self.content, list):
-            return "".join(part.text for part in self.content)
+            return "".join(
+                caption(part.image_url.url) if part.image_url else part.text
+                for part in self.content
+            )
         return self.content or ""
 
 

@@ -29,6 +29,8 @@ class Placement:
         return f"http://{join_address(self.host, self.port)}/v1"
 
 
+
+
 class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
     # Servers of each of the world's models, weakest first.
     counts: tuple[int, ...]
@@ -51,6 +53,8 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
     servers_per_process: int = 1
     record_dir: str | None = None
     record_text: bool = False
+    # Whether its config says that the models take images.
+    images: bool = False
 
     @classmethod
     def sized(
@@ -112,6 +116,7 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
                 name=model.name,
                 slots=model.slots,
                 context_tokens=model.context_tokens,
+                inputs=("text", "image") if self.images else ("text",),
                 servers=tuple(self.urls(model.name)),
             )
             for model in self.world().models

@@ -1,6 +1,6 @@
 """The world as text: a server answers a prompt, and a client grades what was committed."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from zlib import crc32
 
@@ -62,9 +62,7 @@ def grade(
 
     A step that was skipped has no model.
     """
-    job = _truth_in(request.input)
-    seen = crc32((request.input + _SEPARATOR).encode())
-    lives = 0
+    seen, last = checksum_after([request.input]), ""
     if len(outputs) > len(request.steps):
         return Grade(False, f"{len(outputs)} outputs for {len(request.steps)} steps")
     for step, (output, model_name) in enumerate(zip(outputs, models, strict=True)):
@@ -73,18 +71,33 @@ def grade(
             return Grade(False, f"step {step} did not follow its `skip_if`")
         if model_name is None:
             continue
-        fields = markers.OUTPUT.last_in(output)
-        if fields is None or output != _output(world, job, instruction, fields):
-            return Grade(False, f"step {step} is not one request's whole, unchanged text")
-        _, model, lives, _, prompt_checksum, _ = fields
-        if prompt_checksum != crc32(instruction.encode(), seen):
-            return Grade(False, f"step {step} did not see exactly the outputs committed before it")
-        if world.models[model].name != model_name:
-            return Grade(
-                False, f"step {step} came from {world.models[model].name}, not {model_name}"
-            )
-        seen = crc32((output + _SEPARATOR).encode(), seen)
-    return Grade(lives > 0 and len(outputs) == len(request.steps))
+        if flaw := flaw_in(world, request, output, model_name, seen, instruction):
+            return Grade(False, f"step {step} {flaw}")
+        seen, last = checksum_after([output], seen), output
+    fields = markers.OUTPUT.last_in(last)
+    return Grade(fields is not None and fields[2] > 0 and len(outputs) == len(request.steps))
+
+
+def checksum_after(paragraphs: Iterable[str], checksum: int = 0) -> int:
+    """That of a prompt's start, once these have been added to it."""
+    for paragraph in paragraphs:
+        checksum = crc32((paragraph + _SEPARATOR).encode(), checksum)
+    return checksum
+
+
+def flaw_in(
+    world: World, request: JobRequest, output: str, model_name: str | None, seen: int, ending: str
+) -> str | None:
+    """The prompt that was due has a start with the checksum `seen`, and then this ending."""
+    fields, instruction = markers.OUTPUT.last_in(output), ending.rpartition(_SEPARATOR)[2]
+    if fields is None or output != _output(world, _truth_in(request.input), instruction, fields):
+        return "is not one request's whole, unchanged text"
+    _, model, _, _, prompt_checksum, _ = fields
+    if prompt_checksum != crc32(ending.encode(), seen):
+        return "did not see exactly the outputs committed before it"
+    if world.models[model].name != model_name:
+        return f"came from {world.models[model].name}, not {model_name}"
+    return None
 
 
 def _stand_in(request: JobRequest, outputs: Sequence[str], step: int) -> str | None:
