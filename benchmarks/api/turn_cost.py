@@ -10,12 +10,12 @@ import asyncio
 import json
 import multiprocessing
 import random
-import statistics
 import tempfile
 import time
 import zlib
 from pathlib import Path
 
+import numpy as np
 import psutil
 import uvloop
 from aiohttp import web
@@ -24,8 +24,8 @@ from keelhaul.client import AsyncClient
 from keelhaul.local.cluster import LocalCluster
 from keelhaul.local.ports import free_ports
 
-# Each is measured over the eight turns around it.
-PLACES, AROUND = (16, 128, 240), 8
+# Each is measured over the twelve turns around it.
+PLACES, AROUND = (16, 240), 12
 WORDS = [f"{random.Random(n).getrandbits(24):06x}" for n in range(2000)]
 
 
@@ -70,7 +70,6 @@ class Agent:
         self.texts += ["Begin.", "Go."]
 
     async def go_to(self, place):
-        self.delays_s.clear()
         while (count := len(self.job.steps)) < place:
             result, name = self.results.pop(), f"tool{count}"
             step = {} if self.options.whole_prompts else {"prompt": f"{{{{{name}}}}}"}
@@ -95,26 +94,35 @@ def cpu_s(processes):
 
 
 async def measure(urls, processes, options):
-    agents = [Agent(urls[n % len(urls)], options) for n in range(options.agents)]
+    """Each place has its own agents, and they take turns, so a drift in speed favours none."""
+    groups = {
+        place: [Agent(urls[n % len(urls)], options) for n in range(options.agents)]
+        for place in PLACES
+    }
+    agents = [agent for group in groups.values() for agent in group]
+    costs = {place: np.zeros(3) for place in PLACES}
 
     def totals():
         downloaded = sum(agent.downloaded for agent in agents)
-        return cpu_s(processes) * 1e3, time.process_time() * 1e3, downloaded / 1e3
+        return np.array([cpu_s(processes) * 1e3, time.process_time() * 1e3, downloaded / 1e3])
 
-    await asyncio.gather(*(agent.begin() for agent in agents))
+    for place, group in groups.items():
+        await asyncio.gather(*(agent.begin() for agent in group))
+        await asyncio.gather(*(agent.go_to(place - AROUND) for agent in group))
+    for turn in range(1, AROUND + 1):
+        for place, group in groups.items():
+            before = totals()
+            await asyncio.gather(*(agent.go_to(place - AROUND + 2 * turn) for agent in group))
+            costs[place] += totals() - before
     print("step  nodes' CPU, ms  client's CPU, ms  downloaded, KB  median delay, ms")
-    for place in PLACES:
-        await asyncio.gather(*(agent.go_to(place - AROUND) for agent in agents))
-        before = totals()
-        await asyncio.gather(*(agent.go_to(place + AROUND) for agent in agents))
-        delays_s = [delay_s for agent in agents for delay_s in agent.delays_s]
-        nodes, client, size = [
-            (now - then) / len(delays_s) for now, then in zip(totals(), before, strict=True)
-        ]
-        delay = statistics.median(delays_s) * 1e3
+    for place, group in groups.items():
+        nodes, client, size = costs[place] / (AROUND * len(group))
+        delay = np.median([agent.delays_s[-AROUND:] for agent in group]) * 1e3
         print(f"{place:4}{nodes:16.2f}{client:18.2f}{size:16.1f}{delay:18.1f}")
     await asyncio.gather(*(agent.check() for agent in agents))
-    print(f"Each agent downloaded {totals()[2] / len(agents) / 1e3:.1f} MB. All answers are right.")
+    print(
+        f"A long job took {agents[-1].downloaded / 1e6:.1f} MB of replies. All answers are right."
+    )
 
 
 def main(folder, options):

@@ -71,6 +71,7 @@ class JobState:
     appended_after_s: float = 0.0
     late_s: float = 0.0
     appends: int = 0
+    truncated: bool = False
     error: JobError | None = None
     # Its first feedback, which is not among its records.
     correct: bool | None = None
@@ -107,6 +108,7 @@ class JobState:
                 if result.finish_reason == SKIPPED and not result.output:
                     result = progress.inputs(record.step).skipped_result()
                 progress.commit(record.step, result)
+                self.truncated |= result.finish_reason == "length"
             elif isinstance(record, Failed):
                 self.error = JobError(record.code, record.message)
             elif isinstance(record, Appended):
@@ -167,7 +169,7 @@ class JobState:
             # A call that came after its session's deadline has less than none.
             deadline_s=request.deadline_s and max(request.deadline_s, 0.0),
             duration_s=round(self.changed_s - self.accepted_s, 3) if ended else None,
-            truncated=any(result.finish_reason == "length" for result in progress.outputs.values()),
+            truncated=self.truncated,
             waiting=self.waiting,
             tags=request.tags,
             priority=request.priority,

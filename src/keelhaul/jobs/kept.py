@@ -5,7 +5,7 @@ from collections.abc import Hashable
 from typing import Generic, TypeVar
 
 _T = TypeVar("_T")
-MOST_BYTES = 64 << 20
+MOST_BYTES = 128 << 20
 IDLE_S = 300.0
 
 

@@ -29,8 +29,6 @@ class Placement:
         return f"http://{join_address(self.host, self.port)}/v1"
 
 
-
-
 class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
     # Servers of each of the world's models, weakest first.
     counts: tuple[int, ...]
