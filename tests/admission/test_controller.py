@@ -182,6 +182,16 @@ def test_a_tenant_with_much_new_text_is_refused_before_anothers_small_jobs_are(i
     assert not worker.refuses("large")
 
 
+def test_tenants_whose_prompts_are_all_large_are_not_refused_for_their_text():
+    worker = Worker()
+    for _ in range(200):
+        (tenant,) = random.choices("abcdefgh", [1 / rank for rank in range(1, 9)])
+        assert not worker.refuses(tenant)
+        for _ in range(5):
+            worker.account.add(tenant, random.randrange(50_000, 400_000))
+        worker.tick(0.02)
+
+
 def test_text_that_grew_past_the_limit_leaves_some_room_for_tenants_that_hold_little():
     worker = Worker()
     worker.hold("grown", 100)

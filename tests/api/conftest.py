@@ -16,5 +16,5 @@ async def api():
     async with scripted_api() as running:
         yield running
     capacity = running.server.shared.capacity
-    held = [capacity.waiters.used, capacity.upload_bytes.used, capacity.reply_bytes.used]
-    assert (errors, held) == ([], [0, 0, 0])
+    held = [capacity.waiters.used, capacity.memory.used]
+    assert (errors, held) == ([], [0, 0])

@@ -56,7 +56,7 @@ async def test_the_body_limit_is_exact_and_refused_before_the_body_is_sent(api):
     fitting = BODY.ljust(limits.BODY_BYTES)
     assert b" 202 " in await reply_to(api, post(len(fitting)) + fitting)
     assert b'"too_large"' in await reply_to(api, post(len(fitting) + 1))
-    assert api.server.shared.capacity.upload_bytes.used == 0
+    assert api.server.shared.capacity.memory.used == 0
 
 
 async def test_a_chunked_body_meets_the_same_limit(api):

@@ -108,7 +108,7 @@ async def test_a_refusal_reaches_a_client_that_is_still_sending(api):
 
 
 async def test_a_client_that_leaves_in_mid_body_frees_what_it_sent(api):
-    uploads = api.server.shared.capacity.upload_bytes
+    uploads = api.server.shared.capacity.memory
     _, writer = await api.connect(POST + b"Content-Length: %d\r\n\r\n" % 2**20 + bytes(2**19))
     await until(lambda: uploads.used)
     writer.close()

@@ -24,8 +24,8 @@ from keelhaul.api import feed_waits, limits, submitting
 from keelhaul.api.capacity import Claim, SharedLimit
 from keelhaul.api.connection import Connection
 from keelhaul.config.schema import Key, Tls, split_address
-from keelhaul.eventloop.pacing import Pacer
-from keelhaul.eventloop.room import Room
+from keelhaul.eventloop import cpu_queue
+from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.jobs.problem import outcome_unknown
 from keelhaul.jobs.request import JobRequest
 
@@ -40,7 +40,7 @@ async def keyed():
     async with scripted_api(keys=KEYS) as api:
         api.capacity = api.server.shared.capacity
         yield api
-    assert (api.capacity.upload_bytes.used, api.capacity.reply_bytes.used) == (0, 0)
+    assert api.capacity.memory.used == 0
 
 
 def head(line, extra=""):
@@ -100,7 +100,7 @@ async def test_one_tenant_s_connections_leave_room_for_others(keyed):
 
 
 async def test_stalled_uploads_keep_nobody_out(keyed, monkeypatch):
-    keyed.capacity.upload_bytes.limit = 20 * MIB
+    keyed.capacity.memory.limit = 20 * MIB
     monkeypatch.setattr(limits, "STALLED_S", 1000)
     raw = head("POST /v1/jobs", f"Content-Length: {4 * MIB}\r\n") + b" " * (3 * MIB)
     clients = [await keyed.connect(raw) for _ in range(16)]
@@ -112,11 +112,11 @@ async def test_stalled_uploads_keep_nobody_out(keyed, monkeypatch):
     assert (await keyed.ask("POST", "/v1/jobs", json=LARGE_JOB, headers=HOG)).status == 202
     for _, writer in clients:
         writer.close()
-    await until(lambda: not keyed.capacity.upload_bytes.used)
+    await until(lambda: not keyed.capacity.memory.used)
 
 
 async def test_readers_past_their_share_of_memory_take_turns(keyed):
-    keyed.capacity.reply_bytes.limit = 10 * MIB
+    keyed.capacity.memory.limit = 10 * MIB
     keyed.service.automatic = True
     job = (await keyed.ask("POST", "/v1/jobs", json=LARGE_JOB, headers=HOG)).data
     path = f"/v1/jobs/{job['id']}/events"
@@ -135,7 +135,7 @@ def test_unread_replies_take_bounded_memory(tmp_path, ending):
             for _ in range(5):
                 status, text = ask(f"{jobs}/{ids[1]}?wait=30", token="other")
                 assert status == 200 and json.loads(text)["metadata"] == LARGE_JOB["metadata"]
-                assert node.memory_info().rss - before < 2 * limits.REPLY_BYTES
+                assert node.memory_info().rss - before < limits.TRANSFER_BYTES
 
 
 def test_connections_that_never_shake_hands_leave_descriptors_and_room(tmp_path):
@@ -156,7 +156,7 @@ def test_connections_that_never_shake_hands_leave_descriptors_and_room(tmp_path)
 
 
 async def test_a_flood_of_changes_is_handled_a_few_at_a_time(api, monkeypatch):
-    api.server.shared.capacity.changes = Room(4)
+    monkeypatch.setattr(cpu_queue, "_TURN_S", 3.5 * cpu_queue._OVERHEAD_S)
     submit, turn, by_turn = api.service.submit, 0, Counter()
 
     def counted(*arguments):
@@ -179,13 +179,12 @@ async def test_a_flood_of_changes_is_handled_a_few_at_a_time(api, monkeypatch):
 
 async def test_the_time_that_a_change_has_queued_counts_toward_its_limit(api, monkeypatch):
     monkeypatch.setattr(submitting, "_ROUNDS_S", 0.2)
-    room = api.server.shared.capacity.changes = Room(1)
     api.service.submit_gate = asyncio.Event()
-    await room.take(None, 1)
+    api.service.cpu._begun_s = 1
     asking = asyncio.create_task(api.ask("POST", "/v1/jobs", json=JOB))
-    await until(lambda: not room.is_free(-1))
+    await until(lambda: api.service.cpu._lines)
     await asyncio.sleep(0.3)
-    room.release(1)
+    api.service.cpu._next_turn()
     asyncio.get_running_loop().call_later(0.1, api.service.submit_gate.set)
     assert_problem(await asking, 504, "outcome_unknown")
 
@@ -195,10 +194,10 @@ async def test_a_change_that_is_read_late_is_served_after_a_pause_but_not_in_a_f
     api, monkeypatch, is_flooded, status
 ):
     monkeypatch.setattr(Connection, "unread_s", lambda _: 6.6)
-    room = api.server.shared.capacity.changes = Room(1)
     if is_flooded:
-        async with room.holding(None, 1):
-            assert_problem(await api.ask("POST", "/v1/jobs", json=JOB), 503, "unavailable")
+        api.service.cpu._begun_s = 1
+        assert_problem(await api.ask("POST", "/v1/jobs", json=JOB), 503, "unavailable")
+        api.service.cpu._next_turn()
     assert (await api.ask("POST", "/v1/jobs", json=JOB)).status == status
 
 
@@ -297,8 +296,7 @@ async def test_a_pause_while_a_large_body_is_decoded_holds_up_no_later_one(api, 
     submit = api.service.submit
     monkeypatch.setattr(api.service, "submit", lambda *given: time.sleep(1) or submit(*given))
     await api.ask("POST", "/v1/jobs", json=JOB | {"metadata": {"v": [0] * 20_000}})
-    await asyncio.sleep(0.5)
-    assert api.server.shared.capacity.decoding.is_free(limits.DECODED_BYTES_A_TURN)
+    await asyncio.wait_for(api.service.cpu.take_turn((None, "submits")), 0.5)
 
 
 async def test_costly_streams_wait_and_leave_their_tenant_its_reads_and_cancels(api, monkeypatch):
@@ -316,7 +314,7 @@ async def test_costly_streams_wait_and_leave_their_tenant_its_reads_and_cancels(
     followed, other = await api.submit(), await api.submit()
     renders, render = [], api.service._render
     monkeypatch.setattr(api.service, "_render", costly_render)
-    api.service.pacer = Pacer(lambda: 0.2)
+    api.service.cpu = CpuQueue(lambda: 0.2)
     streams = [await api.http.get(f"{api.url}/v1/jobs/{followed}/events") for _ in range(10)]
     changing = asyncio.create_task(change())
     await until(lambda: len(renders) > 120)
@@ -347,7 +345,7 @@ async def test_costly_scans_do_not_hold_up_their_tenants_reads(api, monkeypatch,
     job_id, scan = await api.submit(), getattr(api.service, method)
     monkeypatch.setattr(api.service, method, costly)
     # Nothing is earned, so a request that has to wait is never let through.
-    monkeypatch.setattr(api.service.pacer, "_share", float)
+    monkeypatch.setattr(api.service.cpu, "_share", float)
     assert (await api.ask("GET", path)).status == 200
     assert (await api.ask("GET", f"/v1/jobs/{job_id}")).status == 200
 
@@ -371,7 +369,7 @@ async def test_readers_that_catch_up_hold_up_no_wait_at_the_end(api, monkeypatch
     middle = await read("limit=1")
     end = await read("limit=1", middle)
     # Nothing is earned, so a request that has to wait is never let through.
-    monkeypatch.setattr(api.service.pacer, "_share", float)
+    monkeypatch.setattr(api.service.cpu, "_share", float)
     await read("limit=1000&wait=30", middle * has_cursor)
     await read("wait=30", end)
 

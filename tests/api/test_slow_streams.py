@@ -97,7 +97,7 @@ async def test_so_is_one_whose_caller_hangs_up_while_its_submit_is_in_doubt(api)
 
 
 async def test_a_stream_with_no_room_for_its_answer_names_its_job(api):
-    replies = api.server.shared.capacity.reply_bytes
+    replies = api.server.shared.capacity.memory
     replies.add(None, 2 * replies.limit)
     reader, writer = await api.connect(HEAD + BODY)
     await until(lambda: api.server.shared.waiting)

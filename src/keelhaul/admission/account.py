@@ -7,6 +7,7 @@ from collections.abc import Mapping
 # A smaller piece of text costs less CPU than the rest of its job does.
 _LARGE_BYTES = 64 << 10
 _LATELY_S = 2.0
+_SMOOTHING = 0.2
 # A tenant whose jobs have not changed for this long needs no CPU, as when open ones wait for steps.
 _IDLE_S = 30.0
 
@@ -19,6 +20,8 @@ class Account:
         self.text_bytes = Counter[str]()
         # The large pieces of text that have come lately, whether or not its jobs have ended.
         self.new_text_bytes: dict[str, float] = {}
+        # The size of such a tenant's pieces, as a moving average.
+        self.piece_bytes: dict[str, float] = {}
         self.total_jobs = 0
         self.total_text_bytes = 0
         # The number of jobs that have ever been removed.
@@ -62,6 +65,8 @@ class Account:
             self.total_text_bytes += text_bytes
         if text_bytes >= _LARGE_BYTES:
             self.new_text_bytes[tenant] = self.new_text_bytes.get(tenant, 0.0) + text_bytes
+            usual = self.piece_bytes.get(tenant, text_bytes)
+            self.piece_bytes[tenant] = usual + _SMOOTHING * (text_bytes - usual)
 
     def age(self, elapsed_s: float) -> None:
         self._age_s += elapsed_s
@@ -71,6 +76,7 @@ class Account:
             for tenant, size in self.new_text_bytes.items()
             if kept * size >= _LARGE_BYTES / 16
         }
+        self.piece_bytes = {tenant: self.piece_bytes[tenant] for tenant in self.new_text_bytes}
 
     def remove(self, tenant: str, text_bytes: int = 0) -> None:
         self.jobs[tenant] -= 1

@@ -67,6 +67,8 @@ _FEW_JOBS = 8
 _FEW_SMALL_JOBS, _SMALL_TEXT_BYTES = 64, 1 << 20
 # Less than this in a few seconds cannot be the cause either.
 _MUCH_NEW_TEXT_BYTES = 4 << 20
+# The limit on jobs is fair enough until one tenant's are this many times the size of the others'.
+_FAR_LARGER = 8
 
 # How many submissions the receiving processes should forward for each job that is admitted. Routers
 # do best when they can choose among several, but each costs CPU at the leader and at an executor.
@@ -223,13 +225,14 @@ class Controller:
     def _takes_others_cpu_with_text(self, tenant: str) -> bool:
         """A few large jobs cost more than many small ones, which the limit on jobs would refuse."""
         account = self._account
-        if (own := account.new_text_bytes.get(tenant, 0.0)) < _MUCH_NEW_TEXT_BYTES:
+        if account.new_text_bytes.get(tenant, 0.0) < _MUCH_NEW_TEXT_BYTES:
             return False
         is_short = self._late_s > SPARE_BELOW_S or self.is_refusing
         if not (is_short and (others := account.active_tenants() - {tenant})):
             return False
-        least = min(account.new_text_bytes.get(o, 0.0) / account.weight(o) for o in others)
-        return own / account.weight(tenant) > 2 * least
+        others_bytes = sum([account.text_bytes[other] for other in others])
+        usual_bytes = others_bytes / sum([account.jobs[other] for other in others])
+        return account.piece_bytes[tenant] > _FAR_LARGER * usual_bytes
 
     def _steer(self, elapsed_s: float, late_s: float) -> None:
         jobs, limit = self._account.total_jobs, self._most_jobs

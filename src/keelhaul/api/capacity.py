@@ -88,16 +88,8 @@ class Capacity:
     def __init__(self, most_connections: int) -> None:
         self.connections = SharedLimit(most_connections)
         self.waiters = FairShare(int(most_connections * limits.WAITER_SHARE))
-        flooded = "Requests arrive faster than this node can read."
-        self.changes = Room(limits.CHANGES_A_TURN, flooded)
-        self.decoding = Room(limits.DECODED_BYTES_A_TURN, flooded)
-        # By key's tenant. Its further bodies wait to be paced until the cost of these has shown.
-        self.undecoded = defaultdict[str | None, Room](
-            lambda: Room(limits.DECODED_BYTES_A_TURN, flooded)
-        )
         # By key's tenant, so that one's long calls hold up no other's.
         self.tag_jobs = defaultdict[str | None, Room](
             lambda: Room(limits.TAG_JOBS_AT_ONCE, "This key has too many calls on tags under way.")
         )
-        self.upload_bytes = SharedLimit(limits.UPLOAD_BYTES)
-        self.reply_bytes = SharedLimit(limits.REPLY_BYTES)
+        self.memory = SharedLimit(limits.TRANSFER_BYTES)

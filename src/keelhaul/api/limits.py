@@ -13,20 +13,16 @@ ECHOED_FORMAT_BYTES = 16 * 2**10
 BODY_SILENCE_S = 9.0
 BODY_TOTAL_S = 60.0
 
-# These two and `CONNECTIONS` are limits for one process, which its tenants share. This one is for
-# bodies that are arriving or being acted on.
-UPLOAD_BYTES = 256 * 2**20
-# Replies and events that their clients have not yet taken.
-REPLY_BYTES = 128 * 2**20
+# This and `CONNECTIONS` are limits for one process, which its tenants share. This one is for bodies
+# that are arriving or being acted on, and for replies and events that clients have yet to take.
+TRANSFER_BYTES = 256 * 2**20
 # Bodies and replies move in pieces of this size. One that has not moved a piece for `STALLED_S`
 # gives way when its tenant needs the room.
 PIECE_BYTES = 64 * 2**10
 STALLED_S = 2.0
 
-# In a flood, long turns of the loop would hold up the heartbeats and replies that end it.
-CHANGES_A_TURN = 128
-# The work of decoding the bodies that take more than a piece of plain text does.
-DECODED_BYTES_A_TURN = 2 * 2**20
+# A body that is more work than this much plain text counts toward its key's share of the CPU.
+LARGE_BODY_BYTES = 512 * 2**10
 # That one tenant's calls on tags cancel or erase together.
 TAG_JOBS_AT_ONCE = 500
 

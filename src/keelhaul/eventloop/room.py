@@ -1,4 +1,4 @@
-"""A limit on the work that requests do at once, for which the others wait their turn."""
+"""A limit on what requests hold at once, for which the others wait their turn."""
 
 import asyncio
 import heapq
@@ -31,7 +31,7 @@ class Room:
     def __init__(
         self, limit: int, cause: str = "This node has too many large reads to serve."
     ) -> None:
-        self._limit = limit
+        self.limit = limit
         self._cause = cause
         self._used = 0
         self._waiters: list[_Waiter] = []
@@ -43,16 +43,12 @@ class Room:
         """Whether `take` would return at once."""
         return not self._waiters and self._fits(size)
 
-    def refuse_if_late(self, waited_s: float) -> None:
-        if waited_s >= _MOST_WAIT_S:
-            raise unavailable(self._cause)
-
     async def take(self, tenant: str | None, size: int, waited_s: float = 0.0) -> None:
         """A claim that passes the limit by itself is granted when the room is empty."""
         if self.is_free(size):
             self._used += size
             return
-        self.refuse_if_late(waited_s)
+        refuse_if_late(waited_s, self._cause)
         loop, queue = asyncio.get_running_loop(), (tenant, size > _LARGE_BYTES)
         finish = self._last_finish.get(queue, self._served) + max(size, 1)
         self._last_finish[queue] = finish
@@ -68,11 +64,6 @@ class Room:
         finally:
             self._grant()
 
-    async def take_turn(self, tenant: str | None, size: int, waited_s: float = 0.0) -> None:
-        """Holds the room until the loop's next turn, which bounds the work of each turn."""
-        await self.take(tenant, size, waited_s)
-        asyncio.get_running_loop().call_soon(self.release, size)
-
     @asynccontextmanager
     async def holding(self, tenant: str | None, size: int) -> AsyncIterator[None]:
         await self.take(tenant, size)
@@ -86,7 +77,7 @@ class Room:
         self._grant()
 
     def _fits(self, size: int) -> bool:
-        return not self._used or self._used + size <= self._limit
+        return not self._used or self._used + size <= self.limit
 
     def _grant(self) -> None:
         while self._waiters:
@@ -99,6 +90,11 @@ class Room:
             self._served = max(self._served, heapq.heappop(self._waiters).finish)
             if self._last_finish[waiter.queue] == waiter.finish:
                 del self._last_finish[waiter.queue]
+
+
+def refuse_if_late(waited_s: float, cause: str) -> None:
+    if waited_s >= _MOST_WAIT_S:
+        raise unavailable(cause)
 
 
 async def wait_for_turn(granted: asyncio.Future[bool], waited_s: float, cause: str) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Awaitable
 from typing import Protocol, TypeVar
 
 from keelhaul.admission.load import LoadSignal
-from keelhaul.eventloop.pacing import Pacer
+from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.gateway.caller import Caller
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.peers.requests import Request
@@ -15,7 +15,7 @@ _T = TypeVar("_T")
 class Host(Protocol):
     layout: ClusterLayout
     load: LoadSignal
-    pacer: Pacer
+    cpu: CpuQueue
 
     def caller(self, number: int) -> Caller:
         """The way to that partition."""

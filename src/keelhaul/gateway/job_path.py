@@ -6,6 +6,7 @@ It opens no socket or file itself, so the fault simulator runs this very assembl
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -15,6 +16,7 @@ from keelhaul.admission.controller import Controller
 from keelhaul.consensus.outbox import Event
 from keelhaul.consensus.replica import Replica
 from keelhaul.disk.archiver import Archiver
+from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway.caller import Caller, Lead
 from keelhaul.gateway.condition import Condition
@@ -26,6 +28,7 @@ from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import shard_of
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.results import Results
+from keelhaul.gateway.text_window import TextWindow
 from keelhaul.jobs.problem import TURNED_AWAY, Lag, Problem
 from keelhaul.jobs.request import AllowedAppend, JobRequest
 from keelhaul.jobs.view import Rendered
@@ -49,6 +52,7 @@ class JobPath:
         caller: Caller,
         condition: Condition,
         admission: Controller,
+        cpu: CpuQueue | None = None,
         *,
         disk_trouble: Callable[[], str],
         pump: Callable[[], None],
@@ -61,7 +65,7 @@ class JobPath:
         self._late_cancels: set[asyncio.Task[None]] = set()
         self._condition = condition
         self._archived = EndedJobs(replica, archiver, mesh, calls)
-        self._jobs = jobs = LocalJobs(replica, self._archived)
+        self._jobs = jobs = LocalJobs(replica, self._archived, cpu)
         self.read_barrier = read_barrier = ReadBarrier(replica, condition.unreadable, pump)
         self._leading = LeaderRequests(
             replica, leader, jobs, read_barrier, admission, disk_trouble, pump
@@ -69,6 +73,7 @@ class JobPath:
         self._caller, self._tell_lead = caller, tell_lead
         self._lead: Lead | None = None
         self._results = Results(replica, jobs, self._archived, read_barrier)
+        self._new_text = TextWindow(lambda: replica.quorum_sync_s)
         self._lists = room_for_lists()
         self.front = Front(replica, jobs, caller, condition, read_barrier)
 
@@ -106,9 +111,8 @@ class JobPath:
             case requests.Forward():
                 # Its sender keeps the time limit and the doubt.
                 return await self._caller.call(request.request, object, in_time(), once=True)
-            case requests.Accept() if (shards := len(self._replica.shards)) > 1:
-                shard = shard_of(request.record.key_hash, shards)
-                return await self._leading.serve(replace(request, shard=shard))
+            case requests.Accept():
+                return await self._accept(request)
             case requests.Delete():
                 return await self.front.delete(request.job)
             case requests.Feedback():
@@ -125,6 +129,15 @@ class JobPath:
                 return await self._archived.serve(request)
             case _:
                 return await self._leading.serve(request)
+
+    def _accept(self, accept: requests.Accept) -> Awaitable[object]:
+        record = accept.record
+        if (shards := len(self._replica.shards)) > 1:
+            accept = replace(accept, shard=shard_of(record.key_hash, shards))
+        if len(record.body) < TextWindow.SMALL_BYTES:
+            return self._leading.serve(accept)
+        is_repeat = partial(self.front.is_taken, record.key_hash)
+        return self._new_text.admit(record, partial(self._leading.serve, accept), is_repeat)
 
     async def _note_late_cancel(self, stop: requests.Stop) -> None:
         """Two nodes keep it, so that it outlives either."""

@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from keelhaul.eventloop.pacing import Pacer, Payer
+from keelhaul.eventloop.cpu_queue import CpuQueue, Payer
 from keelhaul.jobs.problem import Problem
 from keelhaul.peers.requests import ListJobs, Read, ReadFeed, Request, Stop, SumUp
 
@@ -12,24 +12,24 @@ _Serve = Callable[[Request], Awaitable[Any]]
 _SCANS = ListJobs, ReadFeed, SumUp
 
 
-def serve_own(pacer: Pacer, serve: _Serve, request: Request) -> Awaitable[Any]:
+def serve_own(cpu: CpuQueue, serve: _Serve, request: Request) -> Awaitable[Any]:
     """For a request that has had its turn in this process's API."""
     if not isinstance(request, _SCANS):
         return serve(request)
-    return pacer.measure(serve(request), lambda: _payer(request))
+    return cpu.measure(serve(request), lambda: _payer(request))
 
 
-async def serve_passed_on(pacer: Pacer, serve: _Serve, request: Request) -> Any:
+async def serve_passed_on(cpu: CpuQueue, serve: _Serve, request: Request) -> Any:
     """A runner or a sibling spends little on a read, so its pace does not protect this process."""
     if (payer := _payer(request)) is None:
         return await serve(request)
     try:
-        await pacer.take_turn(payer)
+        await cpu.take_turn(payer)
     except Problem:
         # A stream or chat that is under way is not broken off.
         if payer[1] != "events":
             raise
-    return await pacer.measure(serve(request), lambda: payer)
+    return await cpu.measure(serve(request), lambda: payer)
 
 
 def _payer(request: Request) -> Payer | None:

@@ -24,7 +24,7 @@ from keelhaul.api.service import (
 )
 from keelhaul.config.permitted import may_see_images, models_named_by
 from keelhaul.config.schema import Config
-from keelhaul.eventloop.pacing import Pacer
+from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import submission
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
@@ -69,11 +69,11 @@ class NodeService(Generic[_Worker]):
         self.worker: _Worker | None = None
         self._feeds: dict[int, DraftFeed] = {}
         self._intake = Intake()
-        self._pacer_at_start = Pacer()
+        self._cpu_at_start = CpuQueue()
 
     @property
-    def pacer(self) -> Pacer:
-        return self._pacer_at_start if self.worker is None else self.worker.pacer
+    def cpu(self) -> CpuQueue:
+        return self._cpu_at_start if self.worker is None else self.worker.cpu
 
     async def submit(
         self, request: JobRequest, key: str | None, follows: int, context: RequestContext

@@ -3,16 +3,14 @@
 import asyncio
 from dataclasses import dataclass
 
-from keelhaul.eventloop.room import Room
+from keelhaul.eventloop.cpu_queue import BYTE_S, CpuQueue, FreeKind
 from keelhaul.jobs.history import JobState, unpacked_bytes
 from keelhaul.jobs.kept import Kept
 from keelhaul.jobs.ledger import acceptance, held_bytes
 from keelhaul.jobs.records import Appended, Entry, Failed, StepDone, ends_job
 from keelhaul.jobs.sizes import RECORD_OBJECT_BYTES, parsed_bytes
 
-# What is unpacked and rendered in one turn of the loop, which takes a few milliseconds.
-_BYTES_A_TURN = 2 << 20
-_LEAST_BYTES = 4 << 10
+_MUCH_BYTES = 64 << 10
 # A job with fewer entries is unpacked anew for each reader.
 _LEAST_KEPT = 8
 
@@ -27,8 +25,8 @@ class _Unpacked:
 
 
 class Unpacking:
-    def __init__(self) -> None:
-        self._room = Room(_BYTES_A_TURN)
+    def __init__(self, cpu: CpuQueue) -> None:
+        self._cpu = cpu
         # Only live jobs, by key hash.
         self._kept = Kept[_Unpacked]()
 
@@ -40,9 +38,10 @@ class Unpacking:
         largest = max([largest, *[unpacked_bytes(entry.record) for entry in history[read:]]])
         # A skipped step is stored without the output that it shows, which may be the largest.
         records = len(history) - min(read, _first_shown(history, from_step))
-        size = max(unpacked_bytes(accepted) + largest * records, _LEAST_BYTES)
+        size = unpacked_bytes(accepted) + largest * records
         kept = self._kept
-        await self._room.take_turn(accepted.tenant, size)
+        kind: FreeKind = "unpacking much" if size > _MUCH_BYTES else "unpacking"
+        await self._cpu.take_turn((accepted.tenant, kind), cost_s=size * BYTE_S)
         if len(history) < _LEAST_KEPT or kept is not self._kept:
             return JobState.from_history(history)
         return self._keep(history)

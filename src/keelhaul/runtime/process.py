@@ -218,7 +218,7 @@ class Process(ABC):
 
     def _bytes_in_hand(self, api: ApiServer) -> int:
         capacity, worker = api.shared.capacity, self.service.worker
-        size = capacity.upload_bytes.used + capacity.reply_bytes.used
+        size = capacity.memory.used
         for partition in worker.partitions.values() if worker else ():
             size += partition.leader.account.total_text_bytes
             size += sum(s.ledger.live_bytes + s.log.size for s in partition.replica.shards)

@@ -22,8 +22,8 @@ from keelhaul.consensus.changes import Progress
 from keelhaul.consensus.membership import Membership
 from keelhaul.disk.monitor import Reopen
 from keelhaul.disk.opening import open_once_there_is_room
+from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.event_batching import EventBatching
-from keelhaul.eventloop.pacing import Pacer
 from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.executor.shared_slots import SharedSlots
@@ -88,7 +88,7 @@ class Worker:
         self._vitals = VitalsRecorder(counters)
         self._batching = EventBatching()
         self.load = load = LoadSignal()
-        self.pacer = Pacer(lambda: load.late_s)
+        self.cpu = CpuQueue(lambda: load.late_s)
         self.model_ids = ModelIds()
         self._server_ids = ServerIds(self.model_ids, settings, config)
         shared_slots = SharedSlots(layout.partitions)
@@ -152,7 +152,7 @@ class Worker:
                 settings=self._settings,
                 executor=executor,
                 caller=caller,
-                pacer=self.pacer,
+                cpu=self.cpu,
                 report=partial(self.report, number),
                 on_busy=self._batching.stir,
                 tell_partitions=self._tell_partitions,
@@ -199,7 +199,7 @@ class Worker:
         self, number: int, request: Request, result: type[_T], wait_s: float
     ) -> _T:
         if (partition := self.partitions.get(number)) and not isinstance(request, ForLeader):
-            return cast(_T, await serve_own(self.pacer, partition.serve, request))
+            return cast(_T, await serve_own(self.cpu, partition.serve, request))
         if self._profile.is_runner and isinstance(request, Health):
             return msgspec.msgpack.decode(await self.uplinks[number].health(), type=result)
         return await _pass_on(self.caller(number), request, result, wait_s)

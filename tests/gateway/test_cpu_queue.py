@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from keelhaul.eventloop import pacing
-from keelhaul.eventloop.pacing import Pacer
+from keelhaul.eventloop import cpu_queue
+from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.jobs.problem import Problem
 
 
@@ -18,50 +18,64 @@ async def spend(cpu_s):
     return cpu_s
 
 
-async def must_wait(pacer, tenant):
-    turn = asyncio.ensure_future(pacer.take_turn(tenant))
+async def must_wait(cpu, tenant):
+    turn = asyncio.ensure_future(cpu.take_turn(tenant))
     await asyncio.sleep(0)
     return turn.cancel()
 
 
 @pytest.mark.parametrize("tenants", ["a", "ab"])
 async def test_a_late_process_gives_its_busy_tenants_a_quarter_of_its_time(monkeypatch, tenants):
-    monkeypatch.setattr(pacing, "_BURST_S", 0.02)
-    pacer, spent = Pacer(lambda: 0.2), dict.fromkeys(tenants, 0.0)
+    monkeypatch.setattr(cpu_queue, "_BURST_S", 0.02)
+    cpu, spent = CpuQueue(lambda: 0.2), dict.fromkeys(tenants, 0.0)
 
     async def poll(tenant):
         while True:
-            await pacer.take_turn(tenant)
-            cpu_s = await pacer.measure(spend(0.002), lambda: tenant)
+            await cpu.take_turn(tenant)
+            cpu_s = await cpu.measure(spend(0.002), lambda: tenant)
             spent[tenant] += cpu_s
 
     began = time.monotonic()
     crowd = [asyncio.create_task(poll(tenant)) for tenant in tenants * 10]
     await asyncio.sleep(1)
-    assert not await must_wait(pacer, "calm")
+    assert not await must_wait(cpu, "calm")
     for each in crowd:
         each.cancel()
     assert sum(spent.values()) < 0.25 * (time.monotonic() - began) + 0.15
     assert min(spent.values()) > 0.05
 
 
+async def test_a_turn_begins_only_so_much_and_a_crowd_holds_up_nobody_else():
+    cpu, order = CpuQueue(), []
+
+    async def work(payer):
+        await cpu.take_turn(payer, cost_s=0.004)
+        order.append(payer)
+
+    everyone = asyncio.gather(*map(work, ["crowd"] * 100 + ["other"]))
+    await asyncio.sleep(0)
+    assert len(order) == 4
+    await everyone
+    assert order.index("other") < 6
+
+
 async def test_work_is_charged_once_and_only_to_a_payer():
-    pacer = Pacer(lambda: 0.2)
+    cpu = CpuQueue(lambda: 0.2)
 
     async def nested():
-        return await pacer.measure(spend(0.4), lambda: "inner")
+        return await cpu.measure(spend(0.4), lambda: "inner")
 
-    await pacer.measure(nested(), lambda: None)
-    assert not await must_wait(pacer, "inner")
-    assert await pacer.measure(nested(), lambda: "a") == 0.4
-    newer = asyncio.create_task(pacer.take_turn("a"))
+    await cpu.measure(nested(), lambda: None)
+    assert not await must_wait(cpu, "inner")
+    assert await cpu.measure(nested(), lambda: "a") == 0.4
+    newer = asyncio.create_task(cpu.take_turn("a"))
     await asyncio.sleep(0)
     with pytest.raises(Problem, match="share of the node's CPU"):
-        await pacer.take_turn("a", waited_s=4.5)
+        await cpu.take_turn("a", waited_s=4.5)
     assert newer.cancel(), "one that is out of time does not wait for those before it"
 
 
 async def test_measured_work_can_time_out():
     with pytest.raises(TimeoutError):
         async with asyncio.timeout(0.01):
-            await Pacer().measure(asyncio.sleep(60), lambda: "a")
+            await CpuQueue().measure(asyncio.sleep(60), lambda: "a")

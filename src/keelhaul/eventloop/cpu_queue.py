@@ -1,0 +1,212 @@
+"""The one queue in which a process's requests wait for its CPU.
+
+Each turn of the loop begins only so much work, so that timers and heartbeats stay punctual in a
+flood. What does not fit waits, and is served by start-time fair queuing.
+
+What a request costs cannot be told from its size, so it is also measured. Each payer earns a share
+of the time that passes, and one that has spent more is held back. Admission control sheds only
+jobs, so this must act first: the share shrinks as the process runs late, and is least before any
+job is refused.
+"""
+
+import asyncio
+import heapq
+import time
+import types
+from collections import deque
+from collections.abc import Awaitable, Callable, Generator
+from dataclasses import dataclass, field
+from typing import Any, Literal, TypeVar
+
+from keelhaul.eventloop.room import wait_for_turn
+
+_T = TypeVar("_T")
+# A tenant's kinds of work queue apart, so that its crowd of readers cannot hold up the cancel that
+# would end the load.
+Kind = Literal["reads", "lists", "feed", "feed waits", "events", "changes", "submits"]
+# Nothing is charged to these, so they only take turns. Admission control limits new jobs, and a job
+# is unpacked for a request that has been let through already.
+FreeKind = Literal["new jobs", "unpacking", "unpacking much"]
+Payer = tuple[str | None, Kind | FreeKind]
+
+# To decode or unpack a byte of text, and do all that follows from it.
+BYTE_S = 7.5e-9
+FLOODED = "Requests arrive faster than this node can serve them."
+_OVER_SHARE = "This key's requests take more than their share of the node's CPU."
+_TURN_S = 0.015
+# Of a core, for a process that is punctual and for one that is this late. The least is more than
+# reading each job's result takes, so an overload of jobs does not keep callers from their answers.
+_MOST_SHARE, _LEAST_SHARE, _LATE_S = 0.9, 0.25, 0.025
+# A payer may be this far ahead of its share, which is too brief a rush to get jobs refused.
+_BURST_S = 0.25
+# A crowd may have begun before its cost showed. That must not shut its tenant out for long.
+_MOST_DEBT_S = 2 * _BURST_S
+# Reading a request and writing its reply, which happen outside its handler.
+_OVERHEAD_S = 0.0001
+_POLL_S = 0.002
+_SMOOTHING = 0.1
+
+
+@dataclass(slots=True)
+class _Account:
+    # In CPU time, as of `settled_at`.
+    debt_s: float = 0.0
+    settled_at: float = 0.0
+    # What a request has lately cost, and what was spent since the last one began.
+    cost_s: float = 0.0
+    spent_s: float = 0.0
+    rests_until: float = 0.0
+
+    @property
+    def must_wait(self) -> bool:
+        return self.debt_s > _BURST_S or self.settled_at < self.rests_until
+
+
+@dataclass(slots=True, order=True)
+class _Line:
+    """One payer's waiters, each with the cost that it expects."""
+
+    # On the queue's virtual clock: when the first of them is due to start.
+    start_s: float
+    payer: Payer = field(compare=False)
+    waiters: deque[tuple[asyncio.Future[bool], float]] = field(compare=False)
+
+
+class CpuQueue:
+    def __init__(self, late_s: Callable[[], float] = float) -> None:
+        """`late_s` gives the process's load signal."""
+        self._late_s = late_s
+        # Only keys' tenants are charged, so there are no more than the settings have named.
+        self._accounts: dict[Payer, _Account] = {}
+        # Each line is either in the heap, or held back for its payer's debt.
+        self._lines: dict[Payer, _Line] = {}
+        self._heap: list[_Line] = []
+        self._held = 0
+        self._virtual_s = 0.0
+        # The work that has begun in this turn of the loop.
+        self._begun_s = 0.0
+        self._is_ending = self._is_measuring = False
+
+    @property
+    def is_full(self) -> bool:
+        """Whether even a payer with no debt would have to wait."""
+        return self._begun_s >= _TURN_S
+
+    async def take_turn(self, payer: Payer, waited_s: float = 0.0, cost_s: float = 0.0) -> None:
+        """Return when the work may begin. It counts for at least what the payer's last cost."""
+        account = self._settled(payer)
+        must_wait = account is not None and account.must_wait
+        if (line := self._lines.get(payer)) is None:
+            if not (must_wait or self.is_full):
+                self._begin(account, cost_s)
+                self._end_turn_soon()
+                return
+            line = self._lines[payer] = _Line(self._virtual_s, payer, deque())
+            if must_wait:
+                self._hold(line)
+            else:
+                heapq.heappush(self._heap, line)
+        turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        line.waiters.append((turn, cost_s))
+        await wait_for_turn(turn, waited_s, _OVER_SHARE if must_wait else FLOODED)
+
+    @types.coroutine
+    def measure(
+        self, work: Awaitable[_T], find_payer: Callable[[], Payer | None]
+    ) -> Generator[Any, Any, _T]:
+        """Await `work`, and charge for all the CPU that it takes, once it has a payer."""
+        steps = work.__await__()
+        resume: Callable[[Any], Any] = steps.send
+        given, cpu_s = None, 0.0
+        while True:
+            is_outermost, self._is_measuring = not self._is_measuring, True
+            began = time.thread_time()
+            try:
+                awaited = resume(given)
+            except StopIteration as end:
+                result: _T = end.value
+                return result
+            finally:
+                # An error's traceback holds this frame, and the cycle would keep the request.
+                given = None
+                if is_outermost:
+                    self._is_measuring = False
+                    cpu_s += time.thread_time() - began
+                    if (payer := find_payer()) is not None:
+                        self._charge(payer, cpu_s)
+                        cpu_s = 0.0
+            try:
+                resume, given = steps.send, (yield awaited)
+            except BaseException as error:
+                resume, given = steps.throw, error
+            del awaited
+
+    def _charge(self, payer: Payer, cpu_s: float) -> None:
+        if (account := self._settled(payer)) is None:
+            account = self._accounts[payer] = _Account(settled_at=time.monotonic())
+        account.debt_s = min(account.debt_s + cpu_s, _MOST_DEBT_S)
+        account.spent_s += cpu_s
+
+    def _share(self) -> float:
+        """The payers that are held back split it."""
+        shortage = min(self._late_s() / _LATE_S, 1.0)
+        return (_MOST_SHARE - shortage * (_MOST_SHARE - _LEAST_SHARE)) / max(self._held, 1)
+
+    def _settled(self, payer: Payer) -> _Account | None:
+        if (account := self._accounts.get(payer)) is not None:
+            now = time.monotonic()
+            account.debt_s = max(account.debt_s - (now - account.settled_at) * self._share(), 0.0)
+            account.settled_at = now
+        return account
+
+    def _begin(self, account: _Account | None, cost_s: float) -> float:
+        """Returns the cost that was counted."""
+        if account is not None:
+            if cost_s > _TURN_S:
+                # It fills a long turn by itself, so the others get as long after it.
+                account.rests_until = account.settled_at + 2 * cost_s
+            account.cost_s += _SMOOTHING * (account.spent_s - account.cost_s)
+            account.spent_s = _OVERHEAD_S
+            account.debt_s += _OVERHEAD_S
+            cost_s = max(cost_s, account.cost_s)
+        cost_s = max(cost_s, _OVERHEAD_S)
+        self._begun_s += cost_s
+        return cost_s
+
+    def _end_turn_soon(self) -> None:
+        """Call after waking waiters, so that their cost has shown by then."""
+        if self._begun_s and not self._is_ending:
+            self._is_ending = True
+            asyncio.get_running_loop().call_soon(self._next_turn)
+
+    def _next_turn(self) -> None:
+        self._begun_s, self._is_ending = 0.0, False
+        self._serve()
+
+    def _serve(self) -> None:
+        while self._heap and not self.is_full:
+            line = heapq.heappop(self._heap)
+            while line.waiters and line.waiters[0][0].done():
+                line.waiters.popleft()
+            if not line.waiters:
+                del self._lines[line.payer]
+            elif (account := self._settled(line.payer)) is not None and account.must_wait:
+                self._hold(line)
+            else:
+                turn, cost_s = line.waiters.popleft()
+                turn.set_result(True)
+                self._virtual_s = line.start_s
+                line.start_s += self._begin(account, cost_s)
+                heapq.heappush(self._heap, line)
+        self._end_turn_soon()
+
+    def _hold(self, line: _Line) -> None:
+        self._held += 1
+        asyncio.get_running_loop().call_later(_POLL_S, self._look_again, line)
+
+    def _look_again(self, line: _Line) -> None:
+        self._settled(line.payer)
+        self._held -= 1
+        line.start_s = max(line.start_s, self._virtual_s)
+        heapq.heappush(self._heap, line)
+        self._serve()

@@ -1,0 +1,63 @@
+"""Lets new text into a leader's log no faster than its links carry it to the followers.
+
+Heartbeats queue on those links behind the entries, so a leader that proposed a flood as it came
+would count as silent. As in TCP, the window follows what has lately got through: it holds a
+second's worth, and so doubles with each quick commit.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from keelhaul.admission.controller import FEWEST_OFFERS_WANTED
+from keelhaul.eventloop.room import Room
+from keelhaul.jobs.problem import Problem, busy
+from keelhaul.jobs.records import Accepted
+
+_T = TypeVar("_T")
+# A leader whose links need over 5 s for this much does better to give way.
+_LEAST_BYTES = 1 << 20
+_QUEUE_S, _QUEUE_SYNCS = 1.0, 4
+# What a job must have left of the usual wait for a turn, since it has yet to be committed.
+_RESERVED_S = 2.5
+_BACKED_UP = "Text is arriving faster than the nodes can copy it."
+
+
+class TextWindow:
+    # A job with less packed text needs no place, so it never waits behind a large one.
+    SMALL_BYTES = 4 << 10
+
+    def __init__(self, sync_s: Callable[[], float]) -> None:
+        """`sync_s` is the time that disks take, in which text does not queue on links."""
+        self._sync_s = sync_s
+        self._room = Room(_LEAST_BYTES, _BACKED_UP)
+        self._now = asyncio.get_running_loop().time
+        self._lately_bytes, self._aged_at = 0.0, self._now()
+
+    async def admit(
+        self,
+        job: Accepted,
+        commit: Callable[[], Awaitable[_T]],
+        is_repeat: Callable[[], Awaitable[bool]],
+    ) -> _T:
+        size = len(job.body)
+        self._resize(0)
+        try:
+            await self._room.take(job.tenant, size, _RESERVED_S)
+        except Problem:
+            if not await is_repeat():
+                raise busy(_BACKED_UP, 2.0, offers_wanted=FEWEST_OFFERS_WANTED) from None
+            size = 0
+        try:
+            committed = await commit()
+            self._resize(size)
+            return committed
+        finally:
+            self._room.release(size)
+
+    def _resize(self, committed_bytes: int) -> None:
+        now, horizon_s = self._now(), max(_QUEUE_S, _QUEUE_SYNCS * self._sync_s())
+        kept = math.exp((self._aged_at - now) / horizon_s)
+        self._lately_bytes, self._aged_at = kept * self._lately_bytes + committed_bytes, now
+        self._room.limit = max(round(self._lately_bytes), _LEAST_BYTES)
