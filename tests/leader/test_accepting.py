@@ -15,6 +15,7 @@ from keelhaul.jobs.packing import pack_result
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import StepDone
 from keelhaul.jobs.result import StepResult
+from keelhaul.leader.drafts import Addressee, Subscriber
 from keelhaul.peers.requests import Accept, Cancel, Erase, Label, Read, Subscribe, WantedDrafts
 from keelhaul.routing.interface import Refusal
 
@@ -153,7 +154,9 @@ async def test_a_new_leader_lets_a_chats_repeat_speak_before_it_cancels(alone, m
     while not cancelling.done():
         await asyncio.sleep(0.05)
         await alone.requests.serve(
-            Subscribe(1, [WantedDrafts(0, key_hash, job_id, None, 0, 0, True)])
+            Subscribe(
+                [WantedDrafts(Subscriber(Addressee("n", 0, "n"), 0), key_hash, job_id, None, True)]
+            )
         )
     await cancelling
     assert alone.jobs.live(0, key_hash) is not None

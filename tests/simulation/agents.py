@@ -2,14 +2,10 @@
 
 import asyncio
 import contextlib
-from functools import partial
 
 import msgspec
 
-from keelhaul.admission.load import LoadSignal
-from keelhaul.admission.turns import Turns
 from keelhaul.gateway import naming
-from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.jobs.packing import unpack_result, unpack_steps
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Appended
@@ -19,7 +15,6 @@ from keelhaul.peers.requests import Read
 from simulation.checks import require
 from simulation.clients import JobWorkload
 from simulation.promises import Promises
-from simulation.worker import ask_leader
 
 _FIRST = StepRequest("Begin.", name="first")
 # The test is on a server's output, which is "output N".
@@ -119,7 +114,7 @@ class AgentWorkload(JobWorkload):
 
     async def _watch(self, front, wait_s):
         job = self._promises.jobs[self._acknowledged[-1]]
-        watcher = DraftFeed(partial(ask_leader, front), Turns(LoadSignal())).watch(read_of(job))
+        watcher = front.drafts.watch(read_of(job))
         with contextlib.closing(watcher), contextlib.suppress(TimeoutError):
             async with asyncio.timeout(2):
                 draft = await watcher.next()

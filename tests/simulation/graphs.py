@@ -3,19 +3,14 @@
 import asyncio
 import contextlib
 import json
-from functools import partial
 
 import msgspec
 
-from keelhaul.admission.load import LoadSignal
-from keelhaul.admission.turns import Turns
-from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.jobs.packing import unpack_result
 from keelhaul.jobs.request import ForEach, Repeat, StepRequest, Until
 from keelhaul.jobs.step_ids import item_id, round_id
 from simulation.agents import AgentPromises, AgentWorkload, read_of
 from simulation.checks import require
-from simulation.worker import ask_leader
 
 # A server's output is "output N", so about half of the rounds end their loop.
 _ENDS_A_LOOP = "1"
@@ -168,7 +163,7 @@ class GraphWorkload(AgentWorkload):
 
     async def _watch(self, front, wait_s):
         job = self._promises.jobs[self._acknowledged[-1]]
-        watcher = DraftFeed(partial(ask_leader, front), Turns(LoadSignal())).watch(read_of(job))
+        watcher = front.drafts.watch(read_of(job))
         with contextlib.closing(watcher), contextlib.suppress(TimeoutError):
             async with asyncio.timeout(2):
                 draft = await watcher.next()

@@ -12,13 +12,16 @@ import msgspec
 
 from keelhaul.admission.controller import Controller
 from keelhaul.config.schema import Model
+from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
 from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.condition import Condition
+from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.job_path import JobPath
 from keelhaul.leader import sizing
+from keelhaul.leader.drafts import Addressee, Drafts
 from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Orders, Profile
@@ -37,17 +40,12 @@ MODELS = [
 SLOTS_AN_EXECUTOR = sizing, "_SLOTS_AN_EXECUTOR", 4
 LATEST_CALL_S = 60.0
 _encode = msgspec.msgpack.encode
-_decode = msgspec.msgpack.Decoder(CallMessage | Orders | Notices).decode
+_decode = msgspec.msgpack.Decoder(CallMessage | Orders | Notices | Drafts).decode
 _decode_request = msgspec.msgpack.Decoder(JobsRequest).decode
 
 
 def _raise(error):
     raise error
-
-
-async def ask_leader(front, request):
-    async with in_time() as context:
-        return await front._caller.call(request, object, context)
 
 
 class Worker:
@@ -90,7 +88,12 @@ class Worker:
                 tell_lead=caller.follow,
             )
             caller.own = replica.membership.members[process.me].name, self.path.serve
-            self.front = self.path.front
+            self.front, own = self.path.front, Addressee(self._name, 0, self._name)
+            self.front.drafts = DraftFeed(self._ask, lambda: (own, caller.term), CpuQueue())
+
+    async def _ask(self, request):
+        async with in_time() as context:
+            return await self.front._caller.call(request, object, context)
 
     def handle(self, event):
         self.leader.handle(self.process.now, event)
@@ -110,6 +113,12 @@ class Worker:
                 executor.drafted(request.attempt, 0, self._outputs[request.attempt])
             elif not isinstance(request, Close):
                 self.loop.call_later(0.01, self._probed, request)
+        while executor.drafts:
+            drafts = Drafts(*executor.drafts.popitem())
+            if drafts.to.node == self._name:
+                self.front.drafts.receive(drafts)
+            elif end := self._outgoing.get(int(drafts.to.node)):
+                end.write(_encode(drafts))
         if executor.ready and not self._will_start:
             self._will_start = True
             self.loop.call_later(self._random.choice((0, 0, 0.001, 0.05)), self._start_some)
@@ -138,6 +147,8 @@ class Worker:
     def received(self, end, message):
         if isinstance(message, Orders):
             self.executor.receive(self.process.now, end.other.worker._name, message.orders)
+        elif isinstance(message, Drafts):
+            self.front.drafts.receive(message)
         elif isinstance(message, Notices):
             self.leader.receive(self.process.now, end.number, message.notices)
         else:

@@ -24,9 +24,9 @@ _T = TypeVar("_T")
 # A tenant's kinds of work queue apart, so that its crowd of readers cannot hold up the cancel that
 # would end the load.
 Kind = Literal["reads", "lists", "feed", "feed waits", "events", "changes", "submits"]
-# Nothing is charged to these, so they only take turns. Admission control limits new jobs, and a job
-# is unpacked for a request that has been let through already.
-FreeKind = Literal["new jobs", "unpacking", "unpacking much"]
+# Nothing is charged to these, so they only take turns. Admission control limits new jobs, and the
+# rest is for requests that have been let through already.
+FreeKind = Literal["new jobs", "unpacking", "unpacking much", "drafts"]
 Payer = tuple[str | None, Kind | FreeKind]
 
 # To decode or unpack a byte of text, and do all that follows from it.

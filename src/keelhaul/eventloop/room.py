@@ -11,6 +11,8 @@ from keelhaul.jobs.problem import unavailable
 
 # Early enough that a request fails with this cause, and not with its general time-out.
 _MOST_WAIT_S = 4.5
+# As the time waited so far, this lets work that cannot be refused wait for a day.
+NO_LIMIT = -86_400.0
 # Claims over this size queue apart from their tenant's smaller ones.
 _LARGE_BYTES = 64 << 10
 

@@ -1,11 +1,10 @@
-"""Which attempts' text goes to the leader as it comes, for the jobs that somebody watches."""
+"""Which attempts' text goes out as it comes, for the jobs that somebody watches."""
 
 from dataclasses import dataclass
 from random import Random
 
 from keelhaul.executor.run import Branch
 from keelhaul.jobs.view import Draft
-from keelhaul.leader.protocol import Drafted
 from keelhaul.routing.interface import Attempt
 
 
@@ -36,16 +35,14 @@ class DraftSender:
     def unfollow(self, attempt: Attempt) -> None:
         self._followed.pop(attempt, None)
 
-    def notice(self, branch: Branch, attempt: Attempt, offset: int, text: str) -> Drafted | None:
+    def send(self, branch: Branch, attempt: Attempt, offset: int, text: str) -> None:
         draft, run = self._followed.get(attempt), branch.run
-        if draft is None or not run.is_watched or draft.step != branch.step:
-            return None
+        if draft is None or run.audience is None or draft.step != branch.step:
+            return
         if branch is not run.spotlight:
-            return None
-        if branch.is_live:
-            if branch.streaming not in (None, attempt):
-                return None
+            return
+        if branch.streaming is not attempt and branch.is_live:
+            if branch.streaming is not None:
+                return
             branch.streaming = attempt
-        return Drafted(
-            run.key_hash, run.nonce, Draft(draft.step, draft.attempt, offset, text, draft.source)
-        )
+        run.audience.add(draft, offset, text)

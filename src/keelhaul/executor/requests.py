@@ -7,7 +7,6 @@ from typing import cast
 
 from keelhaul.executor.drafting import DraftSender, Follow
 from keelhaul.executor.run import Branch, RunningJob
-from keelhaul.leader.protocol import Drafted
 from keelhaul.routing.interface import Attempt, Close, FreeSlot, Probe, Send
 
 Request = Send | Close | FreeSlot | Probe | Follow
@@ -39,8 +38,8 @@ class Requests:
             self._running[free.attempt.server] -= 1
             self.waiting.append(free)
 
-    def drafted(self, attempt: Attempt, offset: int, text: str) -> Drafted | None:
-        return self._drafting.notice(cast(Branch, attempt.task), attempt, offset, text)
+    def drafted(self, attempt: Attempt, offset: int, text: str) -> None:
+        self._drafting.send(cast(Branch, attempt.task), attempt, offset, text)
 
     def open(self, send: Send) -> None:
         attempt, branch = send.attempt, cast(Branch, send.attempt.task)
@@ -49,7 +48,7 @@ class Requests:
         self._running[attempt.server] += 1
         branch.requests += 1
         self.waiting.append(send)
-        if branch.run.is_watched and branch is branch.run.spotlight:
+        if branch.run.audience and branch is branch.run.spotlight:
             self._follow_text(attempt, branch.sent)
 
     def close(self, attempt: Attempt) -> Branch | None:
@@ -66,9 +65,8 @@ class Requests:
     def unfollow(self, attempt: Attempt) -> None:
         self._drafting.unfollow(attempt)
 
-    def watch(self, run: RunningJob, *, is_watched: bool) -> None:
-        run.is_watched = is_watched
-        if is_watched and (branch := run.spotlight) is not None:
+    def watch(self, run: RunningJob) -> None:
+        if (branch := run.spotlight) is not None:
             # A watcher usually comes just after the step has begun, so this starts at the newest.
             own = (attempt for attempt in reversed(self.attempts) if attempt.task is branch)
             for attempt in reversed(list(itertools.islice(own, branch.requests))):

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.executor.audience import Audience
 from keelhaul.jobs.facts import untimed_facts
 from keelhaul.jobs.history import JobState, unpacked_bytes, with_append
 from keelhaul.jobs.ledger import acceptance, setbacks
@@ -80,7 +81,7 @@ class RunningJob:
     # How often the router raised an error while it was working on this job.
     strikes: int = 0
     # Whether somebody watches its text.
-    is_watched: bool = False
+    audience: Audience | None = None
     # Of its acceptance and appends, and of the results that are committed or chosen.
     request_bytes: int = 0
     shown_bytes: int = 0

@@ -147,6 +147,20 @@ class Caller:
             if wait_s and isinstance(request, requests.Read):
                 request = replace(request, wait_s=max(began_at + wait_s - self._now(), 0.0))
 
+    @property
+    def term(self) -> int:
+        """That of the last leader that it knew of."""
+        return self._term
+
+    def spare_node(self, choice: int) -> str:
+        """A sound node other than the leader if there is one, and for one `choice` the same."""
+        nodes = sorted(
+            node
+            for node, link in self._copies().items()
+            if link.silent_s < _SILENT_S and node not in self._unwell and node != self._lead.leader
+        )
+        return nodes[choice % len(nodes)] if nodes else self._lead.leader
+
     def _way_to_leader(self, tried: set[str]) -> tuple[str, Link | None] | None:
         """Straight there if the link is sound, or else through a node that may have a better."""
         lead = self._lead

@@ -1,26 +1,22 @@
-"""Brings provisional text from a partition's leader to all the watchers in this process.
-
-One poll at a time serves them all, so a watcher costs the leader no requests of its own.
-`leader/drafts.py` has the other end.
-"""
+"""The watchers of a partition's provisional text in this process. See `leader/drafts.py`."""
 
 import asyncio
-import contextlib
 import itertools
-import random
+import secrets
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
-from typing import Any
 
-from keelhaul.admission.turns import Turns
+from keelhaul.eventloop.cpu_queue import CpuQueue
+from keelhaul.eventloop.room import NO_LIMIT
+from keelhaul.gateway.local_jobs import Waiters
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import Draft
-from keelhaul.leader.drafts import MOST_CHARS_A_PIECE
-from keelhaul.peers.requests import ForLeader, NextDrafts, Read, Subscribe, WantedDrafts
+from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, Addressee, Drafts, Subscriber
+from keelhaul.peers.requests import Read, Subscribe, WantedDrafts
 
 _RENEW_S = 3.0
 # Renewals that fall due within this time go together.
-_RENEWAL_GRAIN_S = 0.05
+_RENEWAL_GRAIN_S = 0.1
 _MOST_A_REQUEST = 256
 # Whoever follows the job itself meets the same trouble, and decides when to give up.
 _RETRY_S = 0.2
@@ -49,7 +45,7 @@ class Watcher:
         # It has received `_offset` code points of the attempt `_source`.
         self._source = self._offset = 0
         self._unread: Draft | None = None
-        # Whether the leader may hold text that it will not send again unless it is asked.
+        # Whether the executor may hold text that it will not send again unless it is asked.
         self._is_behind = False
         self._woken: asyncio.Future[None] | None = None
 
@@ -61,25 +57,18 @@ class Watcher:
                 self._feed.renew(self)
             self._woken = asyncio.get_running_loop().create_future()
             await self._woken
-        if self._unread.offset and (wait_s := self._feed.turns.take(self._feed.now())):
-            await asyncio.sleep(wait_s)
+        if self._unread.offset:
+            # Text gathers meanwhile, so a process that is short of CPU sends larger pieces.
+            await self._feed.cpu.take_turn((self._job.tenant, "drafts"), NO_LIMIT)
         draft, self._unread = self._unread, None
         return draft
 
     def close(self) -> None:
         self._feed.remove(self)
 
-    def wanted(self) -> WantedDrafts:
-        job = self._job
-        return WantedDrafts(
-            self.number,
-            job.key_hash,
-            job.job_id,
-            job.tenant,
-            self._source,
-            self._offset,
-            self._awaits,
-        )
+    def wanted(self, to: Addressee) -> WantedDrafts:
+        job, subscriber = self._job, Subscriber(to, self.number, self._source, self._offset)
+        return WantedDrafts(subscriber, job.key_hash, job.job_id, job.tenant, self._awaits)
 
     def receive(self, step: int, attempt: int, offset: int, text: str, source: int) -> None:
         """A piece may repeat text, or leave a gap."""
@@ -102,71 +91,64 @@ class Watcher:
 
 
 class DraftFeed:
-    def __init__(self, ask: Callable[[ForLeader], Awaitable[Any]], turns: Turns) -> None:
-        self.turns = turns
-        self._ask = ask
+    def __init__(
+        self,
+        ask: Callable[[Subscribe], Awaitable[object]],
+        way: Callable[[], tuple[Addressee, int]],
+        cpu: CpuQueue,
+    ) -> None:
+        """`way` says how text can now reach this process, and gives the leader's term."""
+        self.cpu = cpu
+        self._ask, self._way = ask, way
         self._loop = asyncio.get_running_loop()
-        self.now = self._loop.time
-        self._numbers = itertools.count()
+        # Text for this process's predecessor may still be on its way, and may be another tenant's.
+        self._numbers = itertools.count(secrets.randbits(62))
         self._watchers: dict[int, Watcher] = {}
         # When each is to be renewed, the soonest first.
         self._renewals = OrderedDict[Watcher, float]()
-        self._is_urgent = asyncio.Event()
-        # They run only while there are watchers.
-        self._tasks: list[asyncio.Task[None]] = []
+        self._urgent = Waiters()
+        # It runs only while there are watchers.
+        self._renewing: asyncio.Task[None] | None = None
 
     def watch(self, job: Read, *, awaits: bool = False) -> Watcher:
         if not self._watchers:
-            feed_id = random.getrandbits(63)
-            self._tasks = [
-                self._loop.create_task(work(feed_id)) for work in (self._subscribe, self._poll)
-            ]
+            self._renewing = self._loop.create_task(self._keep_subscribed())
         watcher = Watcher(self, next(self._numbers), job, awaits)
         self._watchers[watcher.number] = watcher
         self.renew(watcher)
         return watcher
 
+    def receive(self, drafts: Drafts) -> None:
+        for numbers, step, attempt, offset, text, source in drafts.pieces:
+            for number in numbers:
+                if (watcher := self._watchers.get(number)) is not None:
+                    watcher.receive(step, attempt, offset, text, source)
+
     def renew(self, watcher: Watcher) -> None:
         self._renewals[watcher] = 0.0
         self._renewals.move_to_end(watcher, last=False)
-        self._is_urgent.set()
+        self._urgent.wake_all()
 
     def remove(self, watcher: Watcher) -> None:
         del self._watchers[watcher.number], self._renewals[watcher]
-        while self._tasks and not self._watchers:
-            self._tasks.pop().cancel()
+        if self._renewing is not None and not self._watchers:
+            self._renewing.cancel()
 
-    async def _subscribe(self, feed_id: int) -> None:
+    async def _keep_subscribed(self) -> None:
+        way = self._way()
         while True:
+            if way != (way := self._way()):
+                self._renew_all()
             if not (due := self._take_due()):
-                self._is_urgent.clear()
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(_RENEWAL_GRAIN_S):
-                        await self._is_urgent.wait()
+                await self._urgent.wait(None, _RENEWAL_GRAIN_S)
                 continue
             try:
-                await self._ask(Subscribe(feed_id, [each.wanted() for each in due]))
+                await self._ask(Subscribe([each.wanted(way[0]) for each in due]))
             except Problem:
                 await asyncio.sleep(_RETRY_S)
                 self._renew_all()
             # A leader in this process answers at once, and others must still get their turn.
             await asyncio.sleep(0)
-
-    async def _poll(self, feed_id: int) -> None:
-        answers = 0
-        while True:
-            try:
-                pieces = await self._ask(NextDrafts(feed_id, answers))
-            except Problem:
-                await asyncio.sleep(_RETRY_S)
-                continue
-            if pieces is None:
-                self._renew_all()
-            else:
-                answers += 1
-                for number, step, attempt, offset, text, source in pieces:
-                    if (watcher := self._watchers.get(number)) is not None:
-                        watcher.receive(step, attempt, offset, text, source)
 
     def _take_due(self) -> list[Watcher]:
         now, renewals, due = self._loop.time(), self._renewals, list[Watcher]()
@@ -178,4 +160,3 @@ class DraftFeed:
 
     def _renew_all(self) -> None:
         self._renewals = OrderedDict.fromkeys(self._renewals, 0.0)
-        self._is_urgent.set()

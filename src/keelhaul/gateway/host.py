@@ -6,6 +6,7 @@ from typing import Protocol, TypeVar
 from keelhaul.admission.load import LoadSignal
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.gateway.caller import Caller
+from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.peers.requests import Request
 
@@ -19,6 +20,9 @@ class Host(Protocol):
 
     def caller(self, number: int) -> Caller:
         """The way to that partition."""
+
+    def drafts(self, number: int) -> DraftFeed:
+        """Where that partition's provisional text arrives."""
 
     def ask(
         self, number: int, request: Request, result: type[_T], wait_s: float = 0.0

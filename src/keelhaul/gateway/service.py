@@ -5,14 +5,13 @@ import math
 import random
 import time
 from collections.abc import Awaitable, Sequence
-from functools import cached_property, partial
+from functools import partial
 from itertools import chain
 from typing import Generic, TypeVar, cast
 
 import msgspec
 
 from keelhaul.admission.door import likeness
-from keelhaul.admission.turns import Turns
 from keelhaul.api.service import (
     ClusterHealth,
     MembershipChange,
@@ -28,7 +27,7 @@ from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import submission
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
-from keelhaul.gateway.draft_feed import DraftFeed, Watcher
+from keelhaul.gateway.draft_feed import Watcher
 from keelhaul.gateway.host import Host
 from keelhaul.gateway.intake import Intake
 from keelhaul.gateway.listing import newest
@@ -67,7 +66,6 @@ class NodeService(Generic[_Worker]):
         # These are set one after the other as the node starts.
         self.waiting: Waiting | None = None
         self.worker: _Worker | None = None
-        self._feeds: dict[int, DraftFeed] = {}
         self._intake = Intake()
         self._cpu_at_start = CpuQueue()
 
@@ -127,10 +125,7 @@ class NodeService(Generic[_Worker]):
 
     def watch(self, job_id: str, tenant: str | None, *, awaits: bool = False) -> Watcher:
         partition, job = self._locate(job_id, tenant)
-        if partition not in self._feeds:
-            ask = partial(self._ask, partition, result=object)
-            self._feeds[partition] = DraftFeed(ask, self._draft_turns)
-        return self._feeds[partition].watch(job, awaits=awaits)
+        return self._started().drafts(partition).watch(job, awaits=awaits)
 
     async def append(
         self, job_id: str, tenant: str | None, append: Append, from_step: int = 0
@@ -300,10 +295,6 @@ class NodeService(Generic[_Worker]):
             return NodeState(name, "recovering", self.starting())
         heard = self.waiting is not None and name in self.waiting.introductions.heard
         return NodeState(name, "recovering" if heard else "down")
-
-    @cached_property
-    def _draft_turns(self) -> Turns:
-        return Turns(self._started().load)
 
     def starting(self) -> str:
         if self._is_runner:

@@ -96,8 +96,11 @@ class Handout:
                 self.tell_committed(job, entry.record.attempt)
 
     def tell_watched(self, job: LiveJob) -> None:
-        if job.drafting is not None and job.executor is not None:
-            self.executors.outbox[job.executor].append(Watch(job.record.key_hash, job.nonce))
+        if job.watchers is not None and job.executor is not None:
+            job.watchers.lapse(self._replica.waking_s)
+            if subscribers := job.watchers.current():
+                watch = Watch(job.record.key_hash, job.nonce, subscribers)
+                self.executors.outbox[job.executor].append(watch)
 
     def tell_committed(self, job: LiveJob, attempt: int) -> None:
         if job.executor is None:

@@ -8,7 +8,7 @@ from keelhaul.jobs.ledger import held_bytes
 from keelhaul.jobs.packing import unpack_head
 from keelhaul.jobs.records import Accepted, Appended, RetrySpent
 from keelhaul.jobs.step_ids import StepId
-from keelhaul.leader.drafts import LatestDraft
+from keelhaul.leader.drafts import Subscriptions
 from keelhaul.leader.protocol import Output
 from keelhaul.routing.interface import Refusal
 
@@ -63,8 +63,8 @@ class LiveJob:
     appending: int = 0
     # From its acceptance until its last append. See `lateness.due_from_s`.
     appended_after_s: float = 0.0
-    # Set while somebody watches its provisional text.
-    drafting: LatestDraft | None = None
+    # Set once somebody has watched its provisional text.
+    watchers: Subscriptions | None = None
     # For whoever observes its commits to keep what they need.
     trace: object = None
 

@@ -23,6 +23,7 @@ from keelhaul.executor.executor import Executor
 from keelhaul.executor.requests import Request
 from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.executor.usage import count_usage
+from keelhaul.leader.drafts import Drafts
 from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import (
@@ -72,6 +73,7 @@ class ExecutorHost:
         )
         # By node: how to send to it.
         self.senders: dict[str, Callable[[list[Notice]], None]] = {}
+        self.send_drafts: Callable[[Drafts], None] = lambda drafts: None
         self.load = load
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
         self._client = create_client(self._finished, self._failed)
@@ -165,7 +167,7 @@ class ExecutorHost:
             stop_process(error)
         if core.ready:
             self._starts.wake()
-        if core.attachment.outbox:
+        if core.attachment.outbox or core.drafts:
             self._send_soon()
         self._on_busy(now)
 
@@ -185,6 +187,8 @@ class ExecutorHost:
 
     def _send(self) -> None:
         self._will_send = False
+        while self.core.drafts:
+            self.send_drafts(Drafts(*self.core.drafts.popitem()))
         node, notices = self.core.attachment.node, self.core.take_notices()
         if notices and node in self.senders:
             self.senders[node](notices)

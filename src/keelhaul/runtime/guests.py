@@ -9,6 +9,7 @@ from collections.abc import Callable
 import msgspec
 
 from keelhaul.gateway.caller import Lead
+from keelhaul.leader.drafts import Drafts
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Order, Orders, Profile
 from keelhaul.membership.address_book import AddressBook
@@ -60,6 +61,7 @@ class Guests:
         self.links: dict[Link, Guest] = {}
         # This process is no guest of its own partition, but is one of the other nodes'.
         self.tell_own_process: Callable[[Members | Lead], None] = lambda news: None
+        self.take_own_drafts: Callable[[Drafts], None] = lambda drafts: None
         self._layout = layout
         self._partition = partition
         self._leader = leader
@@ -67,6 +69,7 @@ class Guests:
         self._pump = pump
         self._numbers = itertools.count(-1, -1)
         self._by_number: dict[int, Link] = {}
+        self._by_process: dict[tuple[str, int], Link] = {}
         # The latest of each kind.
         self._news: dict[type, Members | Lead] = {}
 
@@ -79,6 +82,7 @@ class Guests:
     def connected(self, number: int, link: Link) -> None:
         self.links[link] = guest = msgspec.msgpack.decode(link.greeting, type=Guest)
         self._by_number[number] = link
+        self._by_process[guest.profile.machine, guest.profile.worker] = link
         for news in self._news.values():
             link.write(_encode(news))
         if guest.has_executor:
@@ -90,7 +94,9 @@ class Guests:
         self._pump()
 
     def disconnected(self, number: int) -> None:
-        del self.links[self._by_number.pop(number)]
+        profile = self.links.pop(link := self._by_number.pop(number)).profile
+        if self._by_process.get(process := (profile.machine, profile.worker)) is link:
+            del self._by_process[process]
         self._leader.executors.disconnected(number)
         self._pump()
 
@@ -108,6 +114,12 @@ class Guests:
     def send(self, number: int, orders: list[Order]) -> None:
         if (link := self._by_number.get(number)) is not None:
             link.write(_encode(Orders(orders)))
+
+    def pass_drafts(self, drafts: Drafts) -> None:
+        if (link := self._by_process.get((drafts.to.machine, drafts.to.worker))) is not None:
+            link.write(_encode(drafts))
+        else:
+            self.take_own_drafts(drafts)
 
     def tell(self, news: Members | Lead) -> None:
         if news != self._news.get(type(news)):

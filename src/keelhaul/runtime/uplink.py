@@ -12,7 +12,9 @@ import msgspec
 
 from keelhaul.config.schema import Config
 from keelhaul.gateway.caller import Caller, Lead
+from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.leader.drafts import Addressee, Drafts
 from keelhaul.leader.protocol import Notice, Notices, Order, Orders
 from keelhaul.membership.address_book import AddressBook, at_partition
 from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
@@ -27,7 +29,7 @@ from keelhaul.telemetry.alerts import Alert
 _log = logging.getLogger(__name__)
 _HEALTH_S = 5.0
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members | Lead).decode
+_decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members | Lead | Drafts).decode
 
 
 class Uplink:
@@ -46,6 +48,11 @@ class Uplink:
         self.mesh = Mesh(self._addresses, lambda: _encode(guest), peer_security(config), self)
         # Whether this process must ask other nodes what its own cannot tell it.
         self.needs_others: Callable[[], bool] = bool
+        # Set once this process has had a watcher, and once it keeps the partition.
+        self.feed: DraftFeed | None = None
+        self.to_own_guest: Callable[[Drafts], None] | None = None
+        if executor is not None:
+            executor.send_drafts = partial(self._send_drafts, executor)
         self._calls = Calls(lambda _: report())
         self._guest = guest
         self._machine = guest.profile.machine
@@ -147,6 +154,31 @@ class Uplink:
         elif self.own is not None and self.own.term:
             self._trust_followers_of(self.own.term)
 
+    def way_for_drafts(self) -> tuple[Addressee, int]:
+        """No executor has a link to a runner, so a follower passes a runner's text on."""
+        machine, worker = self._machine, self._guest.profile.worker
+        if self._guest.profile.is_runner or self.is_removed:
+            node = self.to_others.spare_node(hash((machine, worker)))
+            return Addressee(machine, worker, node), self.to_others.term
+        return Addressee(machine, worker, machine), self.to_own_node.term
+
+    def take_drafts(self, drafts: Drafts) -> None:
+        if self.feed is not None:
+            self.feed.receive(drafts)
+
+    def _send_drafts(self, executor: ExecutorHost, drafts: Drafts) -> None:
+        if (drafts.to.machine, drafts.to.worker) == (self._machine, self._guest.profile.worker):
+            self.take_drafts(drafts)
+            return
+        # Every process is connected to the leader, so that is a way if the named node is none.
+        for node in drafts.to.node, executor.core.attachment.node or "":
+            if node == self._machine and self.to_own_guest is not None:
+                self.to_own_guest(drafts)
+                return
+            if (link := self._link_to(node)) is not None:
+                link.write(_encode(drafts))
+                return
+
     def identify(self, link: Link) -> int:
         hello = read_greeting(link.greeting)
         name, layout = hello.identity.name, hello.identity.layout
@@ -172,6 +204,8 @@ class Uplink:
         decoded = _decode(message)
         if isinstance(decoded, Members | Lead):
             self.hear(self._names[link.peer], decoded)
+        elif isinstance(decoded, Drafts):
+            self.take_drafts(decoded)
         elif not isinstance(decoded, Orders):
             self._calls.received(link, decoded)
         else:

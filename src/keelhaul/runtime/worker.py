@@ -28,6 +28,7 @@ from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.gateway.caller import Caller
+from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.paced_calls import serve_own
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
@@ -160,6 +161,8 @@ class Worker:
             partition.guests.tell_own_process = partial(
                 self.uplinks[number].hear, own.identity.name
             )
+            partition.guests.take_own_drafts = self.uplinks[number].take_drafts
+            self.uplinks[number].to_own_guest = partition.guests.pass_drafts
             partition.peers.first_partition = lambda: self.uplinks[0].own
             partition.path.pass_on = partial(_pass_on, self.uplinks[number].to_others)
             caller.own = own.identity.name, partition.serve
@@ -176,6 +179,13 @@ class Worker:
             raise unavailable("This node is starting, and waits for its disk.")
         uplink = self.uplinks[number]
         return uplink.to_others if self._profile.is_runner else uplink.to_own_node
+
+    def drafts(self, number: int) -> DraftFeed:
+        uplink = self.uplinks[number]
+        if uplink.feed is None:
+            subscribe = partial(self.ask, number, result=object)
+            uplink.feed = DraftFeed(subscribe, uplink.way_for_drafts, self.cpu)
+        return uplink.feed
 
     async def ask(self, number: int, request: Request, result: type[_T], wait_s: float = 0.0) -> _T:
         """Have a partition serve a request, in whichever process keeps it."""

@@ -9,6 +9,7 @@ from keelhaul.config.permitted import model_list, models_named_by
 from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.records import Appended
 from keelhaul.jobs.request import StepRequest
+from keelhaul.leader.drafts import Subscriber
 from keelhaul.leader.protocol import Watch
 from keelhaul.routing.interface import Completion, Failure, Fault
 from keelhaul.settings.changes import applied, first_settings
@@ -310,7 +311,9 @@ def test_a_request_outlasts_a_reload_that_gives_its_models_name_to_another(has_s
     job = partition.submit(live=True)
     (attempt,) = node.attempts
     attempt.model_id = old.name
-    node.receive(partition.now, "node", [Watch(job.record.key_hash, job.nonce, True)])
+    node.receive(
+        partition.now, "node", [Watch(job.record.key_hash, job.nonce, [Subscriber(None, 1)])]
+    )
     if has_streamed:
         node.drafted(attempt, 0, "Be")
     renamed = replace(old, name="old", model=old.name)

@@ -1,0 +1,50 @@
+"""Who watches a job, and the text that a newcomer has missed. See `leader/drafts.py`."""
+
+from collections import defaultdict
+
+from keelhaul.jobs.view import Draft
+from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, Addressee, Piece, Subscriber, Subscriptions
+
+DraftOutbox = defaultdict[Addressee, list[Piece]]
+
+
+class Audience:
+    def __init__(self, outbox: DraftOutbox) -> None:
+        # The latest attempt at the step that is shown, as far as it has got.
+        self.latest: Draft | None = None
+        self._outbox = outbox
+        self._subscriptions = Subscriptions()
+        # The subscribers' numbers by process, or None if that must be worked out again.
+        self._numbers: dict[Addressee, list[int]] | None = None
+
+    def subscribe(self, now: float, subscriber: Subscriber) -> None:
+        self._subscriptions.renew(now, subscriber)
+        self._numbers = None
+        if (held := self.latest) is not None:
+            start = subscriber.offset if held.source == subscriber.source else 0
+            if text := held.text[start : start + MOST_CHARS_A_PIECE]:
+                piece = [subscriber.number], held.step, held.attempt, start, text, held.source
+                self._outbox[subscriber.to].append(piece)
+
+    def has_left(self, now: float) -> bool:
+        self._subscriptions.lapse(now)
+        return not self._group()
+
+    def add(self, attempt: Draft, offset: int, text: str) -> None:
+        """`attempt` names the text's source, and has none itself."""
+        step, number, source, held = attempt.step, attempt.attempt, attempt.source, self.latest
+        if offset == 0:
+            self.latest = Draft(step, number, 0, text, source)
+        elif held is not None and held.source == source and offset == len(held.text):
+            held.text += text
+        else:
+            return
+        text = text[:MOST_CHARS_A_PIECE]
+        for to, numbers in (self._numbers or self._group()).items():
+            self._outbox[to].append((numbers, step, number, offset, text, source))
+
+    def _group(self) -> dict[Addressee, list[int]]:
+        self._numbers = numbers = dict[Addressee, list[int]]()
+        for subscriber in self._subscriptions.current():
+            numbers.setdefault(subscriber.to, []).append(subscriber.number)
+        return numbers
