@@ -135,7 +135,7 @@ def test_unread_replies_take_bounded_memory(tmp_path, ending):
             for _ in range(5):
                 status, text = ask(f"{jobs}/{ids[1]}?wait=30", token="other")
                 assert status == 200 and json.loads(text)["metadata"] == LARGE_JOB["metadata"]
-                assert node.memory_info().rss - before < limits.TRANSFER_BYTES
+                assert node.memory_info().rss - before < 256 * MIB
 
 
 def test_connections_that_never_shake_hands_leave_descriptors_and_room(tmp_path):

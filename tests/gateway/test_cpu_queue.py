@@ -19,8 +19,10 @@ async def spend(cpu_s):
 
 
 async def must_wait(cpu, tenant):
+    """For longer than the next turn of the loop."""
     turn = asyncio.ensure_future(cpu.take_turn(tenant))
-    await asyncio.sleep(0)
+    for _ in range(4):
+        await asyncio.sleep(0)
     return turn.cancel()
 
 

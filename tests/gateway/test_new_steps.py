@@ -8,6 +8,7 @@ import pytest
 
 from keelhaul.api.privacy import for_tenant
 from keelhaul.client import AsyncClient
+from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.gateway.unpacking import Unpacking
 from keelhaul.jobs import kept
 from keelhaul.jobs.history import JobState
@@ -48,7 +49,7 @@ def growing(word="text"):
 
 @pytest.mark.parametrize("shown", [for_tenant, lambda job: job])
 async def test_each_part_is_the_end_of_the_whole_job(shown):
-    unpacking = Unpacking()
+    unpacking = Unpacking(CpuQueue())
     for history in growing():
         whole = json.loads(shown(JobState.from_history(history).render()).json)
         steps = whole["steps"]
@@ -63,7 +64,7 @@ async def test_each_part_is_the_end_of_the_whole_job(shown):
 
 
 async def test_a_job_is_kept_unpacked_only_while_it_lives_in_the_same_ledger():
-    unpacking, (*_, history) = Unpacking(), growing()
+    unpacking, (*_, history) = Unpacking(CpuQueue()), growing()
     job = await unpacking.unpack(history)
     assert await unpacking.unpack(history) is job
     history = list(history)

@@ -15,7 +15,7 @@ BODY_TOTAL_S = 60.0
 
 # This and `CONNECTIONS` are limits for one process, which its tenants share. This one is for bodies
 # that are arriving or being acted on, and for replies and events that clients have yet to take.
-TRANSFER_BYTES = 256 * 2**20
+TRANSFER_BYTES = 192 * 2**20
 # Bodies and replies move in pieces of this size. One that has not moved a piece for `STALLED_S`
 # gives way when its tenant needs the room.
 PIECE_BYTES = 64 * 2**10

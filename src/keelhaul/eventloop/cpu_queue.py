@@ -33,7 +33,7 @@ Payer = tuple[str | None, Kind | FreeKind]
 BYTE_S = 7.5e-9
 FLOODED = "Requests arrive faster than this node can serve them."
 _OVER_SHARE = "This key's requests take more than their share of the node's CPU."
-_TURN_S = 0.015
+_TURN_S = 0.008
 # Of a core, for a process that is punctual and for one that is this late. The least is more than
 # reading each job's result takes, so an overload of jobs does not keep callers from their answers.
 _MOST_SHARE, _LEAST_SHARE, _LATE_S = 0.9, 0.25, 0.025
