@@ -16,7 +16,6 @@ from support.waiting import repeating, within
 from keelhaul.config.schema import Model
 
 MEGABIT_100 = 12_500_000
-collapses = pytest.mark.xfail(reason="nothing keeps the queue on a leader's link under 5 s")
 
 
 def noise(chars):
@@ -161,7 +160,7 @@ def test_long_messages_from_both_followers_do_not_unseat_the_leader(tmp_path):
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("callers", [100, pytest.param(300, marks=collapses)])
+@pytest.mark.parametrize("callers", [100, 300])
 def test_a_flood_that_fills_every_link_moves_nothing(tmp_path, callers):
     with machines_in(tmp_path, 3, relays=True) as m:
         m.completed("n1", 2)

@@ -51,7 +51,7 @@ async def test_a_turn_begins_only_so_much_and_a_crowd_holds_up_nobody_else():
     cpu, order = CpuQueue(), []
 
     async def work(payer):
-        await cpu.take_turn(payer, cost_s=0.004)
+        await cpu.take_turn(payer, cost_s=0.0021)
         order.append(payer)
 
     everyone = asyncio.gather(*map(work, ["crowd"] * 100 + ["other"]))
