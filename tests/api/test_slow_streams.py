@@ -20,7 +20,7 @@ HEAD = b"POST /v1/responses HTTP/1.0\r\nContent-Length: %d\r\n\r\n" % len(BODY)
 @pytest.fixture
 def drafts(api, monkeypatch):
     queue = asyncio.Queue()
-    watcher = SimpleNamespace(next=queue.get, close=lambda: None)
+    watcher = SimpleNamespace(next=lambda *_: queue.get(), close=lambda: None)
     monkeypatch.setattr(api.service, "watch", lambda *_: watcher)
     return queue
 

@@ -119,6 +119,19 @@ async def test_a_new_attempt_starts_afresh(stage):
     assert await watcher.next() == Draft(0, 1, 0, "Another, and longer", 8)
 
 
+async def test_a_shortcut_gets_only_the_text_that_comes_next_and_may_decline_it(stage):
+    job, taken = stage.partition.submit(), []
+    watcher = stage.watch(job)
+    await until(lambda: stage.audience(job))
+    stage.write(job, 0, "a")
+    assert await read(watcher, 1) == "a"
+    rest = asyncio.create_task(watcher.next(lambda text: text != "c" and not taken.append(text)))
+    await asyncio.sleep(0)
+    for offset, text in enumerate("bcd", 1):
+        stage.write(job, offset, text)
+    assert (taken, await rest) == (["b"], Draft(0, 1, 2, "cd", 7))
+
+
 async def test_another_tenant_is_sent_nothing(stage):
     job = stage.partition.submit()
     stranger, operator = stage.watch(job, "stranger"), stage.watch(job, None)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import chain, repeat
 from typing import Any, Literal, Protocol
 
@@ -184,7 +185,12 @@ class ChatFormat:
         return self._chunk({"role": "assistant", "content": ""})
 
     def text(self, text: str) -> bytes:
-        return self._chunk({"content": text})
+        before, _, after = self._around_text
+        return b"".join((before, msgspec.json.encode(text), after))
+
+    @cached_property
+    def _around_text(self) -> tuple[bytes, bytes, bytes]:
+        return self._chunk({"content": ""}).rpartition(b'""')
 
     def heartbeat(self) -> bytes:
         return self._chunk({})

@@ -28,6 +28,19 @@ class ChatStream:
         with contextlib.suppress(ConnectionError):
             await self.write(b"")
 
+    @property
+    def is_clear(self) -> bool:
+        """Whether the kernel has all that was written, so that `write_now` may be called."""
+        transport, writing = self._call.connection.transport, self._writing
+        if self._ends_by_closing or writing is None or transport is None or transport.is_closing():
+            return False
+        return writing.done() and not transport.get_write_buffer_size()
+
+    def write_now(self, events: bytes) -> None:
+        """For live text, whose way through a task and aiohttp would cost more than sending it."""
+        if events and (transport := self._call.connection.transport) is not None:
+            transport.write(b"%x\r\n%b\r\n" % (len(events), events))
+
     async def write(self, events: bytes) -> None:
         """Events go out in the order of these calls, even if a caller is then cancelled."""
         self._writing = asyncio.create_task(self._write_after(self._writing, events))

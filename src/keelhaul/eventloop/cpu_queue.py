@@ -92,6 +92,14 @@ class CpuQueue:
         """Whether even a payer with no debt would have to wait."""
         return self._begun_s >= _TURN_S
 
+    def slip_in(self, cost_s: float) -> bool:
+        """Whether a little work may be done at once. If not, it must take its turn."""
+        if self._begun_s >= _TURN_S:
+            return False
+        self._begun_s += cost_s
+        self._end_turn_soon()
+        return True
+
     async def take_turn(self, payer: Payer, waited_s: float = 0.0, cost_s: float = 0.0) -> None:
         """Return when the work may begin. It counts for at least what the payer's last cost."""
         account = self._settled(payer)

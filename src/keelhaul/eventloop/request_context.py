@@ -25,6 +25,10 @@ class RequestContext:
     def in_doubt(self) -> bool:
         return self.doubtful_tries > 0
 
+    @property
+    def left_s(self) -> float:
+        return self.until - asyncio.get_running_loop().time()
+
     async def __aenter__(self) -> "RequestContext":
         self._limit = await asyncio.timeout_at(self.until).__aenter__()
         return self

@@ -20,6 +20,7 @@ _RENEWAL_GRAIN_S = 0.1
 _MOST_A_REQUEST = 256
 # Whoever follows the job itself meets the same trouble, and decides when to give up.
 _RETRY_S = 0.2
+_SHORTCUT_S = 0.000_02
 
 
 class Watcher:
@@ -31,6 +32,7 @@ class Watcher:
         "_is_behind",
         "_job",
         "_offset",
+        "_shortcut",
         "_source",
         "_unread",
         "_woken",
@@ -48,9 +50,11 @@ class Watcher:
         # Whether the executor may hold text that it will not send again unless it is asked.
         self._is_behind = False
         self._woken: asyncio.Future[None] | None = None
+        self._shortcut: Callable[[str], bool] | None = None
 
-    async def next(self) -> Draft:
-        """All that has come since the last call, once there is any. Offset 0 starts an attempt."""
+    async def next(self, shortcut: Callable[[str], bool] | None = None) -> Draft:
+        """See `DraftWatcher`."""
+        self._shortcut = shortcut
         while self._unread is None:
             if self._is_behind:
                 self._is_behind = False
@@ -72,6 +76,15 @@ class Watcher:
 
     def receive(self, step: int, attempt: int, offset: int, text: str, source: int) -> None:
         """A piece may repeat text, or leave a gap."""
+        if (
+            (source, offset) == (self._source, self._offset)
+            and not (self._shortcut is None or self._woken is None or self._woken.done())
+            and len(text) < MOST_CHARS_A_PIECE
+            and self._feed.cpu.slip_in(_SHORTCUT_S)
+            and self._shortcut(text)
+        ):
+            self._offset += len(text)
+            return
         if source != self._source and not offset:
             self._source, self._offset, self._unread = source, 0, None
         unread = self._unread

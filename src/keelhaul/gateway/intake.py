@@ -27,16 +27,22 @@ _NEAR_ROUND_S = 0.02
 _ROUND_KEPT_S = 60.0
 # A job is refused once it has waited for both. A fail-over takes long but is only one round.
 _MOST_ROUNDS, _MOST_WAIT_S = 8, 1.5
+# In a process that runs this late, a commit takes seconds, and one that is not answered in time
+# leaves its caller in doubt. So few jobs are sent, and only those that have this long left.
+_STARVED_S, _STARVED_WINDOW, _STARVED_COMMIT_S = 0.1, 16, 4.5
 _BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
 
 
 class Intake:
-    def __init__(self) -> None:
+    def __init__(self, late_s: Callable[[], float] = float) -> None:
+        """`late_s` gives how late this process's timers run."""
+        self._late_s = late_s
         self._door = Door()
         # By partition.
         self._windows = defaultdict[int, FairShare](lambda: FairShare(_WINDOW))
         # By partition: how long the quickest recent round took, and since when that is kept.
         self._quickest: dict[int, tuple[float, float]] = {}
+        self._unanswered = FairShare(_STARVED_WINDOW)
         self._refused_at = -math.inf
         self._now = time.monotonic
 
@@ -49,15 +55,21 @@ class Intake:
         *,
         keyed: bool,
         likeness: Hashable = None,
+        left_s: float = math.inf,
     ) -> _T:
         """`is_taken` says, after a read index, whether a job already has the submission's key."""
         refusal = self._refusal(tenant, likeness)
-        if refusal is None and self._windows[partition].fits(tenant, 1):
+        if refusal is None and self._may_send(partition, tenant, left_s):
             return await self._send(partition, tenant, likeness, send)
         if refusal is not None and not keyed:
             raise _busy(refusal)
-        await self._wait(partition, tenant, likeness, refusal, is_taken)
+        await self._wait(partition, tenant, likeness, refusal, is_taken, left_s)
         return await self._send(partition, tenant, likeness, send)
+
+    def _may_send(self, partition: int, tenant: str, left_s: float) -> bool:
+        if self._late_s() > _STARVED_S and self._unanswered.used:
+            return left_s > _STARVED_COMMIT_S and self._unanswered.fits(tenant, 1)
+        return self._windows[partition].fits(tenant, 1)
 
     def _refusal(self, tenant: str, likeness: Hashable) -> Refusal | None:
         """A leader's refusal speaks for jobs like the one that it saw, and the window's for all."""
@@ -71,6 +83,7 @@ class Intake:
         likeness: Hashable,
         refusal: Refusal | None,
         is_taken: Callable[[], Awaitable[bool]],
+        left_s: float,
     ) -> None:
         """Return when the submission may go on. A repeat always may, since it must get its job."""
         began_at, rounds, window = self._now(), 0, self._windows[partition]
@@ -86,9 +99,10 @@ class Intake:
                 refusal = self._refusal(tenant, likeness)
             if refusal is not None:
                 raise _busy(refusal)
-            if window.fits(tenant, 1):
+            waited_s = self._now() - began_at
+            if self._may_send(partition, tenant, left_s - waited_s):
                 return
-            if rounds >= _MOST_ROUNDS and self._now() - began_at > _MOST_WAIT_S:
+            if waited_s > _MOST_WAIT_S and (rounds >= _MOST_ROUNDS or self._late_s() > _STARVED_S):
                 refusal = Refusal(_BACKED_UP, 2.0)
                 self._door.refused(tenant, _busy(refusal))
                 raise _busy(refusal)
@@ -103,8 +117,9 @@ class Intake:
     async def _send(
         self, partition: int, tenant: str, likeness: Hashable, send: Callable[[], Awaitable[_T]]
     ) -> _T:
-        window = self._windows[partition]
+        window, sent_at = self._windows[partition], self._now()
         window.add(tenant, 1)
+        self._unanswered.add(tenant, 1)
         try:
             sent = await send()
         except Problem as problem:
@@ -114,6 +129,9 @@ class Intake:
             raise
         finally:
             window.add(tenant, -1)
+            self._unanswered.add(tenant, -1)
+        # A commit takes at least a round, and shows the distance before any flood has begun.
+        self._width_after(partition, self._now() - sent_at)
         self._door.admitted(tenant)
         self._door.admitted((tenant, likeness))
         return sent

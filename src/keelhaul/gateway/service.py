@@ -66,7 +66,7 @@ class NodeService(Generic[_Worker]):
         # These are set one after the other as the node starts.
         self.waiting: Waiting | None = None
         self.worker: _Worker | None = None
-        self._intake = Intake()
+        self._intake = Intake(lambda: self.worker.load.timers_late_s if self.worker else 0.0)
         self._cpu_at_start = CpuQueue()
 
     @property
@@ -104,7 +104,13 @@ class NodeService(Generic[_Worker]):
         sender = f"{tenant}\0background" if request.is_background else tenant
         async with context:
             return await self._intake.submit(
-                partition, sender, send, is_taken, keyed=keyed, likeness=likeness(request)
+                partition,
+                sender,
+                send,
+                is_taken,
+                keyed=keyed,
+                likeness=likeness(request),
+                left_s=context.left_s,
             )
 
     async def read(
