@@ -24,7 +24,7 @@ class Leader:
         self.intake._now = lambda: self.now
         self.arrived, self.most_a_turn, self.turned = 0, 0, asyncio.Event()
 
-    async def submit(self, tenant="a", *, repeat=False):
+    async def submit(self, tenant="a", *, repeat=False, **options):
         async def send():
             self.arrived += 1
             self.room -= not repeat
@@ -40,7 +40,7 @@ class Leader:
             return repeat
 
         try:
-            return await self.intake.submit(0, tenant, send, is_taken, keyed=True)
+            return await self.intake.submit(0, tenant, send, is_taken, keyed=True, **options)
         except Problem as problem:
             return problem.code
 
@@ -80,6 +80,16 @@ async def test_jobs_that_back_up_for_long_are_refused(monkeypatch):
     outcomes, turns = await leader.serve(leader.submit() for _ in range(3000))
     assert 400 < outcomes.count("job") < 600 and max(turns) < 12
     assert set(outcomes) == {"job", "busy"}
+
+
+@pytest.mark.parametrize(("left_s", "most_sent"), [(9, 16), (3, 0)])
+async def test_a_starved_process_sends_few_jobs_and_none_that_would_run_out_of_time(
+    left_s, most_sent
+):
+    leader = Leader(commit_turns=20, turn_s=0.2)
+    leader.intake._turn_s = lambda: leader.turn_s
+    outcomes, _ = await leader.serve(leader.submit(left_s=left_s) for _ in range(100))
+    assert most_sent / 2 <= outcomes.count("job") == 100 - outcomes.count("busy") <= most_sent
 
 
 async def test_a_distant_leader_gets_as_many_jobs_a_second_as_a_near_one():

@@ -26,12 +26,16 @@ class LoadSignal:
         # The lateness of the timers alone. Steps that queue in this process hold up no other.
         self.timers_late_s = 0.0
         self.is_high = False
-        self._lag = 0.0
+        # The same with no cap, except that a single pause does not raise it past the cap.
+        self.turn_s = 0.0
+        self._lag = self._last_late_s = 0.0
 
     def observe(self, late_s: float, lag: float = 0.0) -> None:
         """Call from a timer, with how late it ran and the executors' `Ready.lag`."""
         self._lag += _SMOOTHING * (lag - self._lag)
         self.timers_late_s += _SMOOTHING * (min(late_s, MOST_LATE_S) - self.timers_late_s)
+        lasting_s, self._last_late_s = min(late_s, max(self._last_late_s, MOST_LATE_S)), late_s
+        self.turn_s += _SMOOTHING * (lasting_s - self.turn_s)
         late_s = min(max(late_s, AIM_S * lag / _AIMED_LAG), MOST_LATE_S)
         self.late_s += _SMOOTHING * (late_s - self.late_s)
         threshold_s = _RELIEVED_S if self.is_high else AIM_S

@@ -27,16 +27,18 @@ _NEAR_ROUND_S = 0.02
 _ROUND_KEPT_S = 60.0
 # A job is refused once it has waited for both. A fail-over takes long but is only one round.
 _MOST_ROUNDS, _MOST_WAIT_S = 8, 1.5
-# In a process that runs this late, a commit takes seconds, and one that is not answered in time
-# leaves its caller in doubt. So few jobs are sent, and only those that have this long left.
+# In a process whose turns are this long, a commit takes seconds, and one that is not answered in
+# time leaves its caller in doubt. So few jobs are sent, and only those that have this long left.
 _STARVED_S, _STARVED_WINDOW, _STARVED_COMMIT_S = 0.1, 16, 4.5
+# This allows for turns that go on growing.
+_TURNS_A_COMMIT = 30
 _BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
 
 
 class Intake:
-    def __init__(self, late_s: Callable[[], float] = float) -> None:
-        """`late_s` gives how late this process's timers run."""
-        self._late_s = late_s
+    def __init__(self, turn_s: Callable[[], float] = float) -> None:
+        """`turn_s` gives about how long a turn of this process's loop takes."""
+        self._turn_s = turn_s
         self._door = Door()
         # By partition.
         self._windows = defaultdict[int, FairShare](lambda: FairShare(_WINDOW))
@@ -67,8 +69,9 @@ class Intake:
         return await self._send(partition, tenant, likeness, send)
 
     def _may_send(self, partition: int, tenant: str, left_s: float) -> bool:
-        if self._late_s() > _STARVED_S and self._unanswered.used:
-            return left_s > _STARVED_COMMIT_S and self._unanswered.fits(tenant, 1)
+        if (turn_s := self._turn_s()) > _STARVED_S:
+            has_time = left_s > max(_STARVED_COMMIT_S, _TURNS_A_COMMIT * turn_s)
+            return has_time and self._unanswered.fits(tenant, 1)
         return self._windows[partition].fits(tenant, 1)
 
     def _refusal(self, tenant: str, likeness: Hashable) -> Refusal | None:
@@ -102,7 +105,7 @@ class Intake:
             waited_s = self._now() - began_at
             if self._may_send(partition, tenant, left_s - waited_s):
                 return
-            if waited_s > _MOST_WAIT_S and (rounds >= _MOST_ROUNDS or self._late_s() > _STARVED_S):
+            if waited_s > _MOST_WAIT_S and (rounds >= _MOST_ROUNDS or self._turn_s() > _STARVED_S):
                 refusal = Refusal(_BACKED_UP, 2.0)
                 self._door.refused(tenant, _busy(refusal))
                 raise _busy(refusal)

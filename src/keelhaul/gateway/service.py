@@ -66,7 +66,7 @@ class NodeService(Generic[_Worker]):
         # These are set one after the other as the node starts.
         self.waiting: Waiting | None = None
         self.worker: _Worker | None = None
-        self._intake = Intake(lambda: self.worker.load.timers_late_s if self.worker else 0.0)
+        self._intake = Intake(lambda: self.worker.load.turn_s if self.worker else 0.0)
         self._cpu_at_start = CpuQueue()
 
     @property
