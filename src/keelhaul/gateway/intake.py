@@ -15,6 +15,7 @@ from typing import TypeVar
 from keelhaul.admission.controller import FEWEST_OFFERS_WANTED
 from keelhaul.admission.door import Door
 from keelhaul.admission.fair_share import FairShare
+from keelhaul.admission.load import AIM_S
 from keelhaul.admission.refusal import Refusal
 from keelhaul.jobs.problem import Problem, busy
 
@@ -30,6 +31,8 @@ _MOST_ROUNDS, _MOST_WAIT_S = 8, 1.5
 # In a process whose turns are this long, a commit takes seconds, and one that is not answered in
 # time leaves its caller in doubt. So few jobs are sent, and only those that have this long left.
 _STARVED_S, _STARVED_WINDOW, _STARVED_COMMIT_S = 0.1, 16, 4.5
+# A late process is starved too once a job has gone unanswered for this long.
+_SLOW_COMMIT_S = 1.0
 # This allows for turns that go on growing.
 _TURNS_A_COMMIT = 30
 _BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
@@ -45,6 +48,7 @@ class Intake:
         # By partition: how long the quickest recent round took, and since when that is kept.
         self._quickest: dict[int, tuple[float, float]] = {}
         self._unanswered = FairShare(_STARVED_WINDOW)
+        self._sent_at: dict[object, float] = {}
         self._refused_at = -math.inf
         self._now = time.monotonic
 
@@ -69,10 +73,16 @@ class Intake:
         return await self._send(partition, tenant, likeness, send)
 
     def _may_send(self, partition: int, tenant: str, left_s: float) -> bool:
-        if (turn_s := self._turn_s()) > _STARVED_S:
-            has_time = left_s > max(_STARVED_COMMIT_S, _TURNS_A_COMMIT * turn_s)
+        if self._is_starved():
+            has_time = left_s > max(_STARVED_COMMIT_S, _TURNS_A_COMMIT * self._turn_s())
             return has_time and self._unanswered.fits(tenant, 1)
         return self._windows[partition].fits(tenant, 1)
+
+    def _is_starved(self) -> bool:
+        if (turn_s := self._turn_s()) <= AIM_S:
+            return False
+        oldest = next(iter(self._sent_at.values()), math.inf)
+        return turn_s > _STARVED_S or self._now() - oldest > _SLOW_COMMIT_S
 
     def _refusal(self, tenant: str, likeness: Hashable) -> Refusal | None:
         """A leader's refusal speaks for jobs like the one that it saw, and the window's for all."""
@@ -105,7 +115,7 @@ class Intake:
             waited_s = self._now() - began_at
             if self._may_send(partition, tenant, left_s - waited_s):
                 return
-            if waited_s > _MOST_WAIT_S and (rounds >= _MOST_ROUNDS or self._turn_s() > _STARVED_S):
+            if waited_s > _MOST_WAIT_S and (rounds >= _MOST_ROUNDS or self._is_starved()):
                 refusal = Refusal(_BACKED_UP, 2.0)
                 self._door.refused(tenant, _busy(refusal))
                 raise _busy(refusal)
@@ -123,6 +133,7 @@ class Intake:
         window, sent_at = self._windows[partition], self._now()
         window.add(tenant, 1)
         self._unanswered.add(tenant, 1)
+        self._sent_at[send] = sent_at
         try:
             sent = await send()
         except Problem as problem:
@@ -133,6 +144,7 @@ class Intake:
         finally:
             window.add(tenant, -1)
             self._unanswered.add(tenant, -1)
+            del self._sent_at[send]
         # A commit takes at least a round, and shows the distance before any flood has begun.
         self._width_after(partition, self._now() - sent_at)
         self._door.admitted(tenant)
