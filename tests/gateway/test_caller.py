@@ -3,6 +3,7 @@
 import asyncio
 from copy import copy
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -162,3 +163,10 @@ async def test_no_request_is_spent_on_finding_a_node_slow_or_unready(monkeypatch
     for _ in range(4):
         await nodes.ask(READ)
     assert [node for node, request in nodes.asked if request == READ] == [2, 3, 2, 3]
+
+
+async def test_a_refusal_by_the_copy_in_this_process_is_final():
+    """Asking it again would never yield to the loop."""
+    nodes, serve = Nodes("job"), AsyncMock(side_effect=[CUT_OFF, "job"])
+    nodes.caller.own = "own", serve
+    assert await nodes.ask(READ) == "unavailable"

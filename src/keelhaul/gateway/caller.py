@@ -132,7 +132,8 @@ class Caller:
                 context.doubtful_tries = doubted + problem.may_have_acted
                 has_moved = problem.code in (NOT_LEADER, DEPOSED)
                 is_the_nodes_own = problem.code in ("unavailable", "outcome_unknown")
-                if once or not (has_moved or (is_the_nodes_own and not is_direct)):
+                has_other_ways = link is not None and not is_direct
+                if once or not (has_moved or (is_the_nodes_own and has_other_ways)):
                     raise
                 refusal = refusal if has_moved else problem.with_traceback(None)
             self._failed_at[node] = self._now()
