@@ -33,6 +33,7 @@ BESIDE = f"N=4 TERMS=1 CRASHES=2 {LEAN} OLD_BESIDE_EMPTY"
 UNWARY = "EMPTY_TRUSTS_RECOVERING"
 STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
 MISREADS = "old_release_reads_nothing_new"
+COMES_BACK = "late_try_creates_nothing"
 SERVES_OLD = "old_disk_serves_nothing"
 
 
@@ -80,6 +81,10 @@ def copies(name, switches, breaks=None, *, large=False):
 
 def versions(name, switches, breaks=None):
     return Case(name, switches, breaks, model="versions.pml", depth=1_000_000)
+
+
+def generations(name, switches, breaks=None, *, large=False):
+    return Case(name, switches, breaks, large, "generations.pml", 1_000_000)
 
 
 def growth(name, switches, breaks=None, *, large=False):
@@ -140,6 +145,10 @@ MUST_HOLD = [
     growth("a disk from before a growth", ""),
     growth("its later partitions", "PARTITIONS"),
     versions("an upgrade", ""),
+    generations("a key moves twice", ""),
+    generations("a key stays, and then moves", "MIDDLE_HOME=0"),
+    generations("a key moves, and then stays", "LAST_HOME=1"),
+    generations("three tries of a moving key", "TRIES=3", large=True),
 ]
 
 # Each removes one safeguard, but for those that show a stated limit.
@@ -208,6 +217,11 @@ MUST_FAIL = [
     versions("old links stay", "NO_GATE", MISREADS),
     versions("old links close at the commit", "GATE_AT_COMMIT", MISREADS),
     versions("only new links are refused", "GATE_ONLY_AT_THE_GREETING", MISREADS),
+    generations("no fence", "NO_FENCE", COMES_BACK),
+    generations("the fence stops only arrivals", "FENCE_ONLY_ON_ARRIVAL", COMES_BACK),
+    generations("a replica before the fence", "ANY_REPLICA_WILL_DO", COMES_BACK),
+    generations("only the last home is asked", "ONLY_THE_LAST_HOME", COMES_BACK),
+    generations("a deletion stays behind", "DELETION_STAYS_BEHIND", COMES_BACK),
     growth("any answer will do", "ANY_ANSWER", SERVES_OLD),
     growth("any majority of the file will do", "ANY_MAJORITY", SERVES_OLD, large=True),
     growth("one node may be silent", "ALL_BUT_ONE", SERVES_OLD, large=True),

@@ -22,9 +22,10 @@ from pathlib import Path
 import apsw
 
 from keelhaul.config.schema import Cluster
-from keelhaul.gateway.naming import key_hash_of_id, partition_of
+from keelhaul.gateway.naming import key_hash_of_id
 from keelhaul.jobs.history import history_of
 from keelhaul.local.fetch import fetch
+from keelhaul.membership.generations import partition_of
 from keelhaul.membership.identity import worker_folder
 from keelhaul.sim.load.run import LoadRun, run_load
 from keelhaul.sim.servers.spec import PoolSpec

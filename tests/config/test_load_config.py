@@ -102,7 +102,7 @@ def test_accepted_addresses(load, content):
         ),
         (MINIMAL.replace("7500", "7400"), "already used by nodes[0].api"),
         (MINIMAL + SECOND_NODE + "[cluster]\npartitions = 2", "it takes 2 ports"),
-        (MINIMAL + "[cluster]\nworkers = 17", "cluster.workers: must be from 1 to 16"),
+        (MINIMAL + "[cluster]\nworkers = 49", "cluster.workers: must be from 1 to 48"),
         (MINIMAL + "[cluster]\nretention_s = nan", "cluster.retention_s: must be above 0"),
         (MINIMAL.replace(":7400", ""), "nodes[0].api: "),
         (MINIMAL.replace("7400", "74000"), "the port must be from 1 to 65535"),

@@ -22,6 +22,7 @@ from keelhaul.jobs.problem import (
     unavailable,
 )
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.membership.generations import Generations
 from keelhaul.peers.calls import Interrupted
 from keelhaul.peers.requests import Accept, Delete, Forward, Read
 
@@ -124,7 +125,8 @@ async def test_a_later_try_has_a_new_id_and_finds_the_job_that_an_earlier_one_cr
 
     nodes, ids, request = Nodes(lead, leader=0), [], JobRequest("Why?", (StepRequest(),))
     async with RequestContext(5) as context:
-        job, created = await submission.submit(nodes.caller, context, b"k", request, keyed=False)
+        way = SimpleNamespace(generations=Generations((1,), 1), caller=lambda _: nodes.caller)
+        job, created = await submission.submit(way, context, b"k", request, keyed=False)
     assert (job.id, created, len(set(ids))) == (ids[0], True, 2)
 
 

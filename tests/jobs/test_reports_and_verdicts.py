@@ -1,12 +1,14 @@
 """What real nodes say of ended jobs: whether they were late, and how they were labelled."""
 
 import re
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.machines import machines_in
-from support.stored_jobs import files_holding, only_archived, patiently, place_of
+from support.reconfiguring import change_to
+from support.stored_jobs import compact_logs, files_holding, only_archived, patiently, place_of
 from support.waiting import repeating, within
 
 from keelhaul.config.schema import Cluster
@@ -51,10 +53,15 @@ def test_a_rebuilt_archive_counts_no_labels_of_deleted_jobs(tmp_path):
             label(machines, doomed["id"])
             assert machines.call("n1", f"/v1/jobs/{doomed['id']}", method="DELETE")[0] == 204
         place_of(machines, "n1", machines.completed("n1", 1, "last")["last-0"]["id"])
+        compact_logs(machines, ["n1"])
         machines.stop("n1")
-        split = machines.run("repartition", "--data", machines.folder("n1"), "--partitions", 2)
-        assert split.returncode == 0, split.stderr
         machines.start("n1")
+        machines.wait_ready("n1")
+        # The folder is filled again from rows that have been through an archive.
+        change_to(machines, ["n1", "n2"], "n1")
+        machines.stop("n1")
+        shutil.rmtree(machines.folder("n1"))
+        machines.start("n1", file=tmp_path / "new.toml")
         machines.wait_ready("n1")
         (row,) = report(machines)
         assert (row["ended"], row["labelled"], row["correct"]) == (3, 1, 1)

@@ -139,11 +139,8 @@ def test_a_node_that_missed_its_removal_and_a_repartition_learns_of_the_removal(
     with machines_in(tmp_path, 3) as m:
         m.kill("n3")
         change_to(m, ["n1", "n2"], "n1")
-        assert m.stop("n1", "n2") == [0, 0]
-        for node in "n1", "n2":
-            done = m.run("repartition", "--data", m.folder(node), "--partitions", 2)
-            assert done.returncode == 0, done.stderr
-        m.start("n1", "n2", file=tmp_path / "new.toml")
+        done = m.run("repartition", "--url", m.url("n1"), "--partitions", 2)
+        assert done.returncode == 0, done.stderr
         m.start("n3")
         assert m.children["n3"].wait(60) == 0
         assert "was removed" in m.log("n3")

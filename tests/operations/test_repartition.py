@@ -1,186 +1,243 @@
-"""A cluster gets more partitions than it was formed with, and keeps its jobs, keys and cursors."""
+"""A running cluster gets more partitions, and keeps its jobs, keys, cursors and tags."""
 
-import os
-import subprocess
-import tempfile
-from pathlib import Path
-from unittest.mock import Mock
+import shutil
+import socket
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 
 import pytest
-from support.local_cluster import eventually, running_cluster
-from support.machines import machines_in
-from support.stored_cluster import STEP, call, check
+from msgspec.structs import replace
+from support.machines import Machines, machines_in
+from support.reconfiguring import change_to
+from support.recovering import back_up, recover, restore
+from support.releases import release
+from support.stored_jobs import feed, statuses
+from support.waiting import within
 
-from keelhaul.config.schema import Cluster
-from keelhaul.consensus.membership import Member
-from keelhaul.local.processes import KEELHAUL
+from keelhaul.config.schema import Cluster, Config, Model, Node
+from keelhaul.leader.slots import Loan, slots_after_loan
+from keelhaul.membership.data_folder import found_partitions, open_identity
 from keelhaul.membership.identity import read_identity
-from keelhaul.runtime import repartition
-from keelhaul.storage.errors import WrongFolder
-from keelhaul.storage.segment import BLOCK_BYTES
-
-STORED = Path(__file__).parents[1] / "storage"
 
 
-def split(data, partitions):
-    argv = [*KEELHAUL, "repartition", "--data", data, "--partitions", str(partitions)]
-    return subprocess.run(argv, capture_output=True, text=True, check=False)
+def repartition(m, partitions, *asked):
+    urls = ",".join(map(m.url, asked or ["n1"]))
+    return m.run("repartition", "--url", urls, "--partitions", partitions)
 
 
-def submit(url, numbers):
-    jobs = [call(f"{url}/v1/jobs", {"input": f"{n}?", "steps": [STEP]}, f"k{n}") for n in numbers]
-    return [call(f"{url}/v1/jobs/{job['id']}?wait=30") for job in jobs]
+def grow(m, partitions, *asked):
+    done = repartition(m, partitions, *asked)
+    assert (done.returncode, f"has {partitions} partitions" in done.stdout) == (0, True), (
+        done.stderr
+    )
 
 
-def feed(url, cursor, count):
-    ids = []
-
-    def has_all():
-        nonlocal cursor
-        page = call(f"{url}/v1/ended?cursor={cursor}")
-        ids.extend(job["id"] for job in page["jobs"])
-        cursor = page["cursor"]
-        return len(ids) >= count and not page["more"]
-
-    eventually(has_all)
-    return sorted(ids), cursor
+def ids(jobs):
+    return sorted(job["id"] for job in jobs.values())
 
 
-@pytest.mark.parametrize("from_backups", [False, True])
-def test_a_cluster_of_disk_format_1_is_split_whole(tmp_path, from_backups):
-    def prepare(data):
-        repartition.repartition(data, 4)
-        assert read_identity(data).layout.partitions == 4
-
-    check(STORED / "cluster_format_1.tar.xz", tmp_path, from_backups=from_backups, prepare=prepare)
+def listed(m, machine, query=""):
+    return sorted(job["id"] for job in m.call(machine, f"/v1/jobs?limit=1000&{query}")[1]["jobs"])
 
 
-@pytest.mark.parametrize("owner", [os.geteuid(), 4321])
-def test_the_new_files_are_private_to_the_folders_owner(owner):
-    if owner != os.geteuid() != 0:
-        pytest.skip("needs root")
-    with tempfile.TemporaryDirectory() as top, machines_in(Path(top), 1) as m:
-        m.completed("n1", 3)
-        assert m.stop("n1") == [0]
-        Path(top).chmod(0o711)
-        for path in m.folder("n1"), *m.folder("n1").rglob("*"):
-            os.chown(path, owner, -1)
-        done = split(m.folder("n1"), 2)
-        assert done.returncode == 0, done.stderr
-        files = {path.name: path.stat() for path in m.folder("n1").rglob("*")}
-        assert "learned" in files
-        assert {(file.st_uid, file.st_mode & 0o077) for file in files.values()} == {(owner, 0)}
+def test_what_clients_hold_from_before_a_growth_works_after_it(tmp_path):
+    with machines_in(tmp_path, 2, cluster=Cluster(workers=2, partitions=1)) as m:
+        m.start_runner("r1")
+        jobs, tagged = m.completed("n1", 8), m.completed("n1", 4, "tagged", tags=["t"])
+        cursor, erase = m.call("n1", "/v1/ended")[1]["cursor"], m.bounded("n1", "/v1/tags/t")
+        running = m.submit("n1", "Take 3 s.", steps=2)
+        follows, later = {}, {}
+        for partitions in 2, 6:
+            for key, job in m.completed("n1", 6, f"gone-{partitions}").items():
+                assert m.call("n1", f"/v1/jobs/{job['id']}", method="DELETE")[0] == 204
+                follows[key] = m.post("n1", key=key)[1]["follows"]
+            grow(m, partitions)
+            later |= m.completed("r1", 10, f"later-{partitions}", tags=["t"])
+        grow(m, 6)
+        assert m.call("r1", f"/v1/jobs/{running}?wait=14")[1]["status"] == "completed"
+
+        for at in "n1", "n2", "r1":
+            assert m.call(at, "/v1/cluster")[1]["partitions"] == 6
+            assert m.completed(at, 8) == jobs
+            assert m.completed(at, 10, "later-2", tags=["t"]).items() <= later.items()
+            assert {m.post(at, "Another.", key)[1]["code"] for key in jobs} == {"key_reused"}
+            assert {key: m.post(at, key=key)[1]["follows"] for key in follows} == follows
+            assert sorted(feed(m, at, cursor)) == sorted([*ids(later), running])
+            assert listed(m, at, "tag=t") == ids(tagged | later)
+        assert m.call("r1", erase, method="DELETE")[1] == {"jobs": 4, "done": True}
+        assert listed(m, "n1", "tag=t") == ids(later)
+        for key, name in follows.items():
+            body, headers = (
+                {"input": "Again.", "steps": [{"instruction": "Go."}]},
+                {"Keelhaul-Follows": name},
+            )
+            status, job = m.call("n2", "/v1/jobs", body, key=key, headers=headers)
+            assert status == 202, job
+            m.call("n1", f"/v1/jobs/{job['id']}?wait=10")
+            assert m.call("n1", f"/v1/jobs/{job['id']}", method="DELETE")[0] == 204
+            assert m.call("r1", "/v1/jobs", body, key=key, headers=headers)[0] == 412
+        unknown = [f"job_{n:08x}{'0' * 24}{g}00000000" for n in (1, 40) for g in ("00", "06", "30")]
+        assert {m.call("r1", f"/v1/jobs/{each}")[0] for each in unknown} == {404}
 
 
-def test_a_folder_whose_log_is_waiting_to_be_put_back_is_not_split(tmp_path):
+def test_a_growth_that_cannot_work_is_refused_and_changes_nothing(tmp_path):
+    with machines_in(tmp_path, 3, cluster=Cluster(workers=1, partitions=2)) as m:
+
+        def refusal(partitions):
+            body = {"partitions": partitions}
+            status, reply = m.call("n1", "/v1/cluster/partitions", body, method="PUT")
+            return f"{status} {reply.get('detail')}"
+
+        assert refusal(49).startswith("422") and refusal(0).startswith("422")
+        assert "multiple" in refusal(1) and "multiple" in refusal(3)
+        with socket.create_server((m.host("n2"), 7503)):
+            assert "n2 cannot listen on port 7503" in refusal(4)
+        (m.folder("n3") / "worker-2").mkdir()
+        assert "worker-2 is in the way" in refusal(4)
+        m.stop("n3")
+        assert (done := repartition(m, 4)).returncode == 1 and "Start n3" in done.stderr
+        assert read_identity(m.folder("n1")).current.version == 0
+
+
+def test_nodes_change_and_backups_of_any_age_recover_after_a_growth(tmp_path):
     with machines_in(tmp_path, 1) as m:
-        assert m.stop("n1") == [0]
-        log = m.folder("n1") / "worker-0" / "log"
-        unread = log.rename(log.with_suffix(".unread"))
-        log.mkdir()
-        assert "set aside" in split(m.folder("n1"), 2).stderr
-        assert (unread / "manifest").exists()
+        early = m.completed("n1", 5, "early")
+        back_up(m, "n1")
+        restore(m, "old", "n1")
+        grow(m, 3)
+        jobs = early | m.completed("n1", 10)
+        change_to(m, ["n1", "n2"], "n1")
+        grow(m, 6)
+        jobs |= m.completed("n2", 10, "late")
+        change_to(m, ["n2"], "n2")
+        assert statuses(m, "n2", jobs) == {200}
+        back_up(m, "n2")
+        m.kill("n1", "n2")
+
+        recover(m, "old", tmp_path / "backup-n2", name="n1")
+        assert listed(m, "old") == ids(jobs)
+        grow(m, 12, "old")
+        again = (
+            m.completed("old", 5, "early") | m.completed("old", 10) | m.completed("old", 10, "late")
+        )
+        assert again == jobs
 
 
-def test_a_split_removes_no_file_that_may_be_the_only_copy(tmp_path):
+def test_only_a_disk_that_is_as_it_was_at_the_order_founds_the_new_logs(tmp_path):
     with machines_in(tmp_path, 1) as m:
-        jobs, data = m.completed("n1", 3), m.folder("n1")
-        assert m.stop("n1") == [0]
-        for name in (
-            "worker-0/archive.damaged-1",
-            "worker-0/log.unread.damaged-1",
-            "worker-0/log/segments.damaged-1",
-            # A deletion in another partition would leave its text here.
-            "worker-0.damaged-1",
-            "worker-1",
-        ):
-            (data / name).mkdir()
-            with pytest.raises(WrongFolder, match=name):
-                repartition.repartition(data, 2)
-            (data / name).rmdir()
-        repartition.repartition(data, 2)
+        back_up(m, "n1")
+        restore(m, "restored", "n1")
+    saved = read_identity(m.folder("n1"))
+    ordered = saved.current.with_partitions(range(1, 2), [saved.disk_id])
+    for machine in "n1", "restored":
+        opened = open_identity(m.folder(machine), "n1", Config((Node("n1", "a:1", "a:2"),), ()))
+        # The second time is after a crash.
+        for _ in range(2):
+            found_partitions(m.folder(machine), opened, opened.with_membership(ordered))
+        assert (m.folder(machine) / "worker-1" / "log").exists() == (machine == "n1")
+
+
+@pytest.mark.parametrize("slots", [1, 5, 32])
+@pytest.mark.parametrize("parents", [1, 3])
+def test_loans_deal_every_slot_once_and_leave_each_partition_some(slots, parents):
+    model = Model("m", tuple(f"http://{n}" for n in range(25)), slots=slots)
+    model, held = replace(model, draining=model.servers[:1]), []
+    for share in 1, 0.5, 0.25, 0:
+        parts = [slots_after_loan([model], n, 12, Loan(parents, share))[0] for n in range(12)]
+        assert sum(map(Counter, parts), Counter()) == dict.fromkeys(model.servers[1:], slots)
+        assert all(sum(part.values()) for part in parts)
+        held.append(Counter(parts[0]))
+    assert held[0] >= held[1] >= held[2] >= held[3] != held[0]
+
+
+@pytest.mark.heavy
+def test_growth_to_12_under_load_with_nodes_killed_fails_loses_and_doubles_no_job(tmp_path):
+    with machines_in(tmp_path, 3, cluster=Cluster(workers=2, partitions=1)) as m:
+        m.start_runner("r1")
+        m.wait_ready("r1")
+        machines, numbers, seen, stop = [*m.founders, "r1"], count(), {}, threading.Event()
+
+        def client():
+            """Each key is sent by two clients at about the same time, to different machines."""
+            while not stop.is_set():
+                number = next(numbers)
+                key, until = f"key-{number // 2}", time.monotonic() + 90
+                while (reply := m.post(machines[number % 4], key, key, steps=2))[0] not in (
+                    200,
+                    202,
+                ):
+                    assert reply[0] in (0, 503, 504) and time.monotonic() < until, reply
+                    number += 1
+                    time.sleep(0.05)
+                seen.setdefault(key, set()).add(reply[1]["id"])
+                time.sleep(0.05)
+
+        with ThreadPoolExecutor(9) as threads:
+            tasks = [threads.submit(client) for _ in range(8)]
+            try:
+                assert within(30, lambda: len(seen) > 50)
+                growing = threads.submit(grow, m, 12, *m.founders)
+                assert within(30, (m.folder("n2") / "worker-1").exists)
+                m.kill("n1", "n2")
+                m.start("n1", "n2")
+                assert within(90, lambda: read_identity(m.folder("n3")).current.generation)
+                m.kill("n1")
+                shutil.rmtree(m.folder("n1"))
+                m.start("n1")
+                growing.result()
+                m.wait_ready(*machines)
+                before = len(seen)
+                assert within(30, lambda: len(seen) > before + 100)
+            finally:
+                stop.set()
+            for task in tasks:
+                task.result()
+
+        assert {len(found) for found in seen.values()} == {1}
+        assert within(60, lambda: len(feed(m, "n1")) >= len(seen))
+        assert sorted(feed(m, "n1")) == sorted(set().union(*seen.values()))
+        assert not listed(m, "n1", "status=failed")
+        for key in list(seen)[::5]:
+            assert {m.submit("n1", key, key, steps=2)} == seen[key]
+
+
+@pytest.mark.heavy
+def test_a_node_on_a_disk_from_before_the_growth_catches_up(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        back_up(m, "n2")
+        m.stop("n3")
+        shutil.copytree(m.folder("n3"), m.folder("snapshot"))
+        m.start("n3")
+        m.wait_ready("n3")
+        grow(m, 4)
+        jobs = m.completed("n1", 20)
+        m.kill("n3")
+        m.start("n3", data=m.folder("snapshot"))
+        assert statuses(m, "n3", jobs) == {200}
+        m.kill("n2")
+        restore(m, "n2")
+        m.start("n2", file=m.file(m.founders, "edited", cluster=Cluster(workers=1, partitions=4)))
+        assert statuses(m, "n2", jobs) == {200}
+
+
+@pytest.mark.heavy
+def test_a_folder_that_0_5_split_keeps_its_cursors_also_if_that_was_cut_short(tmp_path):
+    with Machines(tmp_path) as m:
+        m.start("n1", file=m.file(["n1"]), command=(old := release("0.5.0")))
+        jobs, data = m.completed("n1", 10), m.folder("n1")
+        cursor = m.call("n1", "/v1/ended")[1]["cursor"]
+        m.stop("n1")
+        assert not m.run("repartition", "--data", data, "--partitions", 2, command=old).returncode
+        (data / "split-2").mkdir()
+        (data / "worker-1").rename(data / "split-2" / "worker-1")
+        (data / "split-4" / "worker-0").mkdir(parents=True)
         m.start("n1")
         m.wait_ready("n1")
-        assert m.completed("n1", 3) == jobs
-
-
-def test_the_records_behind_damage_that_a_split_finds_in_a_log_are_kept(tmp_path):
-    with machines_in(tmp_path, 1) as m:
-        m.completed("n1", 3)
-        m.kill("n1")
-        segment = min((m.folder("n1") / "worker-0" / "log").glob("*.segment"))
-        content = bytearray(segment.read_bytes())
-        content[BLOCK_BYTES + 30] ^= 1
-        segment.write_bytes(content)
-        assert "set aside" in split(m.folder("n1"), 2).stderr
-        assert content in [path.read_bytes() for path in m.folder("n1").rglob("*.segment")]
-
-
-def test_a_backup_is_not_split_and_can_still_be_restored(tmp_path):
-    with machines_in(tmp_path, 1) as m:
-        backup = tmp_path / "backup"
-        assert m.run("backup", "--data", m.folder("n1"), "--to", backup).returncode == 0
-        assert "Restore it" in split(backup, 2).stderr
-        assert m.run("restore", "--from", backup, "--data", tmp_path / "new").returncode == 0
-
-
-def test_a_folder_in_the_middle_of_a_change_of_nodes_is_not_split(tmp_path):
-    with machines_in(tmp_path, 1) as m:
-        assert m.stop("n1") == [0]
-        identity = read_identity(m.folder("n1"))
-        changing = identity.current.with_learners([Member("n1"), Member("n2")])
-        identity.with_membership(changing).save(m.folder("n1"))
-        assert "under way" in split(m.folder("n1"), 2).stderr
-        assert read_identity(m.folder("n1")).layout.partitions == 1
-
-
-def test_nodes_that_stopped_at_different_points_agree_after_the_split(tmp_path):
-    with running_cluster(tmp_path) as (cluster, _):
-        runner, url = cluster.start_runner(), cluster.urls[0]
-        cluster.wait_ready(runner)
-        jobs = submit(url, range(10))
-        _, cursor = feed(url, "", 10)
-        assert "in use" in split(cluster.folder("n1"), 3).stderr
-        cluster.kill("n3")
-        jobs += submit(url, range(10, 20))
-        cluster.kill("n1", "n2")
-
-        for name in "n1", "n3":
-            assert split(cluster.folder(name), 3).returncode == 0
-        assert "no multiple" in split(cluster.folder("n1"), 4).stderr
-        cluster.start()
-        eventually(lambda: "run `keelhaul repartition`" in cluster.log("n2").read_text())
-        assert not cluster.is_ready("n2")
-        cluster.kill("n2")
-        assert split(cluster.folder("n2"), 3).returncode == 0
-        cluster.start("n2")
-        cluster.wait_ready()
-
-        # It would send jobs to the wrong partitions.
-        assert not cluster.is_ready(runner)
-        for each in cluster.urls:
-            assert submit(each, range(20)) == jobs
-        jobs += submit(url, range(20, 30))
-        assert feed(url, cursor, 20)[0] == sorted(job["id"] for job in jobs[10:])
-
-
-@pytest.mark.parametrize(("step", "partitions"), [("_keeping", 1), ("finish_repartition", 2)])
-def test_a_node_starts_whole_after_a_split_that_was_cut_short(
-    tmp_path, monkeypatch, step, partitions
-):
-    settings = {"cluster": Cluster(workers=1)}
-    with running_cluster(tmp_path, nodes=1, settings=settings) as (cluster, _):
-        data, url = cluster.folder("n1"), cluster.urls[0]
-        jobs = submit(url, range(10))
-        cluster.kill()
-        monkeypatch.setattr(repartition.files, "remove", Mock())
-        first = Mock(side_effect=[None, SystemExit] if partitions == 2 else SystemExit)
-        monkeypatch.setattr(repartition, step, first)
-        with pytest.raises(SystemExit):
-            repartition.repartition(data, 2)
-        assert (data / "split-2").exists()
-        cluster.start()
-        cluster.wait_ready()
-        assert submit(url, range(10)) == jobs
-        assert len(list(data.glob("worker-*"))) == partitions
-        assert not (data / "split-2").exists()
+        grow(m, 4)
+        later = m.completed("n1", 10, "later")
+        assert ids(m.completed("n1", 10)) == ids(jobs)
+        assert sorted(feed(m, "n1", cursor)) == ids(later)
+        assert not list(data.glob("split-*"))

@@ -64,7 +64,6 @@ def test_a_node_that_runs_as_root_in_another_users_folder_starts_on_what_root_re
         m.start("n1", data=data)
         assert within(30, lambda: m.is_ready("n1") or not m.alive("n1"))
         assert m.stop("n1") == [0]
-    assert m.run("repartition", "--data", data, "--partitions", 2).returncode == 0
     with as_the_service(), pytest.raises(CannotStart, match="chown"):
         require_own_or_empty(data)
 

@@ -119,8 +119,11 @@ def test_an_ended_job_is_kept_for_its_retention_and_no_longer(tmp_path):
         assert time.monotonic() - before > 2
 
 
-def test_another_number_of_partitions_is_refused(tmp_path):
-    with running_cluster(tmp_path, nodes=2) as (cluster, _):
+def test_a_number_of_partitions_that_the_cluster_can_never_have_is_refused(tmp_path):
+    with running_cluster(tmp_path, nodes=2, settings={"cluster": Cluster(partitions=2)}) as (
+        cluster,
+        _,
+    ):
         cluster.kill()
         changed = msgspec.structs.replace(cluster.config, cluster=Cluster(partitions=3))
         write_config(cluster.config_path, changed)

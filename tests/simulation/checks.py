@@ -13,6 +13,7 @@ from keelhaul.jobs.records import (
     Accepted,
     Appended,
     Deleted,
+    Entry,
     Failed,
     Labelled,
     Reconfigured,
@@ -47,6 +48,12 @@ class Checks:
         # By shard and term: the one life that led it, and its shard clock less real time.
         self._leaders = [{} for _ in shards]
         self._leads_s = [{} for _ in shards]
+
+    def founded(self, checkpoints):
+        for each in checkpoints:
+            self.committed[each.shard].append(Entry(each.index_term, each.index_time_s))
+            self._committed_at[each.shard].append(self._cluster.timeline.now)
+            self.memberships[each.shard] = each.membership
 
     def started(self, process):
         for shard in process.replica.shards:
@@ -155,7 +162,8 @@ class Checks:
 
     def _check_durable(self, shard):
         """A majority of disks hold the last commit, counting those that are yet to be refilled."""
-        if committed := self.committed[shard]:
+        # Founders write an added partition's first entry before they start.
+        if len(committed := self.committed[shard]) > bool(self._cluster.partition):
             position = committed[-1].term, len(committed)
             holders = [
                 node.number
@@ -169,8 +177,9 @@ class Checks:
     def _check_change(self, shard, membership):
         cluster, last = self._cluster, self.memberships[shard]
         require(membership.version == last.version + 1, "every shard passes each stage", shard)
-        if shard != 0:
-            require(membership == cluster.membership, "one shard orders the stages", shard)
+        if shard != 0 or cluster.partition:
+            require(membership == cluster.first.membership, "one shard orders the stages", shard)
+            cluster.membership = membership
         else:
             versions = {other.version for other in self.memberships}
             require(versions == {last.version}, "shards are at most one stage apart", versions)

@@ -5,7 +5,7 @@ from copy import copy
 from random import Random
 
 from keelhaul.consensus.membership import Membership
-from keelhaul.consensus.replay import founding_batch
+from keelhaul.consensus.replay import added_partitions_batch, founding_batch, read_batch
 from simulation.checks import Checks
 from simulation.disk import Archive, Disk, Loss
 from simulation.network import Network
@@ -42,14 +42,16 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, setup, random=None, workload=RecordWorkload, trace=None):
+    def __init__(self, setup, random=None, workload=RecordWorkload, trace=None, added=None):
+        """`added` has the first partition's cluster, and this one's number and membership."""
+        self.first, self.partition, membership = added or (self, 0, None)
         self.setup, self.shards = setup, setup.shards
         self.founding = Membership.founding(map(chr, range(ord("a"), ord("a") + setup.size)))
         # The newest that has been committed.
-        self.membership = self.founding
+        self.membership = membership or self.founding
         self.history = [self.founding]
         self.random = random or Random(0)
-        self.timeline = Timeline()
+        self.timeline = self.first.timeline if added else Timeline()
         self.counters = Counter()
         # How long each wait for progress took.
         self.waits_s = []
@@ -57,14 +59,23 @@ class Cluster:
         self.backfill_s = 0.0
         self._trace = trace
         # By id: every node that there has ever been. `nodes` has those that are not destroyed.
-        self.machines = [Node(n, self.shards, self.founding) for n in range(setup.size)]
+        self.machines = [Node(n, self.shards, self.membership) for n in range(setup.size)]
         self.nodes = list(self.machines)
         self.network = Network(self, setup.latency_s, encodes=setup.encodes)
         self.checks = Checks(self)
         self.workload = workload(self)
+        if added:
+            batch = added_partitions_batch(self.shards, membership)
+            self.checks.founded(read_batch(batch).changes)
+            for node in self.nodes:
+                node.disk.segments[0].append(batch)
         for node in self.nodes:
             self._reboot(node)
             self.start(node)
+
+    def tell_partitions(self, process):
+        """The progress of the other partitions on its node, or None if one does not answer."""
+        return []
 
     @property
     def size(self):

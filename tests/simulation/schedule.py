@@ -7,6 +7,7 @@ from simulation.agents import AgentWorkload
 from simulation.clients import JobWorkload, LateWorkload
 from simulation.cluster import Cluster
 from simulation.graphs import GraphWorkload
+from simulation.growing import GrowingWorkload, growth_ends
 from simulation.production import ProductionWorkload
 from simulation.reconfiguring import Operator
 from simulation.records import RecordWorkload
@@ -21,6 +22,7 @@ WORKLOADS = {
     "links": RecordWorkload,
     "jobs": JobWorkload,
     "late": LateWorkload,
+    "partitions": GrowingWorkload,
     "agents": AgentWorkload,
     "graphs": GraphWorkload,
     "production": ProductionWorkload,
@@ -41,6 +43,7 @@ _ENDINGS = {
 _OWN_ENDINGS = {
     "restores": what_is_left_is_recovered,
     "late": endings.late_requests_arrive,
+    "partitions": growth_ends,
     "links": endings.a_leader_has_poor_links,
 }
 

@@ -28,6 +28,8 @@ from simulation.schedule import run_schedule
         ("restores", 5, 10),
         ("links", 5, 8),
         ("late", 3, 5),
+        ("partitions", 1, 3),
+        ("partitions", 3, 4),
         ("jobs", 1, 11),
         ("jobs", 3, 44),
         ("jobs", 5, 11),

@@ -96,11 +96,8 @@ def write(folder, nodes, workers):
     (folder / "stored" / "told.json").write_text(json.dumps(told))
 
 
-def check(packed, folder, *, from_backups, prepare=lambda data: None):
-    """Every node must answer as the cluster did, and the unfinished jobs must go on.
-
-    `prepare` is called with each node's folder before the node starts on it.
-    """
+def check(packed, folder, *, from_backups):
+    """Every node must answer as the cluster did, and the unfinished jobs must go on."""
     with tarfile.open(packed) as archive:
         archive.extractall(stored := folder / "stored", filter="data")
     told = json.loads((stored / "told.json").read_text())
@@ -113,10 +110,8 @@ def check(packed, folder, *, from_backups, prepare=lambda data: None):
                 shutil.move(stored / name, cluster.folder(name))
             elif name == first:
                 restore(stored / "backups" / name, cluster.folder(name))
-            if cluster.folder(name).exists():
-                prepare(cluster.folder(name))
         if from_backups:
-            _recover(cluster, first, [stored / "backups" / name for name in others[:1]], prepare)
+            _recover(cluster, first, [stored / "backups" / name for name in others[:1]])
         cluster.start()
         if from_backups and others:
             words = ["--config", cluster.config_path, "--url", cluster.url(first)]
@@ -126,14 +121,13 @@ def check(packed, folder, *, from_backups, prepare=lambda data: None):
             _check_node(f"{cluster.url(name)}/v1", told, is_refilled=from_backups and name != first)
 
 
-def _recover(cluster, name, backups, prepare):
+def _recover(cluster, name, backups):
     # The release that runs `write` may have no such module.
     from keelhaul.recover.recovery import recover
 
     others = [backup.with_name(f"restored-{backup.name}") for backup in backups]
     for backup, other in zip(backups, others, strict=True):
         restore(backup, other)
-        prepare(other)
     # The addresses that the folders have saved are no longer theirs.
     recover(cluster.folder(name), others, force=True)
 

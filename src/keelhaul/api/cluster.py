@@ -31,7 +31,8 @@ async def ready(call: Call) -> web.Response:
 async def members(call: Call) -> web.Response:
     health = await call.service.health()
     runners, settings = [Runner(api) for api in health.runners], call.service.settings.committed
-    return replies.json(Members(health.nodes, runners, settings.version if settings else 0))
+    version = settings.version if settings else 0
+    return replies.json(Members(health.nodes, runners, version, call.service.partitions))
 
 
 async def pool(call: Call) -> web.Response:

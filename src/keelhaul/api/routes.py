@@ -31,7 +31,14 @@ from keelhaul.api.openapi import describe
 from keelhaul.api.responses_reply import Response
 from keelhaul.api.responses_request import ResponsesRequest
 from keelhaul.api.route import Route
-from keelhaul.api.service import MembershipChange, Upgrade, WantedNodes, WantedSettings
+from keelhaul.api.service import (
+    Growth,
+    MembershipChange,
+    Upgrade,
+    WantedNodes,
+    WantedPartitions,
+    WantedSettings,
+)
 from keelhaul.api.shapes import (
     AppendQuery,
     ClusterStatus,
@@ -120,6 +127,8 @@ ROUTES = (
     Route("GET", "/v1/cluster", cluster.members, "operator", "Every node's state", reply=Members),
     Route("PUT", "/v1/cluster/nodes", membership.reconfigure, "operator", "Change the nodes",
           body=WantedNodes, reply=MembershipChange, refusals=(409, 504)),
+    Route("PUT", "/v1/cluster/partitions", membership.repartition, "operator", "Add partitions",
+          body=WantedPartitions, reply=Growth, refusals=(409, 504)),
     Route("POST", "/v1/cluster/finalize", membership.finalize, "operator", "End an upgrade",
           reply=Upgrade, refusals=(409, 504)),
     Route("GET", "/v1/settings", settings.read, "operator", "The settings' version and salt",

@@ -10,14 +10,12 @@ from contextlib import asynccontextmanager
 
 from keelhaul.api.call import Call
 from keelhaul.eventloop.request_context import RequestContext
-from keelhaul.jobs.problem import Problem, outcome_unknown
+from keelhaul.jobs.problem import FIND_ONLY, Problem, outcome_unknown
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.view import Rendered
 
 # For all the rounds of one request. The rest of 10 s is slack for a busy process.
 _ROUNDS_S = 9.0
-# No deletion has this name, so a try that gives it can only find a job.
-_FIND_ONLY = -1
 
 
 @asynccontextmanager
@@ -40,7 +38,7 @@ def submit_job(
 async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:
     """The key's job, which must have this request. It creates none."""
     try:
-        return (await submit_job(call, request, key, _FIND_ONLY))[0]
+        return (await submit_job(call, request, key, FIND_ONLY))[0]
     except Problem as problem:
         # Both say that no job has the key.
         if problem.code in ("key_ended", "busy"):

@@ -9,9 +9,9 @@ import click
 
 from keelhaul.cli._copying import all_or_nothing, give_to_owner
 from keelhaul.disk.dating import as_of
+from keelhaul.membership.data_folder import finish_split
 from keelhaul.recover.recovery import Findings, Recovery, recover
 from keelhaul.recover.survivors import read_survivor
-from keelhaul.runtime.repartition import finish_repartition
 from keelhaul.storage.files import LOCK_NAME, lock_folder
 
 _FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
@@ -45,7 +45,7 @@ def command(data: Path, sources: tuple[Path, ...], force: bool) -> None:
         had_lock = (data / LOCK_NAME).exists()
         held.callback(os.close, lock_folder(data))
         held.callback(give_to_owner, data, made_its_lock=not had_lock)
-        finish_repartition(data, read_survivor(data).identity)
+        finish_split(data, read_survivor(data).layout.partitions)
         recovery = recover(data, sources, force=force)
     click.echo("\n".join(_report(data, recovery)))
 

@@ -77,6 +77,7 @@ class Client:
     report = _blocking(AsyncClient.report)
     status = _blocking(AsyncClient.status)
     reconfigure = _blocking(AsyncClient.reconfigure)
+    repartition = _blocking(AsyncClient.repartition)
     finalize = _blocking(AsyncClient.finalize)
     apply = _blocking(AsyncClient.apply)
     create_key = _blocking(AsyncClient.create_key)

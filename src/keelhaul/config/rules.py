@@ -17,7 +17,7 @@ from keelhaul.jobs.sampling import RESERVED_OPTIONS
 from keelhaul.jobs.steps import first_objection, output_objection
 
 MIN_SECRET_CHARS = 16
-MAX_WORKERS = 16
+MAX_WORKERS = 48
 MAX_DRAIN_S = 86_400
 MAX_SLOTS = 1_000_000_000
 MAX_WEIGHT = 1_000_000

@@ -43,6 +43,8 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     waiting_for: str
     # The change has lacked a node that it needs for so long that it should be called off.
     is_hopeless: bool = False
+    # While partitions are being founded: the nodes on which this one is up, and has a leader.
+    serving: frozenset[int] = frozenset()
 
 
 class Changes:
@@ -59,7 +61,7 @@ class Changes:
         self._elections = elections
         self._limits = limits
         self._ordering = shards[0].number if partition == 0 else None
-        # Since when a change has lacked a node that it needs, on the pause-aware clock.
+        # Since when a change has lacked a node that it needs or wants, on the pause-aware clock.
         self._lacking_since = math.inf
         # This node's own, as its peers' are in their heartbeats.
         self._saved: DurableState | None = None
@@ -77,7 +79,9 @@ class Changes:
         for number in self._elections.led:
             if number != self._ordering and self._may_follow(self._shards[number], ordered):
                 self._elections.led[number].propose(now, as_record(ordered))
-        is_lacking = ordered.stage is Stage.LEARNING and self._lacking(ordered)
+        is_lacking = ordered.is_growing or (
+            ordered.stage is Stage.LEARNING and self._lacking(ordered)
+        )
         self._lacking_since = (
             min(self._lacking_since, detector.waking_s) if is_lacking else math.inf
         )
@@ -87,9 +91,13 @@ class Changes:
         membership = self._detector.membership
         if version != membership.version:
             return Progress(version, _NOT_SETTLED)
+        if membership.is_growing:
+            is_led = membership.is_quorum(serving := self._serving())
+            return Progress(
+                version, "" if is_led else "every partition to have a leader", False, serving
+            )
         if membership.stage is Stage.LEARNING:
-            is_hopeless = self._detector.waking_s - self._lacking_since > self._limits.absence_s
-            return Progress(version, self._learners_lack(membership), is_hopeless)
+            return Progress(version, self._learners_lack(membership), self._is_overdue)
         if membership.stage is not Stage.STABLE and not self._can_go_on_alone(membership):
             return Progress(version, _NO_QUORUM)
         if membership.stage is Stage.RETIRING and not self._rows_are_copied(membership):
@@ -111,7 +119,7 @@ class Changes:
         name. The caller has checked that the nodes to be added are running.
         """
         current = self._detector.membership
-        if current.stage is not Stage.STABLE or not self._may_order(others):
+        if not current.is_at_rest or not self._may_order(others):
             return False
         first = self.plan(wanted).with_addresses(peers or {})
         self._elections.led[0].propose(now, as_record(first))
@@ -125,12 +133,21 @@ class Changes:
         current = self._detector.membership
         if current.version + 1 >= MAX_VERSIONS:
             raise UnsafeChange(f"A cluster can have {MAX_IDS} changes in all.")
-        if (
-            current.stage is Stage.STABLE
-            and protocol > current.protocol
-            and self._may_order(others)
-        ):
+        if current.is_at_rest and protocol > current.protocol and self._may_order(others):
             self._elections.led[0].propose(now, as_record(current.upgraded(protocol)))
+
+    def add_partitions(
+        self, now: float, partitions: int, disks: Collection[bytes], others: Sequence[Progress]
+    ) -> None:
+        """Order this many in all, unless that has to be tried again shortly.
+
+        The caller has checked that every member can open them, and gives the ids of their `disks`.
+        """
+        current, added = self._detector.membership, range(1 + len(others), partitions)
+        if current.version + 2 >= MAX_VERSIONS:
+            raise UnsafeChange(f"A cluster can have {MAX_IDS} changes in all.")
+        if current.is_at_rest and added and self._may_order(others):
+            self._elections.led[0].propose(now, as_record(current.with_partitions(added, disks)))
 
     def plan(self, wanted: Collection[Member]) -> Membership:
         """The first stage of that change, unless it is unsafe."""
@@ -160,13 +177,26 @@ class Changes:
     def advance(self, now: float, others: Sequence[Progress]) -> None:
         """Order the next stage if every partition is ready for it. Call often during a change."""
         current = self._detector.membership
-        if current.stage is Stage.STABLE or not self._may_order(others):
+        if current.is_at_rest or not self._may_order(others):
             return
         reports = [self.progress(), *others]
+        # A node is ready only if all its partitions are, so slow ones get a while to open theirs.
+        if any(reports[0].serving - each.serving for each in others) and not self._is_overdue:
+            return
         if any(report.is_hopeless for report in reports):
             self._elections.led[0].propose(now, as_record(current.settled_on(current.before)))
         elif not any(report.waiting_for for report in reports):
             self._elections.led[0].propose(now, as_record(current.advanced()))
+
+    @property
+    def _is_overdue(self) -> bool:
+        return self._detector.waking_s - self._lacking_since > self._limits.absence_s
+
+    def _serving(self) -> frozenset[int]:
+        following = {node: beat.following for node, beat in self._detector.up_peers().items()}
+        if self._saved is not None and not self._saved.recovering:
+            following[self._detector.me] = self._elections.following
+        return frozenset(node for node, terms in following.items() if all(terms))
 
     def _may_order(self, others: Sequence[Progress]) -> bool:
         version = self._detector.membership.version

@@ -9,7 +9,8 @@ A change passes through these stages, each an entry in every shard's log:
     STABLE    {c, d, e} vote
 
 A change with nobody to add or nobody to retire passes through them all the same. An upgrade of the
-protocol is one more such entry, between two changes.
+protocol is one more such entry, between two changes. More partitions take two: the first founds
+their logs, and the second begins a generation, in which new jobs are spread over all of them.
 """
 
 import enum
@@ -63,6 +64,17 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
     peer: str = ""
 
 
+class Founding(msgspec.Struct, frozen=True, array_like=True):
+    """How the partitions in range(start, stop) were added."""
+
+    start: int
+    stop: int
+    # The ids of the members' disks. One that has yet to open the new logs has lost nothing.
+    disks: tuple[bytes, ...]
+    # What those logs begin with, but for its `foundings`.
+    membership: "Membership"
+
+
 class Membership(msgspec.Struct, frozen=True, array_like=True):
     # Rises by one with each stage.
     version: int
@@ -75,6 +87,9 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     next_id: int
     # The version of the peer protocol and of the log's records that every member must speak.
     protocol: int = UNVERSIONED
+    # The number of partitions in each generation after the first. See `membership/generations.py`.
+    generations: tuple[int, ...] = ()
+    foundings: tuple[Founding, ...] = ()
 
     @classmethod
     def founding(cls, names: Iterable[str], protocol: int = UNVERSIONED) -> "Membership":
@@ -97,6 +112,31 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     def eligible(self) -> frozenset[int]:
         """The voters that should lead, which leaves out those on their way out."""
         return self.before if self.stage is Stage.LEARNING else self.after
+
+    @property
+    def generation(self) -> int:
+        """A generation is named by its number of partitions, but the first by 0."""
+        return self.generations[-1] if self.generations else 0
+
+    @property
+    def opened(self) -> int:
+        """The generation for which there are logs, though it may not have begun."""
+        return self.foundings[-1].stop if self.foundings else self.generation
+
+    @property
+    def is_growing(self) -> bool:
+        return self.opened > self.generation
+
+    @property
+    def is_at_rest(self) -> bool:
+        return self.stage is Stage.STABLE and not self.is_growing
+
+    def to_found(self, partition: int, disk_id: bytes) -> "Membership | None":
+        """What an added partition's log begins with, if that disk is one of its founders."""
+        for count, founding in enumerate(self.foundings, 1):
+            if founding.start <= partition < founding.stop and disk_id in founding.disks:
+                return replace(founding.membership, foundings=self.foundings[:count])
+        return None
 
     def id_of(self, name: str) -> int | None:
         return next((node for node, member in self.members.items() if member.name == name), None)
@@ -150,6 +190,9 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
 
     def advanced(self) -> "Membership":
         """The next stage of the change that is under way."""
+        if self.is_growing:
+            begun = *self.generations, self.opened
+            return replace(self, version=self.version + 1, generations=begun)
         if self.stage is Stage.RETIRING:
             return self.settled_on(self.after)
         return replace(self, version=self.version + 1, stage=Stage(self.stage + 1))
@@ -158,6 +201,11 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
         members = {node: member for node, member in self.members.items() if node in voters}
         stable = replace(self, version=self.version + 1, stage=Stage.STABLE)
         return replace(stable, members=members, before=voters, after=voters)
+
+    def with_partitions(self, added: range, disks: Iterable[bytes]) -> "Membership":
+        first = replace(self, version=self.version + 1, foundings=())
+        founding = Founding(added.start, added.stop, tuple(disks), first)
+        return replace(first, foundings=(*self.foundings, founding))
 
     def upgraded(self, protocol: int) -> "Membership":
         """The same stable membership, under a newer protocol."""

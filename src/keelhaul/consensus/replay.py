@@ -7,9 +7,12 @@ from msgspec.structs import replace
 
 from keelhaul.consensus import old_formats
 from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.lineage import Lineage
+from keelhaul.consensus.membership import Membership, first_term_of
 from keelhaul.consensus.messages import Batch, DurableState, Transfer
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.shard import Shard
+from keelhaul.jobs.ledger import Ledger
 
 _decode = msgspec.msgpack.Decoder(Batch).decode
 
@@ -23,6 +26,16 @@ def founding_batch(shards: int, checkpoints: Sequence[Transfer] = ()) -> bytes:
     indexes = [checkpoint.index for checkpoint in checkpoints] or [0] * shards
     durable = DurableState(True, False, (0, 1), {}, {}, terms, terms, indexes)
     return msgspec.msgpack.encode(Batch([*checkpoints], durable, indexes, [0.0] * shards, ""))
+
+
+def added_partitions_batch(shards: int, membership: Membership) -> bytes:
+    """The first record of a partition that is added. Every founder writes the same.
+
+    It is a checkpoint, so that a node with an empty disk is sent the membership too.
+    """
+    term, empty = first_term_of(1) | min(membership.voters), Ledger().image(0)
+    first = Transfer(0, 1, term, 0.0, [], empty, membership, lineage=Lineage((), 0))
+    return founding_batch(shards, [replace(first, shard=shard) for shard in range(shards)])
 
 
 def replay(

@@ -16,6 +16,7 @@ from keelhaul.consensus.writes import SLOW_SYNC_S, Writes
 class ReplicaStatus:
     """The read-only half of `Replica`, which sets these attributes. It is always current."""
 
+    partition: int
     shards: list[Shard]
     has_majority: bool
     # Whether too much waits to be written or archived for it to take more entries.

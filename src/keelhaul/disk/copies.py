@@ -4,7 +4,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from keelhaul.consensus.limits import Limits
-from keelhaul.consensus.membership import Stage
 from keelhaul.consensus.messages import NO_SERIAL
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.replay import replay
@@ -31,7 +30,7 @@ def require_fit_to_copy(data: Path) -> None:
     if (identity := read_identity(data)) and identity.layout:
         if identity.is_removed:
             raise WrongFolder("This node has been removed from its cluster; back up a member")
-        if identity.current.stage is not Stage.STABLE:
+        if not identity.current.is_at_rest:
             raise StorageError(_CHANGING)
         _workers(data, identity)
 
@@ -39,11 +38,11 @@ def require_fit_to_copy(data: Path) -> None:
 def check_backup(data: Path, copy: Path) -> float:
     """Returns the time of its last entry."""
     identity, now = _joined(copy), _joined(data)
-    if now.layout != identity.layout:
+    if (now.layout, now.generations) != (identity.layout, identity.generations):
         raise StorageError(f"{data} was repartitioned or replaced meanwhile")
     checked = _check_workers(copy, identity)
     versions = {version for each in checked.versions for version in each}
-    if versions != {identity.current.version} or identity.current.stage is not Stage.STABLE:
+    if versions != {identity.current.version} or not identity.current.is_at_rest:
         raise StorageError(_CHANGING)
     return checked.last_entry_at
 
@@ -69,8 +68,7 @@ def _joined(folder: Path) -> Identity:
 
 
 def _workers(folder: Path, identity: Identity) -> list[Path]:
-    assert identity.layout is not None
-    workers = [worker_folder(folder, number) for number in range(identity.layout.partitions)]
+    workers = [worker_folder(folder, number) for number in range(identity.generations.opened)]
     for worker in workers:
         if not worker.is_dir():
             raise Damaged(f"{worker} is missing")

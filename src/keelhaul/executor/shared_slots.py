@@ -15,7 +15,7 @@ _Call = Callable[[], object]
 
 class SharedSlots:
     def __init__(self, partitions: int) -> None:
-        self._partitions = partitions
+        self.partitions = partitions
         # By server. A request that runs has the call that preempts it, until that has been made.
         self._running = defaultdict[str, dict[Attempt, _Call | None]](dict)
         self._waiting = defaultdict[str, dict[Attempt, tuple[_Call, _Call]]](dict)
@@ -25,7 +25,7 @@ class SharedSlots:
 
         `preempt` is called if it is a background job's, and a normal one needs its slot.
         """
-        if model.slots >= self._partitions:
+        if model.slots >= self.partitions:
             return True
         if len(running := self._running[attempt.server]) < model.slots:
             running[attempt] = preempt

@@ -13,6 +13,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from keelhaul.jobs.problem import Problem
+from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout
 
 _INDEX_BYTES, _TERM_BYTES = 6, 8
@@ -40,20 +41,21 @@ def write_cursor(layout: ClusterLayout, tenant: str | None, places: list[Place])
     return base64.urlsafe_b64encode(sealed).decode().rstrip("=")
 
 
-def read_cursor(layout: ClusterLayout, tenant: str | None, cursor: str) -> list[Place]:
-    if not cursor:
-        return [Place([], []) for _ in range(layout.partitions)]
+def read_cursor(
+    layout: ClusterLayout, known: Generations, tenant: str | None, cursor: str
+) -> list[Place]:
+    places = [Place([], [])]
     try:
-        places = _places(layout, tenant, base64.urlsafe_b64decode(f"{cursor}=="))
+        if cursor:
+            places = _places(layout, tenant, base64.urlsafe_b64decode(f"{cursor}=="))
     except (ValueError, msgspec.DecodeError):
         places = []
-    if not places or layout.partitions % len(places):
+    if (spread := known.spread(places, Place([], []))) is None:
         detail = "`cursor` is not one that this cluster made for this `tenant`."
         if layout.former_ids:
             detail += " The cluster has been recovered, so a reader from before must start again."
         raise Problem(400, "invalid_request", detail)
-    # A partition that was split since has passed its indexes on to each of its parts.
-    return places * (layout.partitions // len(places))
+    return spread
 
 
 def _places(layout: ClusterLayout, tenant: str | None, data: bytes) -> list[Place]:

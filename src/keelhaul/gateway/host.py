@@ -5,21 +5,18 @@ from typing import Protocol, TypeVar
 
 from keelhaul.admission.load import LoadSignal
 from keelhaul.eventloop.cpu_queue import CpuQueue
-from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.draft_feed import DraftFeed
+from keelhaul.gateway.submission import Partitions
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.peers.requests import Request
 
 _T = TypeVar("_T")
 
 
-class Host(Protocol):
+class Host(Partitions, Protocol):
     layout: ClusterLayout
     load: LoadSignal
     cpu: CpuQueue
-
-    def caller(self, number: int) -> Caller:
-        """The way to that partition."""
 
     def drafts(self, number: int) -> DraftFeed:
         """Where that partition's provisional text arrives."""

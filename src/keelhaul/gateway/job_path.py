@@ -29,7 +29,7 @@ from keelhaul.gateway.naming import shard_of
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.results import Results
 from keelhaul.gateway.text_window import TextWindow
-from keelhaul.jobs.problem import TURNED_AWAY, Lag, Problem
+from keelhaul.jobs.problem import TURNED_AWAY, Lag, Problem, outgrown
 from keelhaul.jobs.request import AllowedAppend, JobRequest
 from keelhaul.jobs.view import Rendered
 from keelhaul.leader.leader import Leader
@@ -80,7 +80,11 @@ class JobPath:
     async def serve(self, request: requests.JobsRequest) -> Any:
         began_at = asyncio.get_running_loop().time()
         try:
-            return await self._serve(request)
+            result = await self._serve(request)
+            # A scan has taken a read index, so this knows of any job that it must show.
+            if isinstance(request, requests.Scan) and request.generation < self._generation:
+                raise outgrown()
+            return result
         except Problem as problem:
             onward = _onward(request, began_at) if problem.lag is Lag.NO_ROOM else None
             if onward is None or self.pass_on is None:
@@ -92,6 +96,10 @@ class JobPath:
             raise Problem(500, "internal", detail) from None
         return await self.pass_on(onward, Rendered, getattr(onward, "wait_s", 0.0))
 
+    @property
+    def _generation(self) -> int:
+        return self._replica.shards[0].membership.generation
+
     async def _serve(self, request: requests.JobsRequest) -> Any:
         match request:
             case requests.Read():
@@ -100,7 +108,9 @@ class JobPath:
                 job = msgspec.json.decode(request.json, type=JobRequest)
                 return await self.front.read_repeat(request.job, job)
             case requests.IsTaken():
-                return await self.front.is_taken(request.key_hash)
+                return await self.front.is_taken(request.key_hash, request.generation)
+            case requests.LookBack():
+                return await self.front.look_back(request.key_hash, request.generation)
             case requests.Stop() if request.delay_s:
                 return await self._note_late_cancel(request)
             case requests.Stop():

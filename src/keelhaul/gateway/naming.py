@@ -1,7 +1,8 @@
 """Job ids, and the key hash that ties an idempotency key to its job and its shard.
 
 An id is a key hash plus a nonce, so one index finds a job by key or by id, and a key that is used
-again after its job is gone still gets a new id.
+again after its job is gone still gets a new id. Once partitions have been added, the generation
+stands between the two, so that the id says which partition has the job.
 """
 
 import hashlib
@@ -15,7 +16,7 @@ from keelhaul.jobs.row import Row
 _KEY_HASH_BYTES = 16
 _NONCE_BYTES = 4
 _DELETION_BYTES = 6
-_JOB_ID = re.compile(r"job_([0-9a-f]{32})[0-9a-f]{8}")
+_JOB_ID = re.compile(r"job_([0-9a-f]{32})(?:[0-9a-f]{2})?[0-9a-f]{8}")
 
 
 def hash_key(cluster_id: bytes, tenant: str, key: str) -> bytes:
@@ -39,17 +40,14 @@ def deletion_name(row: Row) -> int:
     return 1 + int.from_bytes(hashlib.blake2b(place, digest_size=_DELETION_BYTES).digest())
 
 
-def new_job_id(key_hash: bytes) -> str:
-    return f"job_{key_hash.hex()}{os.urandom(_NONCE_BYTES).hex()}"
+def new_job_id(key_hash: bytes, generation: int = 0) -> str:
+    named = f"{generation:02x}" if generation else ""
+    return f"job_{key_hash.hex()}{named}{os.urandom(_NONCE_BYTES).hex()}"
 
 
 def key_hash_of_id(job_id: str) -> bytes | None:
     match = _JOB_ID.fullmatch(job_id)
     return bytes.fromhex(match[1]) if match else None
-
-
-def partition_of(key_hash: bytes, partitions: int) -> int:
-    return int.from_bytes(key_hash[:4]) % partitions
 
 
 def shard_of(key_hash: bytes, shards: int) -> int:

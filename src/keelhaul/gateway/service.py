@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import chain
 from typing import Generic, TypeVar, cast
@@ -14,6 +14,7 @@ import msgspec
 from keelhaul.admission.door import likeness
 from keelhaul.api.service import (
     ClusterHealth,
+    Growth,
     MembershipChange,
     NodeState,
     SettingsAccess,
@@ -31,16 +32,18 @@ from keelhaul.gateway.draft_feed import Watcher
 from keelhaul.gateway.host import Host
 from keelhaul.gateway.intake import Intake
 from keelhaul.gateway.listing import newest
-from keelhaul.gateway.naming import hash_key, key_hash_of_id, partition_of, random_key_hash
+from keelhaul.gateway.naming import hash_key, key_hash_of_id, random_key_hash
 from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
 from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.summing import add_up, report_rows
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
-from keelhaul.jobs.problem import Problem, not_found, unavailable
+from keelhaul.jobs.problem import OUTGROWN, Problem, not_found, unavailable
+from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
 from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
+from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.membership.waiting import Waiting
 from keelhaul.peers import requests
 from keelhaul.telemetry.counters import Counters
@@ -51,6 +54,8 @@ _Worker = TypeVar("_Worker", bound=Host)
 _FEED_S = 1.0
 _FEED_MOST_S = 7.5
 _SLOW_FEED = "The feed could not be read in time."
+# News of more partitions reaches every sound process well within this time.
+_NEWS_S = 2.0
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
@@ -78,9 +83,9 @@ class NodeService(Generic[_Worker]):
     ) -> tuple[Rendered, bool]:
         if request.session is None:
             return await self._submit(request, key, follows, context)
-        layout = self._started().layout
+        layout, partitions = self._started().layout, self._started().generations.partitions
         name = hash_key(layout.key_id, request.tenant or DEFAULT_TENANT, request.session.id)
-        ask_home = partial(self._ask, partition_of(name, layout.partitions), result=object)
+        ask_home = partial(self._ask, partition_of(name, partitions), result=object)
         submit = partial(self._submit, key=key, follows=follows, context=context)
         return await submit_call(request, submit, ask_home, self.read)
 
@@ -94,12 +99,12 @@ class NodeService(Generic[_Worker]):
         if models := models_named_by(request.steps, self.config.models):
             request = msgspec.structs.replace(request, model_lists=((0, models),))
         key_hash = random_key_hash() if key is None else hash_key(worker.layout.key_id, tenant, key)
-        partition = partition_of(key_hash, worker.layout.partitions)
-        keyed, caller = key is not None, worker.caller(partition)
+        partition = partition_of(key_hash, worker.generations.partitions)
+        keyed = key is not None
         send = partial(
-            submission.submit, caller, context, key_hash, request, keyed=keyed, follows=follows
+            submission.submit, worker, context, key_hash, request, keyed=keyed, follows=follows
         )
-        is_taken = partial(caller.call, requests.IsTaken(key_hash), bool, context)
+        is_taken = partial(submission.is_taken, worker, context, key_hash)
         # The two priorities are refused for different reasons, so the intake keeps them apart.
         sender = f"{tenant}\0background" if request.is_background else tenant
         async with context:
@@ -181,42 +186,50 @@ class NodeService(Generic[_Worker]):
         through: Sequence[float] = (),
     ) -> list[JobSummary]:
         query = requests.ListJobs(tenant, status, before, limit, tag, workflow, created_since)
-        return newest(chain.from_iterable(await self._pages(query, through)), limit)
+        pages = await self._scan(partial(self._pages, query, through))
+        return newest(chain.from_iterable(pages), limit)
 
     async def newest_times(self, tenant: str, tag: str) -> list[float]:
-        pages = await self._pages(requests.ListJobs(tenant, None, None, 1, tag))
+        pages = await self._scan(
+            partial(self._pages, requests.ListJobs(tenant, None, None, 1, tag), ())
+        )
         return [float(page[0].created_at) if page else 0.0 for page in pages]
 
     async def _pages(
-        self, query: requests.ListJobs, through: Sequence[float] = ()
+        self, query: requests.ListJobs, through: Sequence[float], known: Generations
     ) -> list[list[JobSummary]]:
-        partitions = self._started().layout.partitions
-        if through and partitions % len(through):
+        # A partition that was added since then had no job.
+        if (bounds := known.spread(through, 0.0) if through else []) is None:
             raise Problem(400, "invalid_request", "`through` is not from a reply of this cluster.")
 
         def page_of(partition: int) -> Awaitable[list[JobSummary]]:
             before = query.before
-            if through:
-                # A partition that was split off since then has its parent's bound.
-                bound = math.nextafter(through[partition % len(through)], math.inf), ""
+            if bounds:
+                bound = math.nextafter(bounds[partition], math.inf), ""
                 before = min(before or bound, bound)
-            own = msgspec.structs.replace(query, before=before)
+            own = msgspec.structs.replace(query, before=before, generation=known.newest)
             return self._ask(partition, own, list[JobSummary])
 
-        return await all_of([page_of(partition) for partition in range(partitions)])
+        return await all_of([page_of(partition) for partition in range(known.partitions)])
 
     async def ended(
         self, tenant: str | None, cursor: str, limit: int
     ) -> tuple[list[Rendered], str, bool]:
-        layout, began = self._started().layout, asyncio.get_running_loop().time()
-        places, behind = read_cursor(layout, tenant, cursor), list(range(layout.partitions))
+        began = asyncio.get_running_loop().time()
+        return await self._scan(partial(self._ended, tenant, cursor, limit, began))
+
+    async def _ended(
+        self, tenant: str | None, cursor: str, limit: int, began: float, known: Generations
+    ) -> tuple[list[Rendered], str, bool]:
+        layout = self._started().layout
+        places, behind = read_cursor(layout, known, tenant, cursor), list(range(known.partitions))
         jobs: list[Rendered] = []
         size = 0
 
         async def read_on(partition: int, most: int, most_bytes: int | None = None) -> None:
             nonlocal size
             positions, terms = places[partition]
-            read = requests.ReadFeed(tenant, positions, most, most_bytes, terms)
+            read = requests.ReadFeed(tenant, positions, most, most_bytes, terms, known.newest)
             part = await self._ask(partition, read, FeedPart)
             jobs.extend(part.jobs)
             places[partition], size = Place(part.positions, part.terms), size + part.size
@@ -241,12 +254,12 @@ class NodeService(Generic[_Worker]):
         return jobs, write_cursor(layout, tenant, places), not behind
 
     async def report(self, tenant: str | None, by: Dimension, since_s: float) -> list[ReportRow]:
+        def ask(known: Generations) -> Awaitable[list[dict[str, Sums]]]:
+            query = requests.SumUp(tenant, by, since_s, known.newest)
+            return all_of([self._ask(p, query, dict[str, Sums]) for p in range(known.partitions)])
+
         totals: dict[str, Sums] = {}
-        for sums in await self._ask_every_partition(
-            requests.SumUp(tenant, by, since_s), dict[str, Sums]
-        ):
-            if isinstance(sums, Problem):
-                raise sums
+        for sums in await self._scan(ask):
             await add_up(totals, sums.items())
             sums.clear()
         return await report_rows(totals)
@@ -263,6 +276,13 @@ class NodeService(Generic[_Worker]):
 
     async def finalize(self) -> Upgrade:
         return await self._ask(0, requests.Finalize(), Upgrade)
+
+    async def repartition(self, partitions: int) -> Growth:
+        return await self._ask(0, requests.Repartition(partitions), Growth)
+
+    @property
+    def partitions(self) -> int:
+        return 0 if self.worker is None else self.worker.generations.partitions
 
     async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
         return await self._ask(0, requests.Reconfigure(wanted), MembershipChange)
@@ -318,9 +338,33 @@ class NodeService(Generic[_Worker]):
     def _locate(self, job_id: str, tenant: str | None) -> tuple[int, requests.Read]:
         if (key_hash := key_hash_of_id(job_id)) is None:
             raise not_found()
-        return partition_of(key_hash, self._started().layout.partitions), requests.Read(
-            key_hash, job_id, tenant
-        )
+        known = self._started().generations
+        home = known.home(key_hash, generation_of_id(job_id))
+        # The first partition knows whether there is such a one.
+        return home if home < known.opened else 0, requests.Read(key_hash, job_id, tenant)
+
+    async def _scan(self, scan: Callable[[Generations], Awaitable[_T]]) -> _T:
+        """Repeats a request to every partition if there prove to be more."""
+        until = time.monotonic() + _NEWS_S
+        while True:
+            known = self._started().generations
+            try:
+                try:
+                    return await scan(known)
+                except Problem as problem:
+                    if problem.status == 400:
+                        # Its cursor or bound may be from a process that knows of more.
+                        probe = requests.ListJobs(
+                            None, "unfinished", None, 1, generation=known.newest
+                        )
+                        await self._ask(0, probe, list[JobSummary])
+                    raise
+            except Problem as problem:
+                if problem.code != OUTGROWN:
+                    raise
+                if time.monotonic() > until:
+                    raise unavailable(problem.detail) from None
+            await asyncio.sleep(_NEWS_S / 20)
 
     async def _ask_every_partition(
         self, request: requests.Request, result: type[_T]
@@ -331,7 +375,7 @@ class NodeService(Generic[_Worker]):
             except Problem as problem:
                 return problem
 
-        return await asyncio.gather(*map(ask, range(self._started().layout.partitions)))
+        return await asyncio.gather(*map(ask, range(self._started().generations.partitions)))
 
     def _ask(
         self,

@@ -1,24 +1,39 @@
 """A new job's way to its leader, from whichever process took the request."""
 
+import asyncio
+from typing import Any, Protocol, cast
+
 import msgspec
 from msgspec.structs import replace
 
 from keelhaul.eventloop.request_context import RequestContext
-from keelhaul.gateway.caller import Caller
+from keelhaul.gateway.caller import RETRY_S, Caller
 from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.packing import pack_request
-from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.records import Accepted
+from keelhaul.jobs.problem import FIND_ONLY, OUTGROWN, Problem, key_ended
+from keelhaul.jobs.records import Accepted, generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sizes import MAX_OBJECT_BYTES, object_bytes, too_many_values
 from keelhaul.jobs.view import Rendered
-from keelhaul.peers.requests import Accept, Read, ReadRepeat
+from keelhaul.membership.generations import Generations
+from keelhaul.peers.requests import Accept, IsTaken, LookBack, Read, ReadRepeat
+
+# A job's id, and when it was created.
+_Named = tuple[str, float]
+_FOUND: Any = _Named | int
+
+
+class Partitions(Protocol):
+    generations: Generations
+
+    def caller(self, number: int) -> Caller:
+        """The way to that partition."""
 
 
 async def submit(
-    caller: Caller,
+    partitions: Partitions,
     context: RequestContext,
     key_hash: bytes,
     request: JobRequest,
@@ -30,32 +45,72 @@ async def submit(
     record, own_ids = _record(key_hash, request), set[str]()
     accept = Accept(0, record, keyed, affinity(request), follows, request.continues_a_session)
 
-    def next_try() -> Accept:
-        # An earlier try's job may be erased or expired by now, and its id must not return.
-        own_ids.add(job_id := new_job_id(key_hash))
-        return replace(accept, record=replace(record, job_id=job_id))
+    async def offer(known: Generations, inherited: int) -> _Named:
+        """The leader knows nothing of an `inherited` deletion, so to it that one is named 0."""
+        named = 0 if follows == inherited else follows or FIND_ONLY
+
+        def next_try() -> Accept:
+            # An earlier try's job may be erased or expired by now, and its id must not return.
+            own_ids.add(job_id := new_job_id(key_hash, known.newest))
+            return replace(accept, record=replace(record, job_id=job_id), follows=named)
+
+        caller = partitions.caller(known.home(key_hash, known.newest))
+        found = await caller.call(next_try, tuple[str, float], context)
+        # A try that found another's job did nothing.
+        context.doubtful_tries -= found[0] not in own_ids
+        return found
 
     while True:
+        known = partitions.generations
+        # A key hash that was drawn has a past only if a try of this very call may have made one.
+        has_past = known.newest and (keyed or context.in_doubt)
+        past = await _look_back(partitions, known, context, key_hash) if has_past else 0
         try:
-            job_id, created_at = await caller.call(next_try, tuple[str, float], context)
+            job_id, created_at = await offer(known, past) if isinstance(past, int) else past
         except Problem as problem:
-            if keyed or context.in_doubt or problem.code != "key_ended":
+            if problem.code == OUTGROWN:
+                await asyncio.sleep(RETRY_S)
+                continue
+            if problem.code != "key_ended":
                 raise
+            follows = int(problem.members["follows"]) or cast(int, past)
+            if keyed or context.in_doubt:
+                raise key_ended(follows) from None
             # The leader lacks rows. No try is in doubt, so this job cannot be among them.
-            accept = replace(accept, follows=int(problem.members["follows"]))
             continue
         if job_id in own_ids:
             accepted = replace(record, job_id=job_id, created_at=created_at)
             return JobState(accepted, request).render(), True
-        # This try found another's job, and so did nothing.
-        context.doubtful_tries -= 1
         repeat = ReadRepeat(Read(key_hash, job_id, record.tenant), msgspec.json.encode(request))
+        caller = partitions.caller(known.home(key_hash, generation_of_id(job_id)))
         try:
             return await caller.call(repeat, Rendered, context), False
         except Problem as problem:
             # Then the job was erased just now, which the next try will be told.
             if problem.code != "not_found":
                 raise
+
+
+async def is_taken(partitions: Partitions, context: RequestContext, key_hash: bytes) -> bool:
+    """Whether a job may have the key hash. A no is as good as the leader's own."""
+    known = partitions.generations
+    if not isinstance(await _look_back(partitions, known, context, key_hash), int):
+        return True
+    caller = partitions.caller(known.home(key_hash, known.newest))
+    return await caller.call(IsTaken(key_hash, known.newest), bool, context)
+
+
+async def _look_back(
+    partitions: Partitions, known: Generations, context: RequestContext, key_hash: bytes
+) -> _Named | int:
+    """The key hash's job in its earlier partitions, or else the name of its last deletion there."""
+    question = LookBack(key_hash, known.newest)
+    for home in reversed(known.homes(key_hash)[:-1]):
+        # Whatever a partition has of the key came after all that earlier ones had was gone.
+        found: _Named | int = await partitions.caller(home).call(question, _FOUND, context)
+        if found:
+            return found
+    return 0
 
 
 def _record(key_hash: bytes, request: JobRequest) -> Accepted:

@@ -12,7 +12,7 @@ import msgspec
 from keelhaul.jobs.request import ModelList
 from keelhaul.jobs.step_ids import StepId
 
-_NONCE_CHARS = 8
+_KEY_HASH_END, _NONCE_CHARS = len("job_") + 32, 8
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -41,6 +41,11 @@ class Accepted(_Record, frozen=True, tag=1):
     @property
     def nonce(self) -> str:
         return self.job_id[-_NONCE_CHARS:]
+
+
+def generation_of_id(job_id: str) -> int:
+    """That in which the job was created. An id names any but the first, before its nonce."""
+    return int(job_id[_KEY_HASH_END:-_NONCE_CHARS] or "0", 16)
 
 
 class StepDone(_Record, frozen=True, tag=2):

@@ -6,7 +6,9 @@ server's cached prefixes and idles the slot for a while, so as few as possible a
 
 import math
 import zlib
+from collections import Counter
 from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Slots
@@ -15,6 +17,13 @@ from keelhaul.leader.protocol import Slots
 _SLACK = 0.1
 # A holder's slots of a model are spread over this many servers, so that it depends on no one.
 _LEAST_SERVERS = 3
+
+
+class Loan(NamedTuple):
+    """Each partition p from `parents` on lends this share of its slots to p % parents."""
+
+    parents: int = 0
+    share: float = 0.0
 
 
 def partition_slots(models: Sequence[Model], partition: int, partitions: int) -> list[Slots]:
@@ -38,6 +47,26 @@ def partition_slots(models: Sequence[Model], partition: int, partitions: int) ->
             url = urls[place % len(urls)]
             part[url] = part.get(url, 0) + 1
         parts.append(part)
+    return parts
+
+
+def slots_after_loan(
+    models: Sequence[Model], partition: int, partitions: int, loan: Loan
+) -> list[Slots]:
+    def lent(part: Slots) -> Counter[str]:
+        # A lender keeps a slot, and as many of its servers as it can.
+        turns = range(max(part.values(), default=0))
+        slots = [url for turn in turns for url, count in part.items() if turn < count]
+        return Counter(slots[max(1, round((1 - loan.share) * len(slots))) :])
+
+    parts = partition_slots(models, partition, partitions)
+    if loan.share and partition >= loan.parents:
+        kept = [Counter(part) - lent(part) for part in parts]
+        # Draining servers have no slots to lend, and stay.
+        return [{u: k[u] for u in p if k[u] or not p[u]} for p, k in zip(parts, kept, strict=True)]
+    for heir in range(partition + loan.parents, partitions, loan.parents) if loan.share else ():
+        for part, theirs in zip(parts, partition_slots(models, heir, partitions), strict=True):
+            part |= {url: part.get(url, 0) + count for url, count in lent(theirs).items()}
     return parts
 
 

@@ -1,4 +1,4 @@
-"""Drives a change of membership, or the end of an upgrade, at the leader of the first partition.
+"""Drives a change of nodes, partitions or protocol, at the leader of the first partition.
 
 The stage is in the log, so whichever node leads next carries the change on, with or without the
 command that asked for it.
@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Literal
 
-from keelhaul.api.service import MembershipChange, Upgrade, WantedNodes
+from keelhaul.api.service import Growth, MembershipChange, Upgrade, WantedNodes
 from keelhaul.config.schema import Config, split_address
 from keelhaul.consensus.changes import Progress, UnsafeChange
 from keelhaul.consensus.membership import Member, Membership, Stage
@@ -66,7 +66,7 @@ class Coordinator:
             others = await self._tell_partitions(membership)
             if others is None or replica.membership is not membership:
                 continue
-            if membership.stage is not Stage.STABLE:
+            if not membership.is_at_rest:
                 replica.changes.advance(self._now(), others)
                 self._pump()
             elif not self._waiting_for(membership, others):
@@ -74,7 +74,7 @@ class Coordinator:
 
     @property
     def coordinates(self) -> bool:
-        """Whether this is the node to ask. Only then may `reconfigure` and `finalize` be called."""
+        """Whether this is the node to ask. Only then may it be asked for a change."""
         return self._replica.changes.coordinates
 
     @property
@@ -92,10 +92,9 @@ class Coordinator:
             is_done = self._is_everywhere(membership, others)
             return Upgrade("done" if is_done else "changing", membership.protocol)
         try:
-            if membership.stage is not Stage.STABLE:
-                raise UnsafeChange("A change of nodes is under way. Let it end first.")
-            if absent := sorted(name for name, newest in spoken.items() if not newest):
-                raise UnsafeChange(f"Every node must be up. Start {', '.join(absent)}.")
+            _require_rest(
+                membership, absent=[name for name, newest in spoken.items() if not newest]
+            )
             if old := sorted(name for name, newest in spoken.items() if newest < goal):
                 raise UnsafeChange(f"These have yet to be upgraded: {', '.join(old)}.")
             if others is not None and self._replica.membership is membership:
@@ -104,6 +103,41 @@ class Coordinator:
             raise _refusal(error) from None
         self._pump()
         return Upgrade("changing", membership.protocol)
+
+    async def repartition(
+        self, wanted: int, check_room: Callable[[range], Awaitable[dict[bytes, str]]]
+    ) -> Growth:
+        """Order that many partitions, and say whether they all take jobs.
+
+        `check_room` gives the disk id of each node that answers, and any obstacle that it has.
+        """
+        await self._confirm(0)
+        replica, membership = self._replica, self._replica.membership
+        known = self._own.identity.with_membership(membership).generations
+        others = await self._tell_partitions(membership)
+        if wanted == known.opened:
+            if not membership.is_growing and self._is_everywhere(membership, others):
+                return Growth("done", wanted)
+            return Growth("changing", known.partitions, "the nodes to open the new partitions")
+        try:
+            if wanted % known.opened:
+                raise UnsafeChange(
+                    f"{wanted} is no multiple of the cluster's {known.opened} partitions."
+                )
+            absent = membership.members.keys() - {replica.me, *replica.up_peers()}
+            _require_rest(membership, membership.names(absent))
+            room = await check_room(range(known.opened, wanted))
+            if others is None or replica.membership is not membership:
+                return Growth("changing", known.partitions, _PARTITIONS)
+            if obstacles := " ".join(sorted(filter(None, room.values()))):
+                raise UnsafeChange(obstacles)
+            if len(room) < len(membership.members):
+                return Growth("changing", known.partitions, "every node to check its ports")
+            replica.changes.add_partitions(self._now(), wanted, room.keys(), others)
+        except UnsafeChange as error:
+            raise _refusal(error) from None
+        self._pump()
+        return Growth("changing", known.partitions)
 
     async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
         """Begin the change if it has not begun, and say where it stands."""
@@ -214,6 +248,14 @@ class Coordinator:
     ) -> MembershipChange:
         nodes = membership.names(membership.voters)
         return MembershipChange(self.cluster_id, state, nodes, waiting_for, membership.version)
+
+
+def _require_rest(membership: Membership, absent: list[str]) -> None:
+    if not membership.is_at_rest:
+        changed = "partitions" if membership.is_growing else "nodes"
+        raise UnsafeChange(f"A change of {changed} is under way. Let it end first.")
+    if absent:
+        raise UnsafeChange(f"Every node must be up. Start {', '.join(sorted(absent))}.")
 
 
 def _refusal(error: UnsafeChange) -> Problem:

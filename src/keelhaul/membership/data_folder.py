@@ -4,14 +4,14 @@ import logging
 import os
 import re
 from collections import deque
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from keelhaul.config.schema import Config
 from keelhaul.consensus.old_formats import count_abandoned
-from keelhaul.consensus.replay import founding_batch
+from keelhaul.consensus.replay import added_partitions_batch, founding_batch
 from keelhaul.membership.identity import (
     DISK_FORMAT,
     CannotStart,
@@ -25,7 +25,7 @@ from keelhaul.membership.mark import MARK_NAME, has_mark, put_mark
 from keelhaul.storage import files
 from keelhaul.storage.backup import CONTENTS_FILE
 from keelhaul.storage.errors import Damaged
-from keelhaul.storage.log import WriteAheadLog, read_intact
+from keelhaul.storage.log import WriteAheadLog, is_marked_damaged, read_intact
 
 _log = logging.getLogger(__name__)
 _WORKER = re.compile(r"worker-([0-9]+)(\.damaged-[0-9]+)?")
@@ -186,10 +186,14 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
     if saved.name != name:
         raise CannotStart(f"{data} belongs to node {saved.name!r}, not {name!r}")
     check_settings(saved, config)
+    finish_split(data, saved.layout.partitions)
     if (data / RECOVERED_NOTE).exists():
         (data / RECOVERED_NOTE).unlink()
         files.sync(data)
     opened = replace(saved, format=DISK_FORMAT, addresses=saved.addresses | _listed(config))
+    if is_marked_damaged(worker_folder(data, 0) / "log"):
+        # A restored disk may have voted in partitions that it lacks, so it must found none.
+        opened = replace(opened, disk_id=os.urandom(16))
     if saved.format != DISK_FORMAT:
         opened = replace(opened, layout=_with_abandonments(data, saved.layout))
         # This makes an earlier release refuse the folder before it reads any more.
@@ -239,27 +243,57 @@ def settle_in(data: Path, identity: Identity) -> None:
     """Gives a node that has just joined its partitions' folders, and then saves that it has."""
     assert identity.layout is not None
     partitions = identity.layout.partitions
-    # A repartition that was cut short may have left the only copy of a partition in its draft.
-    for draft in repartition_drafts(data):
+    # A split that was cut short may have left the only copy of a partition in its draft.
+    for draft in split_drafts(data):
         for path in sorted(draft.iterdir()):
             if named := _WORKER.fullmatch(path.name):
                 files.set_aside(folder := worker_folder(data, int(named[1]) % partitions))
                 path.rename(folder)
         files.remove(draft)
-    for partition in range(partitions):
-        folder = worker_folder(data, partition)
+    # Its peers may not yet know of all the partitions that this folder had.
+    for folder in [
+        path for path in data.glob("worker-*") if path.name[len("worker-") :].isdecimal()
+    ]:
         files.set_aside(folder)
-        files.make_private_folder(folder)
-        if identity.disk_id in identity.layout.founders:
-            log = WriteAheadLog(folder / "log")
-            list(log.replay())
-            log.append(founding_batch(identity.shards))
-            log.close()
+    for partition in range(identity.generations.opened):
+        files.make_private_folder(folder := worker_folder(data, partition))
+        if partition < partitions and identity.disk_id in identity.layout.founders:
+            _begin_log(folder, founding_batch(identity.shards))
     identity.save(data)
 
 
-def repartition_drafts(data: Path) -> list[Path]:
-    """The folders that `keelhaul repartition` left, and none that merely has such a name."""
+def found_partitions(data: Path, saved: Identity, identity: Identity) -> None:
+    """Call before an identity with more partitions replaces the `saved` one.
+
+    No worker opens a partition that the saved identity lacks, so this disk has never voted in them.
+    From then on a log that is missing counts as lost.
+    """
+    for partition in range(saved.generations.opened, identity.generations.opened):
+        files.make_private_folder(folder := worker_folder(data, partition))
+        if (first := identity.current.to_found(partition, identity.disk_id)) is not None:
+            _begin_log(folder, added_partitions_batch(identity.shards, first))
+
+
+def _begin_log(folder: Path, batch: bytes) -> None:
+    with closing(WriteAheadLog(folder / "log")) as log:
+        if not (list(log.replay()) or log.damaged):
+            log.append(batch)
+
+
+def finish_split(data: Path, partitions: int) -> None:
+    """Puts a draft's partitions in place if the identity counts on them, or else drops them."""
+    for draft in split_drafts(data):
+        # In rising order, so that a backup finds a folder missing until all are in place.
+        for number in range(partitions) if draft.name == f"split-{partitions}" else ():
+            if (new := worker_folder(draft, number)).exists():
+                files.remove(worker_folder(data, number))
+                new.rename(worker_folder(data, number))
+                files.sync(data)
+        files.remove(draft)
+
+
+def split_drafts(data: Path) -> list[Path]:
+    """What `keelhaul repartition` left up to 0.5.0, and no folder that merely has such a name."""
     return [
         path
         for path in data.iterdir()

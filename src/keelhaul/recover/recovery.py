@@ -72,7 +72,7 @@ def recover(data: Path, sources: Sequence[Path] = (), *, force: bool = False) ->
             if note is None:
                 note = _begin(survivors, force=force)
             _require_same_folders(note, folders)
-            alone = _alone(own, note.cluster_id)
+            alone = _alone(own, note.cluster_id, reading.generations_of(survivors)[1:])
             for number, findings in enumerate(note.partitions):
                 _restart(survivors, number, findings, alone)
             alone.save(data)
@@ -107,7 +107,8 @@ def _begin(survivors: list[Survivor], *, force: bool) -> Recovery:
         )
     # Opening an archive of an earlier format upgrades it, which that release must not meet.
     replace(own.identity, format=DISK_FORMAT).save(own.folder)
-    findings = [_gather(survivors, n, force=force) for n in range(own.layout.partitions)]
+    partitions = reading.generations_of(survivors)[-1]
+    findings = [_gather(survivors, n, force=force) for n in range(partitions)]
     folders = [str(other.folder) for other in survivors[1:]]
     note = Recovery(own.identity.name, os.urandom(16), folders, findings)
     files.write_atomically(own.folder / RECOVERING_NOTE, msgspec.msgpack.encode(note))
@@ -169,11 +170,17 @@ def _restart(survivors: list[Survivor], partition: int, found: Findings, alone: 
     files.remove(worker / INCOMPLETE_FILE)
 
 
-def _alone(own: Survivor, cluster_id: bytes) -> Identity:
+def _alone(own: Survivor, cluster_id: bytes, generations: tuple[int, ...]) -> Identity:
     """It is the only founder, and begins at the newest protocol as any new cluster does."""
     old, former_ids = own.identity, (*own.layout.former_ids, own.layout.id)
     layout = ClusterLayout(
-        cluster_id, own.layout.partitions, (), old.shards, protocol.NEWEST, former_ids
+        cluster_id,
+        own.layout.partitions,
+        (),
+        old.shards,
+        protocol.NEWEST,
+        former_ids,
+        generations=generations,
     )
     return Identity(DISK_FORMAT, old.name, (old.name,), os.urandom(16), layout)
 

@@ -15,7 +15,7 @@ from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.replay import replay
 from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.coverage import Coverage
-from keelhaul.membership.data_folder import is_unused_backup, repartition_drafts
+from keelhaul.membership.data_folder import is_unused_backup, split_drafts
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity, worker_folder
 from keelhaul.storage import files
 from keelhaul.storage.archive.database import remove_idle_files
@@ -68,12 +68,17 @@ def require_same_cluster(own: Survivor, other: Survivor) -> None:
             f"{other.folder} belongs to cluster {other.layout.id.hex()}, and {own.folder} to "
             f"{own.layout.id.hex()}"
         )
-    if other.layout.partitions != own.layout.partitions or repartition_drafts(other.folder):
-        most = max(own.layout.partitions, other.layout.partitions)
+    if other.layout.partitions != own.layout.partitions or split_drafts(other.folder):
         raise WrongFolder(
-            f"{other.folder} and {own.folder} are not split alike. First run `keelhaul repartition "
-            f"--partitions {most}` on each"
+            f"{other.folder} and {own.folder} are not split alike. Leave one out, or finish "
+            "`keelhaul repartition` on it under 0.5.0"
         )
+
+
+def generations_of(survivors: Sequence[Survivor]) -> tuple[int, ...]:
+    """Each number of partitions that any folder knows of, also one that was only being founded."""
+    known = max((each.identity.generations for each in survivors), key=lambda g: g.opened)
+    return tuple(dict.fromkeys([*known.counts, known.opened]))
 
 
 def answering_majority(survivors: Sequence[Survivor]) -> list[str]:

@@ -13,6 +13,7 @@ from keelhaul.leader.drafts import Drafts
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Order, Orders, Profile
 from keelhaul.membership.address_book import AddressBook
+from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Unwelcome
@@ -38,6 +39,7 @@ class Members(msgspec.Struct, array_like=True, tag=33):
     is_leaving: bool
     # The term of the leader that it follows or is, or 0.
     term: int = 0
+    generations: Generations = Generations((1,), 1)
 
 
 def read_guest(greeting: bytes) -> Guest | None:

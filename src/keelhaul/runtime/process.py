@@ -31,6 +31,7 @@ from keelhaul.eventloop.sockets import bind
 from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.gateway.service import NodeService
 from keelhaul.leader.protocol import Profile
+from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import CannotStart, ClusterLayout
 from keelhaul.runtime import signals, tracing
 from keelhaul.runtime.bugs import handle_loop_error
@@ -106,7 +107,7 @@ class Process(ABC):
         """The command and options that start another worker, apart from `--config`."""
 
     @abstractmethod
-    async def join(self) -> ClusterLayout:
+    async def join(self) -> tuple[ClusterLayout, Generations]:
         """Wait until there is a cluster to work for."""
 
     async def work(self, worker: Worker) -> None:
@@ -225,7 +226,7 @@ class Process(ABC):
         return size
 
     async def _start_working(self, tasks: asyncio.TaskGroup) -> None:
-        service, workers, layout = self.service, self._workers, await self.join()
+        service, workers, joined = self.service, self._workers, await self.join()
         if self._stop.is_set():
             return
         command = [*self._command(), "--workers", str(workers)]
@@ -233,7 +234,12 @@ class Process(ABC):
             numbered = [*command, "--worker", str(number)]
             tasks.create_task(self._siblings.run(numbered, self._settings.file))
         worker = Worker(
-            self._profile, workers, layout, lambda: service.config, self._settings, service.counters
+            self._profile,
+            workers,
+            *joined,
+            lambda: service.config,
+            self._settings,
+            service.counters,
         )
         service.worker = worker
         await self.work(worker)

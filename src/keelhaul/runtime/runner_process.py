@@ -10,6 +10,7 @@ from keelhaul.config.schema import Config, Node
 from keelhaul.config.tls import renew_certificates
 from keelhaul.leader.protocol import Profile
 from keelhaul.leader.sizing import default_workers
+from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, current_layouts
 from keelhaul.membership.waiting import LISTEN_S
 from keelhaul.runtime.guests import Guest
@@ -46,12 +47,14 @@ class RunnerProcess(Process):
     def arguments(self) -> list[str]:
         return ["runner", "--api", self._own.api, "--peer", self._own.peer]
 
-    async def join(self) -> ClusterLayout:
+    async def join(self) -> tuple[ClusterLayout, Generations]:
         """Any node of a formed cluster can say what was fixed when it formed."""
         _log.info("waiting for a node of the cluster")
         now = asyncio.get_running_loop().time
         guest = Guest(self._profile, 0, has_executor=False, layout=None)
         uplink = Uplink(guest, lambda: self.service.config, None, _no_report)
+        heard: list[Generations] = []
+        uplink.on_generations = heard.append
         async with asyncio.TaskGroup() as tasks:
             dialling = tasks.create_task(uplink.mesh.dial())
             while not uplink.layouts:
@@ -64,7 +67,9 @@ class RunnerProcess(Process):
                 await asyncio.sleep(_POLL_S)
             dialling.cancel()
         _log.info("joined the cluster")
-        return current[0]
+        # A machine that was left out may know of other generations. The worker hears them again.
+        first = Generations((current[0].partitions,), current[0].partitions)
+        return current[0], max([first, *heard]) if len(set(uplink.layouts.values())) == 1 else first
 
 
 async def _no_report() -> list[object]:

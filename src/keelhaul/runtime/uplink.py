@@ -17,6 +17,7 @@ from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.drafts import Addressee, Drafts
 from keelhaul.leader.protocol import Notice, Notices, Order, Orders
 from keelhaul.membership.address_book import AddressBook, at_partition
+from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
 from keelhaul.peers.calls import CallMessage, Calls, Interrupted
 from keelhaul.peers.link import Link
@@ -53,6 +54,7 @@ class Uplink:
         self.to_own_guest: Callable[[Drafts], None] | None = None
         if executor is not None:
             executor.send_drafts = partial(self._send_drafts, executor)
+        self.on_generations: Callable[[Generations], None] = lambda known: None
         self._calls = Calls(lambda _: report())
         self._guest = guest
         self._machine = guest.profile.machine
@@ -143,6 +145,8 @@ class Uplink:
 
     def _hear_members(self, node: str, members: Members) -> None:
         self._told[node] = members
+        if node == self._machine or self._guest.profile.is_runner:
+            self.on_generations(members.generations)
         # Nodes may know one member by different addresses, and this process's own node knows best.
         wins_ties = node == self._machine or self.own is None
         if members.book.version > self._newest.version or (

@@ -7,10 +7,10 @@ workers take the partitions in turn, so their number is free. Workers beyond tha
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -33,6 +33,7 @@ from keelhaul.gateway.paced_calls import serve_own
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
 from keelhaul.leader.slots import shares_slots
+from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.peers.requests import (
@@ -71,17 +72,17 @@ class Worker:
         profile: Profile,
         workers: int,
         layout: ClusterLayout,
+        generations: Generations,
         config: Callable[[], Config],
         settings: ClusterSettings,
         counters: Counters,
     ) -> None:
-        self.layout = layout
+        self.layout, self.generations = layout, generations
         # Trouble that only this process knows of, which its reports pass on.
         self.alerts: list[Alert] = []
         # Those that are open.
         self.partitions: dict[int, Partition] = {}
-        own = range(profile.worker, layout.partitions, workers)
-        self.kept = range(0) if profile.is_runner else own
+        self._workers = workers
         self._profile = profile
         self._config, self._settings = config, settings
         self._counters = counters
@@ -92,17 +93,13 @@ class Worker:
         self.cpu = CpuQueue(lambda: load.late_s)
         self.model_ids = ModelIds()
         self._server_ids = ServerIds(self.model_ids, settings, config)
-        shared_slots = SharedSlots(layout.partitions)
-        if profile.worker == 0 and shares_slots(config().models, layout.partitions):
-            # Requests can take turns at a slot only within one process.
-            own = range(layout.partitions)
-        self.executors = {
-            number: ExecutorHost(
-                profile, config(), counters, self.load, self.stir, self.model_ids, shared_slots
-            )
-            for number in own or [profile.worker % layout.partitions]
-        }
-        self.uplinks = {number: self._uplink(number) for number in range(layout.partitions)}
+        self._shared_slots = SharedSlots(generations.partitions)
+        self.executors: dict[int, ExecutorHost] = {}
+        self.uplinks: dict[int, Uplink] = {}
+        # The partitions whose tasks have yet to be started.
+        self._added = asyncio.Queue[int]()
+        self._add_partitions()
+        self.uplinks[0].on_generations = self._recount
         self.uplinks[0].needs_others = settings.needs_others
 
     def configure(self) -> None:
@@ -119,28 +116,31 @@ class Worker:
         for partition in self.partitions.values():
             partition.show_life(now)
 
-    async def run(self) -> None:
-        """Run the executors until cancelled."""
+    async def run(self, keep: Callable[[int], Coroutine[Any, Any, None]] | None = None) -> None:
+        """Run the executors until cancelled, and `keep` for each partition that is kept here."""
         async with asyncio.TaskGroup() as tasks:
-            for executor in self.executors.values():
-                tasks.create_task(executor.run())
             tasks.create_task(self._measure_load())
             tasks.create_task(self._settings.follow(self.layout.id, self))
             tasks.create_task(self._server_ids.run())
-            for uplink in self.uplinks.values():
-                tasks.create_task(uplink.mesh.dial())
-                if self._profile.is_runner:
-                    tasks.create_task(uplink.to_others.keep_probing())
+            tasks.create_task(self._record_vitals())
             if self._profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             while True:
-                self._vitals.observe(self._now(), self._config())
-                await next_tick(1.0)
+                uplink = self.uplinks[number := await self._added.get()]
+                if keep is not None and number in self.kept:
+                    tasks.create_task(keep(number))
+                if number in self.executors:
+                    tasks.create_task(self.executors[number].run())
+                tasks.create_task(uplink.mesh.dial())
+                if self._profile.is_runner:
+                    tasks.create_task(uplink.to_others.keep_probing())
 
-    async def keep(self, number: int, data: Path, own: OwnIdentity, *, vouched: bool) -> None:
+    async def keep(self, data: Path, own: OwnIdentity, vouched_for: range, number: int) -> None:
         """Keep this node's copy of a partition until cancelled."""
         folder, executor = worker_folder(data, number), self.executors[number]
         caller = self.uplinks[number].to_own_node
+        vouched = number in vouched_for
+        await own.wait_for_partition(number)
         while True:
             disk = await open_once_there_is_room(folder, own.identity, number, vouched=vouched)
             self.partitions[number] = partition = Partition(
@@ -156,8 +156,10 @@ class Worker:
                 cpu=self.cpu,
                 report=partial(self.report, number),
                 on_busy=self._batching.stir,
+                ask=self.ask,
                 tell_partitions=self._tell_partitions,
             )
+            partition.recount(self.generations)
             partition.guests.tell_own_process = partial(
                 self.uplinks[number].hear, own.identity.name
             )
@@ -275,11 +277,40 @@ class Worker:
         return [report]
 
     async def _tell_partitions(self, membership: Membership) -> list[Progress] | None:
-        news, others = LearnMembership(membership), range(1, self.layout.partitions)
+        self._recount(known := Generations.of(self.layout.partitions, membership))
+        news, others = LearnMembership(membership), range(1, known.opened)
         try:
             return await asyncio.gather(*(self.ask(number, news, Progress) for number in others))
         except Problem:
             return None
+
+    def _recount(self, known: Generations) -> None:
+        if known > self.generations:
+            self.generations, self._shared_slots.partitions = known, known.partitions
+            self._add_partitions()
+            for partition in self.partitions.values():
+                partition.recount(known)
+
+    def _add_partitions(self) -> None:
+        profile, config, count = self._profile, self._config(), self.generations.opened
+        own = range(profile.worker, count, self._workers)
+        self.kept = range(0) if profile.is_runner else own
+        if profile.worker == 0 and shares_slots(config.models, count):
+            # Requests can take turns at a slot only within one process.
+            own = range(count)
+        shared = self._counters, self.load, self.stir, self.model_ids, self._shared_slots
+        for number in range(len(self.uplinks), count):
+            if number in (own or [profile.worker % count]):
+                self.executors[number] = executor = ExecutorHost(profile, config, *shared)
+                if self._settings.are_usable:
+                    executor.configure(config, is_committed=True)
+            self.uplinks[number] = self._uplink(number)
+            self._added.put_nowait(number)
+
+    async def _record_vitals(self) -> None:
+        while True:
+            self._vitals.observe(self._now(), self._config())
+            await next_tick(1.0)
 
     async def _measure_load(self) -> None:
         while True:

@@ -13,13 +13,14 @@ from msgspec.structs import replace
 
 from keelhaul.consensus.messages import Transfer
 from keelhaul.disk.opening import WorkerDisk, open_worker_disk
-from keelhaul.gateway.naming import new_job_id, partition_of, random_key_hash, shard_of
+from keelhaul.gateway.naming import new_job_id, random_key_hash, shard_of
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.row import Row
+from keelhaul.membership.generations import partition_of
 from keelhaul.membership.identity import read_identity, worker_folder
 
 JobRecord = Accepted | StepDone | RetrySpent | Failed

@@ -9,7 +9,6 @@ import psutil
 
 from keelhaul_chaos.stories.record import SECRET_WORD
 from keelhaul_chaos.stories.recorder.faults.base import Injector, Stuck
-from keelhaul_chaos.stories.recorder.watchers import scan_disks
 
 
 class ProcessFaults(Injector):
@@ -88,21 +87,28 @@ class ProcessFaults(Injector):
                 await self.cluster.stop(machine, whole_group=self.rng.random() < 0.5)
                 self.restart([machine])
 
-    async def stop_all(self, partitions: int | None = None) -> None:
-        """As for an upgrade, or to add partitions."""
+    async def stop_all(self) -> None:
         machines = [machine for machine in self.cluster.machines if machine not in self.taken]
         async with self.fault("stop_all", machines):
             await asyncio.gather(*(self.cluster.stop(machine) for machine in machines))
-            self.cluster.partitions = partitions or self.cluster.partitions
-            for node in self.cluster.nodes if partitions else []:
-                data = self.cluster.data(node)
-                await self.expect_success("repartition", "--data", data, "--partitions", partitions)
-            if partitions:
-                await scan_disks(self.client)
             self.restart(machines)
 
     async def repartition(self) -> None:
-        await self.stop_all(2 * self.cluster.partitions if self.cluster.partitions < 8 else None)
+        """Doubles the partitions, and kills nodes meanwhile."""
+        cluster, limit = self.cluster, monotonic() + 60
+        wanted = cluster.partitions * (2 if cluster.partitions < 8 else 1)
+        arguments = "repartition", "--url", cluster.urls(cluster.nodes), "--partitions", wanted
+        async with self.fault("kill", nodes := await self.minority()):
+            first_try = asyncio.ensure_future(cluster.command(*arguments))
+            await asyncio.sleep(self.rng.uniform(0.5, 3))
+            await self.kill_now(nodes)
+            self.restart(nodes)
+            code, _ = await first_try
+            # It is refused for as long as a node is down.
+            while code != 0 and monotonic() < limit:
+                code, _ = await cluster.command(*arguments)
+            await self.expect_success(*arguments)
+            cluster.partitions = wanted
 
     async def expect_success(self, *arguments: object) -> None:
         code, output = await self.cluster.command(*arguments)
