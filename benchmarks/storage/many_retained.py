@@ -20,6 +20,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import apsw
+from keelhaul.storage.archive.database import connect
 
 from keelhaul.config.schema import Cluster
 from keelhaul.gateway.naming import key_hash_of_id
@@ -31,7 +32,6 @@ from keelhaul.sim.load.run import LoadRun, run_load
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.stage import staged
 from keelhaul.storage.archive import Archive
-from keelhaul.storage.archive.database import connect
 from keelhaul_bench.cluster import meter
 from keelhaul_chaos.faults.ageing import add_ended_jobs
 

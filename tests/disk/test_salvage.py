@@ -6,16 +6,16 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+from keelhaul.disk.last_resort import keep_what_is_left
+from keelhaul.disk.salvage import ReadsAgain, Salvage, put_back
 from support.archive_rows import all_rows, deletion_row, job_row
 from support.disk_faults import PAGE, flip_bit, overwrite
 
 from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.shard import Shard
-from keelhaul.disk.last_resort import keep_what_is_left
 from keelhaul.disk.leftovers import Leftovers
 from keelhaul.disk.opening import WorkerDisk
-from keelhaul.disk.salvage import ReadsAgain, Salvage, put_back
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.records import Entry

@@ -11,13 +11,13 @@ from pathlib import Path
 
 import apsw
 import pytest
+from keelhaul.storage.archive.row_files import RowFiles
 from support.archive_rows import all_rows, deletion_row, job_row, slot_of
 from support.disk_faults import files_limited_to, flip_bit
 
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive, database, index_buffer, writer
-from keelhaul.storage.archive.row_files import RowFiles
 from keelhaul.storage.errors import Damaged, DamagedRow, UnknownFormat
 
 ROWS = [job_row(0, index + 1) for index in range(300)]

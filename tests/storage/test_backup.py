@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 import pytest
 from click.testing import CliRunner
+from keelhaul.storage.archive.row_files import removal_paused
 from msgspec.structs import replace
 from support.archive_rows import all_rows, deletion_row, job_row
 from support.disk_faults import PAGE, files_limited_to, flip_bit, overwrite
@@ -32,7 +33,6 @@ from keelhaul.membership.identity import (
 )
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
-from keelhaul.storage.archive.row_files import removal_paused
 from keelhaul.storage.backup import back_up, restore
 from keelhaul.storage.log import WriteAheadLog, copy_log
 

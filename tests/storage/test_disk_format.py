@@ -11,6 +11,7 @@ from itertools import count
 from pathlib import Path
 
 import pytest
+from keelhaul.storage.archive.row_files import read_rows
 from support.archive_rows import all_rows
 
 from keelhaul.jobs.aggregates import report_row
@@ -18,7 +19,6 @@ from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive, index_buffer, upgrade
-from keelhaul.storage.archive.row_files import read_rows
 from keelhaul.storage.backup import back_up, restore
 from keelhaul.storage.log import WriteAheadLog
 

@@ -28,7 +28,7 @@ class Audit:
             membership = replica.membership
             if not self._is_wanted(membership):
                 continue
-            if await self._archiver.check_catalog() and await self._read_rows(membership):
+            if await self._archiver.check_indexes() and await self._read_rows(membership):
                 replica.audited_version = membership.version
             else:
                 await asyncio.sleep(_RETRY_S)

@@ -11,10 +11,10 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.disk.dating import last_entry_at
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.identity import Identity, read_identity, worker_folder
-from keelhaul.storage.archive.copying import check_copy
-from keelhaul.storage.archive.database import remove_idle_files
+from keelhaul.storage.any_format import check_copy
 from keelhaul.storage.errors import Damaged, StorageError, WrongFolder
 from keelhaul.storage.log import read_intact
+from keelhaul.storage.old_formats.database import remove_idle_files
 
 _CHANGING = "A change of membership is under way, or this node has not caught up with one"
 

@@ -8,7 +8,7 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.facts import readable_history
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.row import Row
-from keelhaul.storage.archive.remains import open_remains
+from keelhaul.storage.any_format import read_only
 from keelhaul.storage.errors import Damaged
 
 
@@ -40,7 +40,7 @@ def in_utc(at: float) -> str:
 
 
 def _last_job(shard: Shard, archive: Path) -> list[Row]:
-    with suppress(OSError, Damaged), open_remains(archive, checked=False) as remains:
+    with suppress(OSError, Damaged), read_only(archive) as remains:
         if (job := remains.last_jobs().get(shard.number)) is not None:
-            return list(remains.page(shard.number, job.index - 1, job.index).rows)
+            return remains.page(shard.number, job.index - 1, 0)[0]
     return []

@@ -8,11 +8,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from keelhaul.disk.opening import WorkerDisk
-from keelhaul.disk.salvage import is_of_history
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.row import Row
-from keelhaul.storage.archive.remains import open_remains
+from keelhaul.storage.any_format import read_only
 from keelhaul.storage.errors import Damaged, is_damage
 
 # An empty file in a folder that no peer was known to have a copy of, for later starts to see.
@@ -22,7 +21,7 @@ _DELETION_FILE = "has-deleted-jobs"
 
 
 class _Signs(NamedTuple):
-    """What a copy's catalog says of its history, if it has one that can be read."""
+    """What a copy's archive says of its history, if it has one that can be read."""
 
     # Both are by shard.
     last_jobs: dict[int, Row]
@@ -51,6 +50,8 @@ class Leftovers:
     async def review(self, *, short_of_space: bool) -> None:
         disk, replica = self._disk, self._disk.replica
         is_whole = replica.up and not replica.backfilling
+        if is_whole and disk.archive.strays():
+            await self._thread.run(disk.archive.remove_strays)
         for path, set_aside_at in list(self._paths.items()):
             if is_tainted := disk.archive.oldest_erased_at < set_aside_at:
                 _mark(path, _DELETION_FILE)
@@ -76,8 +77,10 @@ class Leftovers:
         return self._disk.is_only_copy or (path / _ONLY_COPY_FILE).exists()
 
     def _is_uncut(self, path: Path) -> bool:
-        held, shards = self._signs[path].held, self._disk.replica.shards
-        return all(is_of_history(held[s.number], s) for s in shards if s.number in held)
+        """False if the cluster has gone on without some of its rows."""
+        ends = {n: (held.term, held.through) for n, held in self._signs[path].held.items()}
+        shards = self._disk.replica.shards
+        return not any(s.contradicts(ends[s.number]) for s in shards if s.number in ends)
 
     def _may_hold_more(self, path: Path) -> bool:
         """Whether it had lost its identity, and nothing shows it to be of this history."""
@@ -114,7 +117,7 @@ def _mark(path: Path, name: str) -> None:
 def _signs_of(path: Path) -> _Signs:
     folder = path / "archive" if (path / "archive").exists() else path
     try:
-        with open_remains(folder, checked=False) as remains:
+        with read_only(folder) as remains:
             return _Signs(remains.last_jobs(), remains.archived())
     except (OSError, Damaged) as error:
         if is_damage(error):

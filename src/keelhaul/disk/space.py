@@ -78,13 +78,13 @@ class DiskSpace:
         needed = self._live_bytes() + _COPIES_TO_COME * unarchived_bytes()
         return usage.free - needed - min(_LAST_BYTES, _LAST_SHARE * usage.total)
 
-    def measure(self, now: float, used_bytes: int, reusable_bytes: int) -> None:
-        """`used_bytes` is the archive's size, and `reusable_bytes` the free gaps inside it."""
+    def measure(self, now: float, used_bytes: int) -> None:
+        """`used_bytes` is the archive's size."""
         usage = shutil.disk_usage(self._folder)
         reserve = reserve_bytes(usage.total)
-        room = usage.free + reusable_bytes - reserve
+        room = usage.free - reserve
         self.free_bytes = usage.free
-        self.room_bytes, self._live_then = min(room, usage.free - reserve / 2), self._live_bytes()
+        self.room_bytes, self._live_then = room, self._live_bytes()
         if not self._samples or now - self._samples[-1].at >= _SAMPLE_EVERY_S:
             self._samples.append(_Sample(now, used_bytes, room))
             self._shared_samples = min(self._shared_samples + 1, len(self._samples))

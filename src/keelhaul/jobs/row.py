@@ -4,7 +4,7 @@ import msgspec
 
 from keelhaul.jobs.records import Facts, Verdict
 
-# In place of the records of a row that no node could read. The rest is what the catalog knew,
+# In place of the records of a row that no node could read. The rest is what its index knew,
 # so its tags are their hashes, in hex.
 LOST = b"?"
 

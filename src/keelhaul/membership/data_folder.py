@@ -147,7 +147,7 @@ def _require_same_user(data: Path) -> None:
 
 
 def is_unused_backup(data: Path) -> bool:
-    """Once a node has run there, it has left SQLite's log, and there is no backup left to spoil."""
+    """An earlier release that ran there has left SQLite's log, and no backup to spoil."""
     return (data / CONTENTS_FILE).is_file() and not any(data.glob("worker-*/archive/*-wal"))
 
 
@@ -196,6 +196,8 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
         opened = replace(opened, disk_id=os.urandom(16))
     if saved.format != DISK_FORMAT:
         opened = replace(opened, layout=_with_abandonments(data, saved.layout))
+        # A former backup would pass for an unused one again, once its archive is converted.
+        (data / CONTENTS_FILE).unlink(missing_ok=True)
         # This makes an earlier release refuse the folder before it reads any more.
         opened.save(data)
     elif opened != saved:

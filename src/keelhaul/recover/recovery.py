@@ -17,22 +17,23 @@ from msgspec.structs import replace
 from keelhaul.consensus.membership import next_term
 from keelhaul.consensus.replay import founding_batch
 from keelhaul.disk.dating import last_entry_at
-from keelhaul.disk.last_resort import can_copies_be_read, copies_of, give_up
+from keelhaul.disk.gaps import Sources, set_aside_beside
 from keelhaul.disk.opening import open_archive
 from keelhaul.disk.unread_log import UnreadLog
-from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.data_folder import RECOVERED_NOTE, RECOVERING_NOTE
 from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, worker_folder
 from keelhaul.peers import protocol
 from keelhaul.recover import survivors as reading
 from keelhaul.recover.first_entry import first_checkpoint
-from keelhaul.recover.merging import merging_into
+from keelhaul.recover.merging import Merger
 from keelhaul.recover.survivors import Survivor
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.backup import CONTENTS_FILE, INCOMPLETE_FILE
 from keelhaul.storage.errors import StorageError, WrongFolder
 from keelhaul.storage.log import WriteAheadLog, can_be_read
+from keelhaul.storage.old_formats.catalog import unconverted
 
 
 class Findings(msgspec.Struct):
@@ -123,13 +124,15 @@ def _gather(survivors: list[Survivor], partition: int, *, force: bool) -> Findin
         for number, held in archive.archived().items():
             if by_shard[number][0].shard.contradicts((held.term, held.through)):
                 raise reading.differing(by_shard[number][0].folder, folder)
-        sources, logs = _archives(survivors, partition), [[c.shard for c in s] for s in by_shard]
-        with merging_into(archive, sources) as merger:
+        logs = [[copy.shard for copy in copies] for copies in by_shard]
+        with Sources(archive, _archives(survivors, partition)) as sources:
+            merger = Merger(archive, sources)
             ended = list(map(merger.fill, logs))
             unreadable = [job_id for copies in logs for job_id in merger.mend(copies)]
-    unread_logs = reading.unreadable_logs(survivors, partition)
-    may_lack_jobs = unread_logs or not newest or any(held.gaps for held in ended)
-    if may_lack_jobs and not force and not can_copies_be_read(sources):
+            unread_logs = reading.unreadable_logs(survivors, partition)
+            may_lack_jobs = unread_logs or not newest or any(held.gaps for held in ended)
+            must_wait = may_lack_jobs and not force and not sources.can_be_read()
+    if must_wait:
         raise StorageError(
             f"An archive of partition {partition} gives read errors, and may hold jobs that no "
             "other does. Run this again once the disk reads, or add --force to give them up"
@@ -146,15 +149,13 @@ def _gather(survivors: list[Survivor], partition: int, *, force: bool) -> Findin
 def _restart(survivors: list[Survivor], partition: int, found: Findings, alone: Identity) -> None:
     """After an interruption, the log that this has written is itself the newest."""
     worker, by_shard = worker_folder(survivors[0].folder, partition), []
-    with closing(_sound_archive(worker / "archive")) as archive:
-        sources = _archives(survivors, partition)
+    with (
+        closing(_sound_archive(worker / "archive")) as archive,
+        Sources(archive, _archives(survivors, partition)) as sources,
+    ):
         for copies, ended in zip(reading.logs_of(survivors, partition), found.ended, strict=True):
             shard = copies[0].shard
-            held, end = archive.archived().get(shard.number, Coverage()), ended.through
-            for after, through in held.plus(end, end).gaps:
-                give_up(
-                    sources, archive, RowRange(shard.number, [], through, after, ended.term), shard
-                )
+            sources.give_up(shard, ended.through, ended.term)
             term = next_term(max(shard.log.last.term, ended.term), alone.number, Random())
             by_shard.append(first_checkpoint(shard, archive, term, alone.founding))
     unread = UnreadLog(worker)
@@ -187,15 +188,13 @@ def _alone(own: Survivor, cluster_id: bytes, generations: tuple[int, ...]) -> Id
 
 def _sound_archive(folder: Path) -> Archive:
     archive = open_archive(folder, dispensable=True)
-    if not archive.is_damaged:
-        return archive
-    archive.close()
-    files.set_aside(folder)
-    return Archive(folder)
+    archive.abandon_damaged(check_first=True)
+    archive.seal()
+    return archive
 
 
 def _archives(survivors: list[Survivor], partition: int) -> list[Path]:
     """All but the one that is being filled."""
     own, *others = (worker_folder(each.folder, partition) / "archive" for each in survivors)
-    present = [folder for folder in others if folder.is_dir()]
-    return [*present, *(copy for folder in (own, *others) for copy in copies_of(folder))]
+    present = [each for folder in others for each in (folder, unconverted(folder)) if each.is_dir()]
+    return [*present, *(copy for folder in (own, *others) for copy in set_aside_beside(folder))]

@@ -18,9 +18,9 @@ from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.data_folder import is_unused_backup, split_drafts
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity, worker_folder
 from keelhaul.storage import files
-from keelhaul.storage.archive.database import remove_idle_files
 from keelhaul.storage.errors import WrongFolder
 from keelhaul.storage.log import can_be_read, read_intact
+from keelhaul.storage.old_formats.database import remove_idle_files
 
 _ANSWER_S = 2.0
 

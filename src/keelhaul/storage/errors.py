@@ -26,10 +26,6 @@ def is_damage(error: Exception) -> bool:
     return isinstance(error, Damaged) or (isinstance(error, OSError) and is_unreadable(error))
 
 
-class StalePage(Damaged):
-    """A page of the catalog is valid but out of date, so no answer from it can be believed."""
-
-
 class DamagedRow(Damaged):
     """Damage within one row of the archive, which `Archive.mend` can repair from a good copy."""
 

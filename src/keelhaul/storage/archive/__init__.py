@@ -1,7 +1,6 @@
-"""Ended jobs on disk: an SQLite catalog that points into append-only files of rows."""
+"""Ended jobs on disk: segments of text, each with an index, and a directory that finds them."""
 
-from keelhaul.storage.archive.archive import Archive, Listing
-from keelhaul.storage.archive.extras import ShardSums
-from keelhaul.storage.archive.reading import StandIns
+from keelhaul.storage.archive.archive import Archive
+from keelhaul.storage.archive.reader import NO_STAND_INS, Listing, ShardSums, StandIns
 
-__all__ = ["Archive", "Listing", "ShardSums", "StandIns"]
+__all__ = ["NO_STAND_INS", "Archive", "Listing", "ShardSums", "StandIns"]

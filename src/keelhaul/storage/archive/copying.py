@@ -1,107 +1,117 @@
 """Copying an archive that a running node may be writing."""
 
+import os
+from collections import deque
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
-
-import apsw
 
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
-from keelhaul.storage.archive import catalog, database
+from keelhaul.storage.archive import frames, text
 from keelhaul.storage.archive.archive import Archive
-from keelhaul.storage.archive.reading import ROWS_FOLDER
-from keelhaul.storage.archive.remains import Remains, open_remains
-from keelhaul.storage.archive.row_files import erase, file_path, file_sizes, removal_paused
-from keelhaul.storage.errors import Damaged, DamagedRow, StorageError, WrongFolder
+from keelhaul.storage.archive.contents import (
+    DERIVED_FOLDER,
+    MANIFEST_FILE,
+    SEGMENTS_FOLDER,
+    removal_paused,
+)
+from keelhaul.storage.archive.index import SHARED_KEY_BYTES
+from keelhaul.storage.archive.remains import Paged
+from keelhaul.storage.archive.segment import info_of
+from keelhaul.storage.errors import Damaged, StorageError
+
+_PAGE_BYTES = 4 << 20
 
 
 def last_commit(folder: Path) -> int:
-    return database.read_progress(folder).commits
+    """A number that changes with each."""
+    journals = sorted(folder.glob(f"{SEGMENTS_FOLDER}/*.journal"))
+    return hash(tuple((path.name, text.size_of(path)) for path in journals))
 
 
-def copy_archive(source: Path, target: Path, as_of: int | None = None) -> int | None:
-    """Copies it as it stood at one moment, reads the copy back, and counts its jobs.
+def copy(source: Path, target: Path, as_of: int | None) -> bool:
+    """False if `as_of` is given, and is no longer its `last_commit`."""
+    folder = source / SEGMENTS_FOLDER
+    files.remove(target)
+    for name in SEGMENTS_FOLDER, DERIVED_FOLDER:
+        files.make_private_folder(target / name)
+    with removal_paused(folder):
+        # A segment that is sealed after this is not in the copy's manifest, and is found by name.
+        if (manifest := files.read_checked(source / MANIFEST_FILE)) is None:
+            raise Damaged(f"{source / MANIFEST_FILE} is missing")
+        files.write_atomically(target / MANIFEST_FILE, manifest)
+        texts, into = sorted(folder.glob("*.rows"), reverse=True), target / SEGMENTS_FOLDER
+        # The journals set the moment of the copy. Whatever they name is in the text by then.
+        open_sizes = {}
+        for path in texts:
+            if _copy_journal(path, into) and not path.with_suffix(".index").exists():
+                open_sizes[path] = text.size_of(path)
+        if as_of not in (None, last_commit(source)):
+            return False
+        for path in source.glob(f"{DERIVED_FOLDER}/*"):
+            _copy_file(path, target / DERIVED_FOLDER)
+        for path in texts:
+            if path not in open_sizes:
+                _copy_file(path.with_suffix(".index"), into)
+            _copy_file(path, into, open_sizes.get(path))
+    for name in SEGMENTS_FOLDER, DERIVED_FOLDER:
+        files.sync(target / name)
+    # Opening it takes out the text that was due to go.
+    with closing(Archive(target)) as archive:
+        archive.abandon_damaged(check_first=True)
+        if any(text.size_of(stray.path) for stray in archive.strays()) and has_gaps(archive):
+            raise Damaged("one of its segments is past repair")
+        archive.remove_strays()
+        archive.seal()
+    return True
 
-    None if `as_of` is given, and is no longer its `last_commit`.
-    """
-    files.make_private_folder(target / ROWS_FOLDER)
-    with removal_paused(source / ROWS_FOLDER):
-        if not database.copy_database(source, target, as_of):
-            return None
-        state = _read_state(target)
-        if state.gaps:
-            raise WrongFolder(f"{source} is still copying ended jobs from other nodes")
-        for number in file_sizes(source / ROWS_FOLDER):
-            if number >= state.file + bool(state.end):
-                continue
-            path = file_path(source / ROWS_FOLDER, number)
-            with path.open("rb") as file:
-                size = state.end if number == state.file else path.stat().st_size
-                files.copy_private(file, file_path(target / ROWS_FOLDER, number), size)
-    files.sync(target / ROWS_FOLDER)
-    try:
-        # Opening it takes out the text that was due to go. That would upgrade an earlier format.
-        if files.format_of(target / database.PROGRESS_FILE) == files.FORMAT_VERSION:
-            Archive(target).close()
-        else:
-            erase(target / ROWS_FOLDER, state.to_erase, file_sizes(target / ROWS_FOLDER))
-        with open_remains(target, checked=True) as copy:
-            jobs = sum(_count_jobs(copy, n, held.through) for n, held in copy.archived().items())
-    except DamagedRow as error:
-        raise Damaged(
-            f"{source} is damaged, or did not copy correctly: {error}. Its node repairs that from "
-            "another node's copy when its ended jobs are read, as by `keelhaul ended`"
-        ) from error
-    except Damaged as error:
-        raise Damaged(f"{source} is damaged, or did not copy correctly: {error}") from error
-    database.remove_idle_files(target)
+
+def has_gaps(archive: Paged) -> bool:
+    return any(held.gaps for held in archive.archived().values())
+
+
+def count_jobs(archive: Paged) -> int:
+    """Reads them all. Raises if one of them, or its feedback, is damaged or lost."""
+    jobs = 0
+    for shard, held in archive.archived().items():
+        # By idempotency key: the index of its last lost row.
+        lost = {}
+        for row in _rows(archive, shard, held):
+            jobs += bool(row.job_id)
+            if row.is_lost:
+                lost[row.key_hash[:SHARED_KEY_BYTES]] = row.index
+        # A verdict that has outlived its job is of no use, and nothing could delete it.
+        for row in _rows(archive, shard, held) if lost else ():
+            if row.job_id and row.index <= lost.get(row.key_hash[:SHARED_KEY_BYTES], 0):
+                raise StorageError(
+                    f"When this node copied {row.job_id} or its feedback, no node could read it, "
+                    "so a backup would lack it. The node repairs that once some node can; or "
+                    "delete the job"
+                )
     return jobs
 
 
-def check_copy(folder: Path) -> dict[int, Coverage]:
-    """Checks every page of a copy's catalog, of any disk format, and says what the copy holds."""
-    try:
-        with database.read_only(folder, checked=True) as (connection, damage):
-            if damage:
-                raise Damaged(damage)
-            # This has SQLite read every page, and so check the checksums that the hashes leave out.
-            connection.execute("SELECT count(*) FROM dbstat").fetchall()
-            return Remains(folder, connection).archived()
-    finally:
-        database.remove_idle_files(folder)
-
-
-def _read_state(folder: Path) -> catalog.State:
-    path = folder / database.MAIN_FILE
-    with (
-        database.translated_errors(folder),
-        closing(database.connect(path, apsw.SQLITE_OPEN_READWRITE)) as connection,
-    ):
-        return catalog.decode_state(connection.execute(catalog.READ_STATE).get)
-
-
-def _count_jobs(copy: Remains, shard: int, archived: int) -> int:
-    # By idempotency key: the index of its last lost row.
-    jobs, lost = 0, {}
-    for row in _rows(copy, shard, archived):
-        jobs += bool(row.job_id)
-        if row.is_lost:
-            lost[row.key_hash[: catalog.SHARED_KEY_BYTES]] = row.index
-    # A verdict that has outlived its job is of no use, and nothing could delete it.
-    for row in _rows(copy, shard, archived) if lost else ():
-        if row.job_id and row.index <= lost.get(row.key_hash[: catalog.SHARED_KEY_BYTES], 0):
-            raise StorageError(
-                f"When this node copied {row.job_id} or its feedback, no node could read it, so a "
-                "backup would lack it. The node repairs that once some node can; or delete the job"
-            )
-    return jobs
-
-
-def _rows(copy: Remains, shard: int, archived: int) -> Iterator[Row]:
+def _rows(archive: Paged, shard: int, held: Coverage) -> Iterator[Row]:
     after = 0
-    while after < archived:
-        run = copy.page(shard, after, archived)
-        yield from run.rows
-        after = run.through
+    while after < held.whole_through:
+        rows, after = archive.page(shard, after, _PAGE_BYTES)
+        yield from rows
+
+
+def _copy_journal(rows: Path, folder: Path) -> bool:
+    journal, info = rows.with_suffix(".journal"), info_of(rows.stem)
+    _copy_file(journal, folder)
+    if info is None or not (copied := folder / journal.name).exists():
+        return False
+    # The node may have been writing its last entry.
+    for frame in deque(frames.scan(copied, info.mark), 1):
+        text.cut(copied, frame.end if frame.kind else frame.start)
+    return True
+
+
+def _copy_file(path: Path, folder: Path, size: int | None = None) -> None:
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        whole = os.fstat(file.fileno()).st_size
+        files.copy_private(file, folder / path.name, whole if size is None else min(size, whole))

@@ -1,118 +1,140 @@
-"""What can still be read of an archive that was set aside. Nothing in it is changed."""
+"""What can still be read of an archive, or of a part of one, to fill the gaps of another."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from functools import cached_property
 from pathlib import Path
-from typing import Any
-
-import apsw
+from typing import Protocol
 
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
-from keelhaul.storage.archive import catalog, database
-from keelhaul.storage.archive.catalog import LAST_INDEX, row_id
-from keelhaul.storage.archive.reading import NO_STAND_INS, ROWS_FOLDER, RowReader
-from keelhaul.storage.archive.row_files import decode_addresses
+from keelhaul.storage.archive import text
+from keelhaul.storage.archive.segment import Info
 from keelhaul.storage.errors import Damaged, DamagedRow, is_damage
 
-_PAGE_ROWS = 2048
 _PAGE_BYTES = 4 << 20
 # Within a damaged part, each step is this many times shorter than the way that has been skipped.
 _SKIPPING = 16
 
 
-class Remains:
-    def __init__(self, folder: Path, connection: apsw.Connection) -> None:
-        self._folder = folder
-        self._connection = connection
-        self._rows = RowReader(self._query, folder / ROWS_FOLDER, is_set_aside=True)
-
-    def archived(self) -> dict[int, Coverage]:
-        state = catalog.decode_state(self._query(catalog.READ_STATE)[0][0])
-        return state.coverage(self._query(catalog.READ_SHARDS))
-
-    def expired(self, shard: int) -> int:
-        """The index through which rows have expired. Damage can only make it too low."""
-        with suppress(Damaged):
-            return int(self._query(catalog.READ_EXPIRED, shard)[0][0])
-        return 0
-
-    def last_jobs(self) -> dict[int, Row]:
-        """By shard, as far as the catalog describes them."""
-        jobs = {}
-        for shard, _, expired in self._query(catalog.READ_SHARDS):
-            for (last,) in self._query(
-                catalog.LAST_JOB, row_id(shard, expired), row_id(shard, LAST_INDEX)
-            ):
-                if row := self._rows.stand_in(shard, last & LAST_INDEX):
-                    jobs[shard] = row
-        return jobs
-
-    def page(self, shard: int, after: int, through: int) -> RowRange:
-        """The first rows in (after, through], short of any damage. Raises if that comes first."""
-        for most in _PAGE_ROWS, 64:
-            try:
-                return self._page(shard, after, through, most)
-            except DamagedRow as damage:
-                if damage.index == after + 1:
-                    raise
-                return self._page(shard, after, damage.index - 1, most)
-            except (OSError, Damaged):
-                continue
-        return self._page(shard, after, through, 1)
+class Remains(Protocol):
+    def held(self, shard: int) -> Coverage:
+        """How far it has rows, as far as it can tell."""
 
     def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
-        """The parts of (after, through] that can be read whole. Damage leaves gaps between them."""
-        return self._runs(self.page, shard, after, through)
+        """The parts of (after, through] of which it can read every row for sure."""
 
-    def all_that_is_left(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
-        """Covers (after, through], and leaves out the rows that cannot be found."""
-        for run in self._runs(self._page_or_lost_row, shard, after, through):
-            yield run._replace(after=after)
-            after = run.through
-        if after < through:
-            yield RowRange(shard, [], through, after)
+    def rows(self, shard: int, after: int, through: int) -> list[Iterator[Row]]:
+        """Whatever it has in that range, if only as lost. Each iterator is in order."""
+
+
+class Paged(Protocol):
+    def archived(self) -> dict[int, Coverage]: ...
+    def last_jobs(self) -> dict[int, Row]: ...
+    def page(self, shard: int, after: int, max_bytes: int) -> tuple[list[Row], int]: ...
+    def stand_in(self, shard: int, row: int) -> Row | None: ...
+    def close(self) -> None: ...
+
+
+class PagedRemains:
+    def __init__(self, source: Paged, *, is_trusted: bool = True) -> None:
+        """Unless it `is_trusted`, it may lack any row without a sign."""
+        self._source = source
+        self._archived = source.archived()
+        self._is_trusted = is_trusted
+
+    def held(self, shard: int) -> Coverage:
+        return self._archived.get(shard, Coverage())
+
+    def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
+        return self._runs(self._page, shard, after, through * self._is_trusted)
+
+    def rows(self, shard: int, after: int, through: int) -> list[Iterator[Row]]:
+        runs = self._runs(self._page_or_lost_row, shard, after, through)
+        return [(row for run in runs for row in run.rows)]
 
     def _runs(
-        self, read: Callable[[int, int, int], RowRange], shard: int, after: int, through: int
+        self, read: Callable[[int, int, int], RowRange], shard: int, start: int, end: int
     ) -> Iterator[RowRange]:
-        skipped = leap = 0
-        while after < through:
-            try:
-                run = read(shard, after + leap, through)
-            except (OSError, Damaged) as error:
-                if not is_damage(error):
-                    raise
-                after, skipped = after + leap + 1, skipped + leap + 1
-                leap = min(skipped // _SKIPPING, (through - after) // 2)
-                continue
-            # After a leap, the damage ends somewhere within it, so that part is tried again.
-            if not leap:
-                yield run
-                after = run.through
+        for low, high in self.held(shard).ranges():
+            after, through, size = max(low, start), min(high, end), _PAGE_BYTES
             skipped = leap = 0
+            while after < through:
+                try:
+                    run = read(shard, after + leap, size)
+                except (OSError, Damaged) as error:
+                    if not is_damage(error):
+                        raise
+                    if not size:
+                        after, skipped = after + leap + 1, skipped + leap + 1
+                        leap = min(skipped // _SKIPPING, (through - after) // 2)
+                    size = 0
+                    continue
+                # After a leap, the damage ends somewhere within it, so that part is tried again.
+                if not leap:
+                    rows = [row for row in run.rows if row.index <= through]
+                    yield run._replace(rows=rows, through=(after := min(run.through, through)))
+                    size = min(2 * size + 4096, _PAGE_BYTES)
+                skipped = leap = 0
 
-    def _page_or_lost_row(self, shard: int, after: int, through: int) -> RowRange:
+    def _page(self, shard: int, after: int, size: int) -> RowRange:
         try:
-            return self.page(shard, after, through)
+            return RowRange(shard, *self._source.page(shard, after, size), after)
         except DamagedRow as damage:
-            lost = self._rows.stand_in(shard, damage.index)
+            if size or damage.index == after + 1:
+                raise
+            return RowRange(shard, [], damage.index - 1, after)
+
+    def _page_or_lost_row(self, shard: int, after: int, size: int) -> RowRange:
+        try:
+            return self._page(shard, after, size)
+        except DamagedRow as damage:
+            if size:
+                raise
+            lost = self._source.stand_in(shard, damage.index)
             return RowRange(shard, [lost] if lost else [], damage.index, after)
 
-    def _page(self, shard: int, after: int, through: int, most: int) -> RowRange:
-        first, last = row_id(shard, max(after, self.expired(shard))), row_id(shard, through)
-        addresses = decode_addresses(self._query(catalog.PAGE, first, last, most)[0][0])
-        rows = self._rows.read_up_to(_PAGE_BYTES, addresses, NO_STAND_INS)
-        is_last = len(rows) == len(addresses) < most
-        return RowRange(shard, rows, through if is_last else rows[-1].index, after)
 
-    def _query(self, sql: str, *values: Any) -> list[Any]:
-        with database.translated_errors(self._folder):
-            return list(self._connection.execute(sql, values))
+class Stray:
+    """The text of a segment that does not count."""
 
+    def __init__(self, folder: Path, info: Info) -> None:
+        self.path = folder / f"{info.name}.rows"
+        self._info = info
 
-@contextmanager
-def open_remains(folder: Path, *, checked: bool) -> Iterator[Remains]:
-    """Unless it is `checked` for lost writes, it may lack any row without a sign."""
-    with database.read_only(folder, checked=checked) as (connection, _):
-        yield Remains(folder, connection)
+    def held(self, shard: int) -> Coverage:
+        return self._survey[0] if shard == self._info.shard else Coverage()
+
+    def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
+        for batch, rows in self._batches(shard):
+            if ending := batch.ending:
+                low, high = max(after, ending.after), min(through, ending.through)
+                found = sorted(({row.index: row for row in rows} | self._survey[1]).items())
+                if low < high:
+                    yield RowRange(shard, [row for n, row in found if low < n <= high], high, low)
+
+    def rows(self, shard: int, after: int, through: int) -> list[Iterator[Row]]:
+        if shard != self._info.shard:
+            return []
+        moved = self._survey[1]
+        in_place = (r for _, rows in self._batches(shard) for r in rows if r.index not in moved)
+        found = in_place, map(moved.__getitem__, sorted(moved))
+        return [(row for row in rows if after < row.index <= through) for rows in found]
+
+    @cached_property
+    def _survey(self) -> tuple[Coverage, dict[int, Row]]:
+        """How far it reaches, and the rows that a repair has written after later ones."""
+        last = term = 0
+        moved = {}
+        for batch, rows in self._batches(self._info.shard):
+            for row in rows:
+                if row.index <= last:
+                    moved[row.index] = row
+                last = max(last, row.index)
+            if batch.ending:
+                last, term = max(last, batch.ending.through), max(term, batch.ending.term)
+        return Coverage(last, term=term), moved
+
+    def _batches(self, shard: int) -> Iterator[tuple[text.Batch, list[Row]]]:
+        if shard == self._info.shard:
+            for batch in text.batches(self.path, self._info.mark):
+                yield batch, [text.decode_row(frame.payload) for frame in batch.rows]

@@ -14,15 +14,22 @@ from pathlib import Path
 
 import numpy as np
 
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.facts import with_facts
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
-from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, row_id
-from keelhaul.storage.archive.database import LOG_FILE, MAIN_FILE
-from keelhaul.storage.archive.page_hashes import FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES
-from keelhaul.storage.archive.reading import ROWS_FOLDER
-from keelhaul.storage.archive.row_files import FILE_BYTES, Address, read_rows
 from keelhaul.storage.errors import Damaged, is_damage
+from keelhaul.storage.old_formats.catalog import Catalog
+from keelhaul.storage.old_formats.database import LOG_FILE, MAIN_FILE
+from keelhaul.storage.old_formats.page_hashes import FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES
+from keelhaul.storage.old_formats.row_files import (
+    INDEX_BITS,
+    LAST_INDEX,
+    ROWS_FOLDER,
+    Address,
+    read_rows,
+    row_id,
+)
 
 _LEAF_HEADER = struct.Struct(">B2xH3x")
 _TABLE_LEAF = 13
@@ -31,10 +38,32 @@ _FIRST_TYPES = bytes((0, 44))
 # By serial type, for the six columns that follow: the last four of them are a row's address.
 _NUMBER_BYTES = (0, 1, 2, 3, 4, 6, 8, 8, 0, 0)
 _CONSTANT_ONE = 9
-_LONGEST_ROW_BYTES = 32 * FILE_BYTES
+_LONGEST_ROW_BYTES = 1 << 30
 
 
-def loose_rows(folder: Path, shard: int, after: int, through: int) -> Iterator[Row]:
+class LoosePages:
+    """`Remains` that can never be sure to have all of a range."""
+
+    def __init__(self, folder: Path, catalog: Catalog | None) -> None:
+        self._folder = folder
+        self._catalog = catalog
+        self._held = catalog.archived() if catalog else {}
+
+    def held(self, shard: int) -> Coverage:
+        if self._catalog is None and shard not in self._held:
+            rows = _loose_rows(self._folder, shard, 0, LAST_INDEX)
+            self._held[shard] = Coverage(max((row.index for row in rows), default=0))
+        return self._held.get(shard, Coverage())
+
+    def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
+        return iter(())
+
+    def rows(self, shard: int, after: int, through: int) -> list[Iterator[Row]]:
+        expired = self._catalog.expired.get(shard, 0) if self._catalog else 0
+        return [_loose_rows(self._folder, shard, max(after, expired), through)]
+
+
+def _loose_rows(folder: Path, shard: int, after: int, through: int) -> Iterator[Row]:
     """Those of an archive's rows in (after, through] that some leaf still names, in order."""
     found, first, last = array("q"), row_id(shard, after), row_id(shard, through)
     for page in _pages(folder):

@@ -1,0 +1,174 @@
+"""Which segments an archive consists of, and the manifest that spares a start from reading them.
+
+Each segment states its own range, so whatever is lost leaves a gap and never a wrong answer.
+"""
+
+import fcntl
+import logging
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from keelhaul.jobs.coverage import Coverage
+from keelhaul.storage import files
+from keelhaul.storage.archive import frames
+from keelhaul.storage.archive.directory import NUMBER_MASK, Run
+from keelhaul.storage.archive.segment import Info, Segment, SegmentFolder, info_of
+from keelhaul.storage.archive.view import View
+from keelhaul.storage.errors import Damaged, is_damage
+
+_log = logging.getLogger(__name__)
+MANIFEST_FILE = "manifest"
+SEGMENTS_FOLDER = "segments"
+# The directory's runs, and the roll-ups.
+DERIVED_FOLDER = "derived"
+
+
+class _Manifest(msgspec.Struct):
+    sealed: list[Info] = []
+    runs: list[str] = []
+    # By shard: the ranges of the segments that have been removed.
+    gone: dict[int, Coverage] = {}
+    # By shard: the index through which its rows have expired.
+    expired: dict[int, int] = {}
+    last_number: int = 0
+
+
+class Contents:
+    """Opening changes no file."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = SegmentFolder(folder / SEGMENTS_FOLDER)
+        self.derived = folder / DERIVED_FOLDER
+        self._path = folder / MANIFEST_FILE
+        self._saved = self._read_manifest()
+        manifest = msgspec.msgpack.decode(self._saved or b"\x80", type=_Manifest)
+        self.gone, self.expired = manifest.gone, manifest.expired
+        # Rises just before deleted rows are hidden.
+        self.hidings = 0
+        self.file_names = os.listdir(self.folder.path) if self.folder.path.is_dir() else []
+        known = {info.name: info for info in manifest.sealed}
+        names = {name.partition(".")[0] for name in self.file_names}
+        unsealed = names - known.keys()
+        unsealed.update(name[:-8] for name in self.file_names if name.endswith(".journal"))
+        sealed = [Segment(self.folder, known[name]) for name in names - unsealed]
+        self.view = View(sealed, ())
+        self.archived = self._coverage()
+        # Those that were read from their own files, since the manifest does not vouch for them.
+        self.loaded: list[Segment] = []
+        # Those that are too damaged to count, or whose place another has taken meanwhile.
+        self.strays: list[Info] = []
+        named = sorted(filter(None, map(info_of, unsealed)), key=lambda info: -info.number)
+        self._last_number = max([manifest.last_number, *(info.number for info in named)])
+        for info in named:
+            self._load(info)
+        try:
+            runs = tuple(Run(self.derived / name) for name in manifest.runs)
+            self.view = View(sealed + self.loaded, runs)
+        except Damaged as error:
+            self.view = View(sealed + self.loaded, ())
+            self.forget_directory(error)
+
+    def held(self, shard: int) -> Coverage:
+        return self.archived.get(shard, Coverage())
+
+    def new_segment(self, shard: int) -> Segment:
+        self._last_number += 1
+        while self._last_number & NUMBER_MASK in self.view.by_number:
+            self._last_number += 1
+        return Segment.new(self.folder, Info(self._last_number, shard, frames.new_mark()))
+
+    def publish(self, added: Iterable[Segment] = (), runs: tuple[Run, ...] | None = None) -> None:
+        self.view = View([*self.view.segments, *added], self.view.runs if runs is None else runs)
+
+    def cover(self, info: Info) -> None:
+        held = self.held(info.shard).plus(info.after, info.through, info.term)
+        self.archived = self.archived | {info.shard: held}
+
+    def retire(self, segments: set[Segment]) -> None:
+        """Their ranges stay covered."""
+        for info in sorted((each.info for each in segments), key=lambda info: info.after):
+            gone = self.gone.get(info.shard, Coverage())
+            self.gone[info.shard] = gone.plus(info.after, info.through, info.term)
+        self.view = View(set(self.view.segments) - segments, self.view.runs)
+
+    def abandon(self, segments: set[Segment]) -> None:
+        """Their ranges become gaps."""
+        self.view = View(set(self.view.segments) - segments, self.view.runs)
+        self.strays += [each.info for each in segments]
+        self.folder.suspects -= segments
+        self.archived = self._coverage()
+
+    def forget_directory(self, cause: Exception) -> None:
+        _log.warning("the archive's directory is made again", extra={"cause": str(cause)})
+        for segment in self.view.segments:
+            segment.info = replace(segment.info, is_listed=False)
+        self.publish(runs=())
+
+    def save(self) -> None:
+        sealed = [each.info for each in self.view.segments if each.memory is None]
+        runs = [run.file.path.name for run in self.view.runs]
+        manifest = _Manifest(sealed, runs, self.gone, self.expired, self._last_number)
+        if (content := msgspec.msgpack.encode(manifest)) != self._saved:
+            self.folder.give_way()
+            files.write_atomically(self._path, content)
+            self._saved = content
+
+    def _read_manifest(self) -> bytes | None:
+        try:
+            return files.read_checked(self._path)
+        except (OSError, Damaged) as error:
+            if not is_damage(error):
+                raise
+            _log.error("the archive's manifest is damaged", extra={"cause": str(error)})
+            return None
+
+    def _load(self, named: Info) -> None:
+        try:
+            segment = Segment.load(self.folder, named)
+        except Damaged as error:
+            _log.error("a segment of the archive is damaged", extra={"cause": str(error)})
+            self.strays.append(named)
+            return
+        info = segment.info = replace(segment.info, is_listed=False)
+        whole = [(info.after, info.through)] * (info.after < info.through)
+        if info.end and self.held(info.shard).lacking(info.after, info.through) == whole:
+            self.loaded.append(segment)
+            self.cover(info)
+        else:
+            self.strays.append(named)
+
+    def _coverage(self) -> dict[int, Coverage]:
+        archived, ends = dict(self.gone), dict[tuple[int, int], tuple[int, int]]()
+        # Adjoining segments are joined first, since there may be thousands.
+        for info in [segment.info for segment in self.view.segments]:
+            after, term = ends.pop((info.shard, info.after), (info.after, 0))
+            ends[info.shard, info.through] = after, max(term, info.term)
+        for (shard, through), (after, term) in ends.items():
+            archived[shard] = archived.get(shard, Coverage()).plus(after, through, term)
+        return archived
+
+
+@contextmanager
+def removal_paused(folder: Path) -> Iterator[None]:
+    """Meanwhile no process erases a row or removes a file in `folder`."""
+    with files.opened(folder, os.O_RDONLY) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+        yield
+
+
+@contextmanager
+def removing(folder: Path) -> Iterator[bool]:
+    """False if a backup has paused that."""
+    with files.opened(folder, os.O_RDONLY) as descriptor:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            is_allowed = False
+        else:
+            is_allowed = True
+        yield is_allowed

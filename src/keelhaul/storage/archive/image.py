@@ -1,0 +1,86 @@
+"""An SQLite database in a sealed file of compressed pages, which are read as queries need them."""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import apsw
+import msgspec
+import zstandard
+
+from keelhaul.storage.archive.sealed_file import SealedFile, drafting
+
+PAGE_BYTES = 16 << 10
+_PAGES_A_STEP = 128
+_CACHED_PAGES = 32
+_decode_footer = msgspec.msgpack.Decoder(tuple[bytes, list[int]]).decode
+
+
+def write_image(path: Path, content: bytes, note: bytes, give_way: Callable[[], None]) -> None:
+    compressor, bounds, view = zstandard.ZstdCompressor(1), [0], memoryview(content)
+    pages = [view[at : at + PAGE_BYTES] for at in range(0, len(content), PAGE_BYTES)]
+    with drafting(path, give_way) as draft:
+        for first in range(0, len(pages), _PAGES_A_STEP):
+            # Many in one call, since each call has to get the GIL back.
+            blocks = compressor.multi_compress_to_buffer(pages[first : first + _PAGES_A_STEP])  # type: ignore[arg-type]
+            for number in range(len(blocks)):
+                draft.add(blocks[number].tobytes())
+                bounds.append(draft.size)
+        draft.finish(msgspec.msgpack.encode((note, bounds)))
+
+
+class Image:
+    def __init__(self, path: Path, mark: int | None = None) -> None:
+        self.file = SealedFile(path, mark)
+        self.note, self._bounds = _decode_footer(self.file.footer)
+        self._decompress = zstandard.ZstdDecompressor().decompress
+
+    def connect(self) -> apsw.Connection:
+        name = f"/{id(self)}"
+        _VFS.opening[name] = self
+        flags = apsw.SQLITE_OPEN_READONLY | apsw.SQLITE_OPEN_URI
+        connection = apsw.Connection(f"file:{name}?immutable=1", flags=flags, vfs=_VFS.name)
+        connection.execute(f"PRAGMA temp_store = MEMORY; PRAGMA cache_size = {_CACHED_PAGES}")
+        return connection
+
+    def content(self) -> bytes:
+        return b"".join([self._decompress(block) for step in self.steps() for block in step])
+
+    def steps(self) -> Iterator[list[memoryview]]:
+        """All its blocks, as the disk has them."""
+        for first in range(0, len(self._bounds) - 1, _PAGES_A_STEP):
+            yield self.file.blocks(self._bounds[first : first + _PAGES_A_STEP + 1], from_disk=True)
+
+    # What SQLite asks of a file.
+
+    def xRead(self, size: int, offset: int) -> bytes:
+        page, start = divmod(offset, PAGE_BYTES)
+        return self._decompress(self.file.block(*self._bounds[page : page + 2]))[start:][:size]
+
+    def xFileSize(self) -> int:
+        return (len(self._bounds) - 1) * PAGE_BYTES
+
+    def xFileControl(self, *_: object) -> bool:
+        return False
+
+    def xDeviceCharacteristics(self) -> int:
+        return apsw.SQLITE_IOCAP_IMMUTABLE
+
+    def xClose(self) -> None:
+        pass
+
+
+class _Vfs(apsw.VFS):
+    def __init__(self) -> None:
+        self.name = "images"
+        self.opening: dict[str, Image] = {}
+        super().__init__(self.name, "")
+
+    def xFullPathname(self, name: str) -> str:
+        return name
+
+    def xOpen(self, name: Any, flags: list[int]) -> Any:
+        return self.opening.pop(name.filename())
+
+
+_VFS = _Vfs()

@@ -1,0 +1,339 @@
+"""Every read of an archive."""
+
+import math
+import random
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from keelhaul.jobs.aggregates import TICK_S, Dimension, Sums
+from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.jobs.row import Row
+from keelhaul.jobs.view import JobSummary
+from keelhaul.storage.archive import index, rollups, tally
+from keelhaul.storage.archive.contents import Contents
+from keelhaul.storage.archive.index import Address, filter_term, key_term
+from keelhaul.storage.archive.remains import Stray
+from keelhaul.storage.archive.segment import Segment
+from keelhaul.storage.archive.view import Version, job_of
+from keelhaul.storage.errors import Damaged, DamagedRow
+
+MAX_PAGE_ROWS = 2048
+# A page is read again for each damaged row that is found in it, so it ends after this many.
+MOST_STAND_INS = 256
+_FEED_BYTES = 4 << 20
+_DELETIONS_A_CALL = 256
+_SEGMENTS_A_CALL = 32
+
+# By shard and index: rows for a read to use in place of damaged ones.
+StandIns = Mapping[tuple[int, int], Row]
+NO_STAND_INS: StandIns = {}
+_T = TypeVar("_T")
+_decode_addresses = msgspec.json.Decoder(list[Address]).decode
+
+
+class Listing(msgspec.Struct, frozen=True, array_like=True):
+    jobs: list[JobSummary]
+    # Where the next call goes on. None if no job is left.
+    before: tuple[float, str] | None
+
+
+class ShardSums(msgspec.Struct, frozen=True, array_like=True):
+    # They cover the rows through this index.
+    through: int
+    by_name: dict[str, Sums]
+
+
+class Wanted(msgspec.Struct, frozen=True):
+    """Which rows a page is to have, and how many at most."""
+
+    sql: str
+    limit: int
+    max_bytes: int
+    tenant: str | None = None
+
+
+class Reader:
+    """It changes no file, so by itself it suits a folder that no process writes."""
+
+    def __init__(self, folder: Path) -> None:
+        self._contents = Contents(folder)
+        self._expired_s: dict[int, float] = {}
+
+    def archived(self) -> dict[int, Coverage]:
+        """For each shard, the rows that are durable."""
+        return dict(self._contents.archived)
+
+    def expired(self, shard: int) -> int:
+        """The index through which the shard's rows have expired."""
+        return self._contents.expired.get(shard, 0)
+
+    def leave_out_damaged(self) -> None:
+        """Makes a stray of each segment whose index is damaged."""
+        damaged = {each for each in self._contents.view.segments if each.index_damage()}
+        self._contents.abandon(damaged)
+
+    def strays(self) -> list[Stray]:
+        return [Stray(self._contents.folder.path, info) for info in self._contents.strays]
+
+    def cut_short(self) -> list[RowRange]:
+        """The ranges whose files of text are missing or too short."""
+        infos = [each.info for each in self._contents.view.segments if each.is_cut_short]
+        return [RowRange(info.shard, [], info.through, info.after) for info in infos]
+
+    def stand_in(self, shard: int, row: int) -> Row | None:
+        """The row as far as the index knows it, marked as lost. None if there is no such row."""
+        segment = self._contents.view.holding(shard, row)
+        found = segment.describe(row) if segment else None
+        return found[2] if found else None
+
+    def job_id_at(self, shard: int, row: int) -> str:
+        """That of the row, or of its job if it is a verdict. Empty if the archive has none."""
+        if (found := self.stand_in(shard, row)) is not None and not found.job_id:
+            place = job_of(self._contents.view.after(shard, 0), found.key_hash, row)
+            found = self.stand_in(shard, place[1]) if place else None
+        return found.job_id if found else ""
+
+    def some_lost(self, most: int) -> list[tuple[int, int]]:
+        """The shard and index of kept rows that were stored as lost."""
+        segments = [each for each in self._contents.view.segments if each.info.has_losses]
+        lost: list[tuple[int, int]] = []
+        for segment in random.sample(segments, len(segments)):
+            if (room := most - len(lost)) > 0:
+                shard = segment.info.shard
+                found = segment.query(index.SOME_LOST, self.expired(shard), room)
+                lost += [(shard, row) for (row,) in found]
+        return lost
+
+    def last_jobs(self) -> dict[int, Row]:
+        """By shard, as far as the index describes them."""
+        jobs = {}
+        for shard, segments in self._contents.view.by_shard.items():
+            found = (each.query(index.LAST_JOB, self.expired(shard)) for each in segments[::-1])
+            last = next(filter(None, found), None)
+            if last and (row := self.stand_in(shard, last[0][0])):
+                jobs[shard] = row
+        return jobs
+
+    def last_ended_s(self, shard: int) -> float:
+        """When the shard's last row ended, or -1 if it has none."""
+        return max([-1.0, *(s.info.last_ended_s for s in self._contents.view.after(shard, 0))])
+
+    def may_hold(self, key_hash: bytes) -> bool:
+        """False only if `find` has no row for it. This never blocks."""
+        return self._contents.view.may_hold(key_hash)
+
+    def find(self, key_hash: bytes, stand_ins: StandIns = NO_STAND_INS) -> Row | None:
+        """The key hash's newest row, which may be a deletion."""
+        return self.find_all([key_hash], 0, stand_ins)[0].get(key_hash)
+
+    def find_all(
+        self, key_hashes: Collection[bytes], max_bytes: int, stand_ins: StandIns = NO_STAND_INS
+    ) -> tuple[dict[bytes, Row], bool]:
+        """The same for many key hashes at once, and whether `max_bytes` left none out."""
+
+        def read() -> tuple[dict[bytes, Row], int, int]:
+            newest = self._newest(key_hashes).values()
+            kept = [v for v in newest if v.address.row > self.expired(v.segment.info.shard)]
+            taken = kept[: fitting([each.address.length for each in kept], max_bytes)]
+            by_segment = defaultdict(list)
+            for version in taken:
+                by_segment[version.segment].append(version.address)
+            rows = {
+                row.key_hash: row
+                for segment, addresses in by_segment.items()
+                for row in _read(segment, sorted(addresses), stand_ins)
+            }
+            return rows, len(taken), len(kept)
+
+        rows, taken, kept = despite_removals(read)
+        if len(rows) < taken:
+            # One has been erased meanwhile, so its deletion can be found by now.
+            rows, taken, kept = despite_removals(read)
+        return rows, taken == kept
+
+    def newest_indexes(self, key_hashes: Collection[bytes]) -> dict[bytes, int]:
+        """The index of each key hash's newest row, even one that is damaged or has just expired."""
+        return {key: version.address.row for key, version in self._newest(key_hashes).items()}
+
+    def page(
+        self, shard: int, after: int, max_bytes: int, stand_ins: StandIns = NO_STAND_INS
+    ) -> tuple[list[Row], int]:
+        """Rows past index `after`, and the index through which none is left out.
+
+        A first row that is larger than `max_bytes` is returned all the same.
+        """
+        wanted = Wanted(index.ROWS_AFTER, MAX_PAGE_ROWS, max_bytes)
+        return despite_removals(lambda: self._page(shard, after, wanted, stand_ins))
+
+    def jobs_after(
+        self,
+        shard: int,
+        after: int,
+        limit: int,
+        tenant: str | None,
+        stand_ins: StandIns = NO_STAND_INS,
+    ) -> tuple[list[Row], int]:
+        """As `page`, but only jobs, and only a tenant's if one is given. The work is bounded."""
+        wanted = Wanted(index.JOBS_AFTER, limit, _FEED_BYTES, tenant)
+        return despite_removals(lambda: self._page(shard, after, wanted, stand_ins))
+
+    def deletions_after(
+        self, shard: int, after: int, stand_ins: StandIns = NO_STAND_INS
+    ) -> tuple[list[Row], int]:
+        """As `page`, but only deletions. The work is bounded."""
+        wanted = Wanted(index.DELETIONS_AFTER, _DELETIONS_A_CALL, _FEED_BYTES)
+        return despite_removals(lambda: self._page(shard, after, wanted, stand_ins))
+
+    def sums(self, shard: int, first_tick: int, by: Dimension, tenant: str | None) -> ShardSums:
+        def read() -> ShardSums:
+            # Sums from before this may be gone, though the caller has yet to hear of that expiry.
+            first = max(first_tick, int(self._expired_s.get(shard, 0) // TICK_S))
+            through, tallies = self._contents.held(shard).through, list[bytes]()
+            if segments := self._contents.view.after(shard, 0):
+                last_through, tallies = segments.pop().tallies()
+                through = max(through, last_through)
+                tallies += rollups.tallies(self._contents.derived, segments, first)
+            return ShardSums(through, tally.totals(tallies, first, by, tenant))
+
+        return despite_removals(read)
+
+    def summaries(
+        self,
+        tenant: str | None,
+        failed: bool | None,
+        before: tuple[float, str] | None,
+        limit: int,
+        expired_through_s: Mapping[int, float],
+        tag: str | None = None,
+        workflow: str | None = None,
+    ) -> Listing:
+        """Kept jobs in falling order of (created_at, id). None leaves a filter out.
+
+        The work is bounded, so it may stop short of `limit`.
+        """
+        start, key = before or (math.inf, ""), None if tag is None else index.tag_key(tag, tenant)
+        sql = index.listing(
+            failed, by_tenant=tenant is not None, by_workflow=workflow is not None, by_tag=bool(key)
+        )
+
+        def read() -> Listing:
+            view = self._contents.view
+            segments = view.having(_terms(tenant, workflow, failed))
+            if key is not None:
+                segments &= view.having([key_term(key)])
+            found: list[Any] = []
+            asked, floor = 0, -math.inf
+            # An open segment's changes as it grows.
+            infos = [(segment.info, segment) for segment in segments]
+            for info, segment in sorted(infos, key=lambda each: -each[0].last_created_at):
+                expiry = self.expired(info.shard), expired_through_s.get(info.shard, -math.inf)
+                if info.last_created_at < floor:
+                    break
+                is_kept = (
+                    info.rows and info.last_index > expiry[0] and info.last_ended_s > expiry[1]
+                )
+                if not is_kept or info.first_created_at > min(start[0], info.last_created_at):
+                    continue
+                ceiling = math.nextafter(info.last_created_at, math.inf)
+                if asked >= _SEGMENTS_A_CALL and ceiling < start[0]:
+                    return Listing(_summaries([j for j in found if j[0] >= ceiling]), (ceiling, ""))
+                found += segment.query(sql, tenant, workflow, key, *start, floor, *expiry, limit)
+                found, asked = sorted(found, key=lambda job: job[:2])[::-1][:limit], asked + 1
+                if len(found) == limit:
+                    floor = found[-1][0]
+            return Listing(_summaries(found), found[-1][:2] if len(found) == limit else None)
+
+        return despite_removals(read)
+
+    def close(self) -> None:
+        self._contents.folder.sealed_index.cache_clear()
+
+    def _newest(self, key_hashes: Collection[bytes]) -> dict[bytes, Version]:
+        while True:
+            view, hidden = self._contents.view, self._contents.hidings
+            versions = sorted(view.versions(key_hashes), key=lambda each: each.address.row)
+            # Otherwise this may have missed both a deletion and the row that it erased.
+            if hidden == self._contents.hidings and view is self._contents.view:
+                return {version.key_hash: version for version in versions}
+
+    def _page(
+        self, shard: int, after: int, wanted: Wanted, stand_ins: StandIns
+    ) -> tuple[list[Row], int]:
+        through, view = self._contents.held(shard).end_of_run(after), self._contents.view
+        if len(stand_ins) >= MOST_STAND_INS:
+            through = min(through, max(row for _, row in stand_ins))
+        start = max(after, self.expired(shard))
+        segments = view.after(shard, start)
+        if wanted.tenant is not None:
+            segments = list(filter(view.having(_terms(wanted.tenant)).__contains__, segments))
+        values = [wanted.tenant] * (wanted.sql == index.JOBS_AFTER)
+        rows: list[Row] = []
+        room = wanted.max_bytes
+        for asked, segment in enumerate(segments):
+            if segment.info.after >= through:
+                break
+            most = wanted.limit - len(rows)
+            ((found,),) = segment.query(wanted.sql, start, through, most, *values)
+            addresses = _decode_addresses(found)
+            sizes = [address.length for address in addresses]
+            if asked == _SEGMENTS_A_CALL or (rows and sizes and sizes[0] > room):
+                return rows, segment.info.after
+            taken = addresses[: fitting(sizes, room)]
+            rows += _read(segment, taken, stand_ins)
+            if len(taken) < len(addresses) or len(taken) == most:
+                return rows, taken[-1].row if taken else after
+            room -= sum(sizes)
+        return rows, through
+
+
+def fitting(sizes: Sequence[int], room: int) -> int:
+    """How many of them fit. The first does, however large it is."""
+    for count, size in enumerate(sizes):
+        if (room := room - size) < 0:
+            return max(1, count)
+    return len(sizes)
+
+
+def despite_removals(read: Callable[[], _T]) -> _T:
+    """Retries a read, since a row removed in mid-read looks damaged but is not found again."""
+    last_failure = None
+    while True:
+        try:
+            return read()
+        except Damaged as failure:
+            if failure.args == last_failure:
+                raise
+            last_failure = failure.args
+
+
+def _read(segment: Segment, addresses: list[Address], stand_ins: StandIns) -> list[Row]:
+    shard = segment.info.shard
+    known = {at.row: stand_ins[shard, at.row] for at in addresses if (shard, at.row) in stand_ins}
+    while True:
+        try:
+            rows = segment.read([at for at in addresses if at.row not in known])
+            return sorted([*rows, *known.values()], key=lambda row: row.index) if known else rows
+        except DamagedRow as damage:
+            if (found := segment.describe(damage.index)) is None:
+                raise
+            if (row := found[2]).is_lost:
+                damage.args = (f"{damage}, in {row.job_id or 'the feedback on a job'}",)
+                raise
+            known[row.index] = row
+
+
+def _terms(
+    tenant: str | None, workflow: str | None = None, failed: bool | None = None
+) -> list[int]:
+    return [filter_term(tenant, workflow, each) for each in (False, True) if failed in (None, each)]
+
+
+def _summaries(found: list[Any]) -> list[JobSummary]:
+    return [
+        JobSummary(job_id, "failed" if failed else "completed", tenant, created_at, workflow)
+        for created_at, job_id, failed, tenant, workflow in found
+    ]

@@ -1,0 +1,201 @@
+"""Moves a catalog's rows into segments, oldest first, a page at a time.
+
+The segments say how far it has got, so it goes on after a crash or a full disk. An old file goes
+once its rows have been read back from their segments.
+"""
+
+import logging
+import math
+import shutil
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+
+from keelhaul.jobs.aggregates import TICK_S, Group, Sums, aggregate
+from keelhaul.jobs.coverage import RowRange
+from keelhaul.jobs.facts import with_facts
+from keelhaul.jobs.records import Verdict
+from keelhaul.jobs.row import Row
+from keelhaul.storage import files
+from keelhaul.storage.archive.archive import Archive
+from keelhaul.storage.archive.contents import Contents
+from keelhaul.storage.archive.index import SHARED_KEY_BYTES, Loss
+from keelhaul.storage.archive.writer import Carried, Writer, last_deletions
+from keelhaul.storage.errors import DamagedRow
+from keelhaul.storage.old_formats import queries, row_files
+from keelhaul.storage.old_formats.catalog import Catalog, Place, first_part, is_past
+from keelhaul.storage.old_formats.row_files import LAST_INDEX, ROWS_FOLDER, row_id
+
+_log = logging.getLogger(__name__)
+PAGE_ROWS, PAGE_BYTES = 4096, 8 << 20
+# A read error may pass, so a row is carried over as lost only once it has failed for this long.
+_PATIENCE_S = 10.0
+_LOST_A_ROUND = 256
+
+
+class Conversion:
+    """For the thread that writes, but for `converted`, `mended` and `undeleted`."""
+
+    def __init__(
+        self, catalog: Catalog, archive: Archive, contents: Contents, writer: Writer
+    ) -> None:
+        self.catalog = catalog
+        # By shard and index: peers' copies of damaged rows, until their turn comes.
+        self.mended: dict[tuple[int, int], Row] = {}
+        self._archive, self._contents, self._writer = archive, contents, writer
+        self._folder = catalog.folder / ROWS_FOLDER
+        self._to_erase = catalog.state.to_erase
+        self._failing_since = math.inf
+        self.file_sizes = row_files.file_sizes(self._folder)
+        # Format 1 has no sums, and an upgrade to format 3 that was cut short has only some.
+        self._has_sums = "sums" in catalog.tables and not {"upgrading", "unread"} & catalog.tables
+        # Before format 3, lists and sums leave out some jobs.
+        self.is_early = not self._has_sums or catalog.query("PRAGMA application_id") != [(3,)]
+        for shard, expired in catalog.expired.items():
+            contents.expired[shard] = max(expired, archive.expired(shard))
+        catalog.index_newest_rows()
+
+    def left(self) -> list[RowRange]:
+        return [
+            RowRange(shard, [], through, after, held.term)
+            for shard, held in self.catalog.archived().items()
+            for each in held.ranges()
+            for after, through in self._contents.held(shard).lacking(*each)
+        ]
+
+    def converted(self) -> dict[int, int]:
+        """By shard: the index through which no row is wanted from the catalog."""
+        ends = dict.fromkeys(self.catalog.archived(), LAST_INDEX)
+        ends |= {run.shard: run.after for run in reversed(self.left())}
+        return {shard: max(end, self._archive.expired(shard)) for shard, end in ends.items()}
+
+    def undeleted(self, rows: Iterable[tuple[bytes, int]]) -> list[bool]:
+        """For each key hash and index: whether the segments have no later deletion."""
+        rows = list(rows)
+        deleted = last_deletions(self._contents.view.versions({key for key, _ in rows}))
+        return [index >= deleted.get(key, 0) for key, index in rows]
+
+    def erase(self, deleted: dict[bytes, int]) -> None:
+        """Takes the index of each key hash's deletion."""
+        places = self.catalog.places_of(deleted)
+        self._to_erase += tuple(at.address[:3] for at in places if at.row < deleted[at.key_hash])
+        self._to_erase = row_files.erase(self._folder, self._to_erase)
+
+    def step(self, *, is_patient: bool) -> bool:
+        """False if no page could be converted."""
+        if not (left := self.left()):
+            return False
+        # Shards share the old files.
+        firsts = {run.shard: run for run in reversed(left)}.values()
+        run = min(firsts, key=lambda each: self.catalog.ended_s(each.shard, each.after))
+        start = max(run.after, self._archive.expired(run.shard))
+        places = self.catalog.places_after(run.shard, start, run.through, PAGE_ROWS)
+        places, through = first_part(places, PAGE_ROWS, PAGE_BYTES, run.through)
+        stored, lost = self._read(run.shard, places)
+        if lost and is_patient:
+            self._failing_since = min(self._failing_since, time.monotonic())
+            if time.monotonic() < self._failing_since + _PATIENCE_S:
+                return False
+        self._failing_since = math.inf
+        rows = list(map(with_facts, stored))
+        run = run._replace(rows=rows, through=through)
+        loss = Loss.COUNTED if lost and self._has_sums else Loss.UNCOUNTED
+        carried = Carried(self._sums(run, stored), loss, self.is_early)
+        if self.is_early:
+            run = run._replace(rows=[r for r in rows if not self._has_outlived_job(run.shard, r)])
+        self._writer.add(run, carried)
+        self._read_back(run)
+        self.free_files()
+        return True
+
+    def free_files(self) -> None:
+        converted = self.converted()
+        needed = {file for file, last in self.catalog.last_ids if is_past(last, converted)}
+        if self.file_sizes.keys() - needed:
+            needed |= self._files_of_lost_rows()
+        for file in self.file_sizes.keys() - needed:
+            row_files.file_path(self._folder, file).unlink(missing_ok=True)
+            self.file_sizes = {n: size for n, size in self.file_sizes.items() if n != file}
+
+    def finish(self) -> None:
+        """For when no row and no file is left."""
+        for shard, held in self.catalog.archived().items():
+            own = self._contents.held(shard)
+            if own.through < held.through or own.term < held.term:
+                end = max(own.through, held.through)
+                self._writer.add(RowRange(shard, [], end, end, held.term))
+        self._contents.save()
+        # A start must never find only a part of it.
+        folder = self.catalog.folder.rename(self.catalog.folder.with_suffix(".done"))
+        self.catalog.close()
+        with suppress(OSError):
+            files.sync(folder.parent)
+            shutil.rmtree(folder)
+        _log.info("converted the archive")
+
+    def _read(self, shard: int, places: list[Place]) -> tuple[list[Row], bool]:
+        """The rows, and whether any of them stands in for one that could not be read."""
+        with suppress(DamagedRow):
+            return self.catalog.read(places, self.mended), False
+        rows, lost = [], False
+        kept = self.undeleted((place.key_hash, place.row) for place in places)
+        for place in [place for place, is_kept in zip(places, kept, strict=True) if is_kept]:
+            try:
+                rows += self.catalog.read([place], self.mended)
+            except DamagedRow:
+                rows, lost = [*rows, *filter(None, [self.catalog.stand_in(shard, place.row)])], True
+        return rows, lost
+
+    def _sums(self, run: RowRange, stored: list[Row]) -> dict[Group, Sums]:
+        """The catalog's are taken over by whole ticks, each with the page that passes its end."""
+        pairs = zip(stored, run.rows, strict=True)
+        uncounted = [row for old, row in pairs if not self._has_sums or old.facts is None]
+        placed = self._writer.placed(run.shard, run.rows)
+        groups = aggregate([*uncounted, *placed] if self.is_early else ())
+        if self._has_sums:
+            ticks = self.first_tick(run.shard, run.after), self.first_tick(run.shard, run.through)
+            for group, sums in queries.sums_between(self.catalog, run.shard, *ticks).items():
+                for measure, amount in sums.items():
+                    groups[group][measure] += amount
+        return groups
+
+    def first_tick(self, shard: int, converted: int) -> int:
+        """The first whose sums are not in the segments, once they have the rows through that."""
+        ended_s = self.catalog.ended_s(shard, converted)
+        if converted and not self.catalog.places_after(shard, converted, LAST_INDEX, 1):
+            return queries.NEVER
+        return int(max(ended_s, 0) // TICK_S)
+
+    def _has_outlived_job(self, shard: int, row: Row) -> bool:
+        """Format 2 left the verdicts of deleted jobs, and a peer's copy would count them."""
+        if not isinstance(row.facts, Verdict):
+            return False
+        sql = """
+        SELECT * FROM rows INDEXED BY deletions
+        WHERE failed IS NULL AND slot BETWEEN ? AND ? AND id > ?
+        """
+        start = row.key_hash[:SHARED_KEY_BYTES]
+        later = self.catalog.places(sql, start, start.ljust(16, b"\xff"), row_id(shard, row.index))
+        return any(each.is_deletion for each in self._read(shard, later)[0])
+
+    def _read_back(self, run: RowRange) -> None:
+        after = run.after
+        while after < run.through:
+            try:
+                _, after = self._archive.page(run.shard, after, PAGE_BYTES)
+            except DamagedRow as damage:
+                if damage.index > run.through:
+                    return
+                self._writer.mend(run.shard, next(r for r in run.rows if r.index == damage.index))
+                after = damage.index
+
+    def _files_of_lost_rows(self) -> set[int]:
+        """Takes in those that can be read by now."""
+        needed: set[int] = set()
+        for shard, index in (lost := self._archive.some_lost(_LOST_A_ROUND)):
+            for place in self.catalog.places_after(shard, index - 1, index, 1):
+                try:
+                    self._writer.mend(shard, with_facts(self.catalog.read([place])[0]))
+                except DamagedRow:
+                    needed.add(place.address[0])
+        return needed if len(lost) < _LOST_A_ROUND else set(self.file_sizes)
