@@ -2,7 +2,6 @@
 
 import os
 import shutil
-from contextlib import closing
 
 import pytest
 from support.disk_faults import PAGE, WornDisk, flip_bit, overwrite
@@ -16,11 +15,10 @@ from support.stored_jobs import (
     only_archived,
     patiently,
     place_of,
+    seal,
     statuses,
 )
 from support.waiting import within
-
-from keelhaul.storage.archive import Archive
 
 THREE = ["n1", "n2", "n3"]
 
@@ -121,48 +119,65 @@ def test_no_change_that_removes_a_node_passes_an_unreadable_job(tmp_path, way_ou
         assert status == (404 if way_out == "deletion" else 200)
 
 
-@pytest.mark.parametrize("name", ["rows/000000000001.rows", "catalog.sqlite"])
-def test_shrinking_to_a_node_whose_copy_is_damaged_keeps_every_job(tmp_path, name):
+def zero_first_pages(machines, *kinds):
+    paths = [min(archive_of(machines, "n1").glob(f"segments/*.{kind}")) for kind in kinds]
+    for path in paths:
+        overwrite(path, 0, bytes(min(PAGE, path.stat().st_size)))
+    return paths
+
+
+@pytest.mark.parametrize("kinds", [["rows"], ["rows", "index"]], ids=len)
+def test_shrinking_to_a_node_whose_copy_is_damaged_keeps_every_job(tmp_path, kinds):
     with machines_in(tmp_path, 3) as machines:
         jobs = only_archived(machines, THREE, 10)
-        path = archive_of(machines, "n1") / name
-        at = path.read_bytes().index(jobs["job-0"]["id"].encode())
-        overwrite(path, at - at % PAGE, bytes(PAGE))
+        if "index" in kinds:
+            seal(machines, ["n1"])
+        zero_first_pages(machines, *kinds)
         assert (change := reconfigure(machines, ["n1"])).returncode == 0, change.stderr
         machines.kill("n2", "n3")
         assert statuses(machines, "n1", jobs) == {200}
 
 
-def test_one_of_two_nodes_copies_a_damaged_catalog_from_the_other(tmp_path):
+def test_one_of_two_nodes_copies_a_damaged_segment_from_the_other(tmp_path):
     with machines_in(tmp_path, 2) as machines:
         jobs = only_archived(machines, ["n1", "n2"], 10)
-        catalog = archive_of(machines, "n1") / "catalog.sqlite"
-        inode = catalog.stat().st_ino
-        flip_bit(catalog, catalog.read_bytes().index(jobs["job-0"]["id"].encode()))
+        seal(machines, ["n1"])
+        compact_logs(machines, ["n1", "n2"])
+        damaged = zero_first_pages(machines, "rows", "index")
         assert within(30, lambda: "copying it again" in machines.log("n1"))
         assert statuses(machines, "n1", jobs) == {200}
         for node in "n1", "n2":
             assert patiently(machines, node, "/v1/jobs", job(), key=node)[0] in (200, 202)
-        assert catalog.stat().st_ino != inode
+        assert within(20, lambda: not any(path.exists() for path in damaged))
+        assert all(files_holding(machines.folder("n1"), each["id"]) for each in jobs.values())
+
+
+def test_a_missing_file_is_copied_again_though_nobody_reads_its_jobs(tmp_path):
+    with machines_in(tmp_path, 2) as machines:
+        jobs = only_archived(machines, ["n1", "n2"], 10)
+        machines.kill("n1")
+        place_of(machines, "n1", jobs["job-0"]["id"])[0].unlink()
+        machines.start("n1")
+        for each in jobs.values():
+            assert place_of(machines, "n1", each["id"])
 
 
 def with_a_lost_write(machines, nodes):
-    """Jobs, and a function that puts back the catalog's page as it was before them."""
-    catalog = archive_of(machines, "n1") / "catalog.sqlite"
-    earlier = machines.completed("n1", 3, "earlier")
-    assert within(30, lambda: earlier["earlier-2"]["id"].encode() in catalog.read_bytes())
-    before = catalog.read_bytes()
+    """Jobs, and a function that takes from a segment's files all that was written since before."""
+    earlier = only_archived(machines, nodes, 3, "earlier")
+    before = {path: path.read_bytes() for path in archive_of(machines, "n1").glob("segments/*")}
     jobs = only_archived(machines, nodes, 5)
-    # This moves the log on, so the catalog gets later commits that touch other pages.
-    written = catalog.read_bytes()
-    machines.submit("n1", open=True)
-    assert within(30, lambda: catalog.read_bytes() != written)
-    at = catalog.read_bytes().index(jobs["job-0"]["id"].encode()) // PAGE * PAGE
-    return earlier, jobs, lambda: overwrite(catalog, at, before[at : at + PAGE])
+    compact_logs(machines, nodes)
+
+    def lose_the_writes():
+        for path, content in before.items():
+            overwrite(path, 0, content.ljust(path.stat().st_size, b"\0"))
+
+    return earlier, jobs, lose_the_writes
 
 
 @pytest.mark.parametrize("while_running", [False, True])
-def test_a_lost_write_to_one_catalog_of_three_loses_no_job(tmp_path, while_running):
+def test_a_lost_write_to_one_archive_of_three_loses_no_job(tmp_path, while_running):
     with machines_in(tmp_path, 3) as machines:
         _, jobs, lose_the_write = with_a_lost_write(machines, THREE)
         if while_running:
@@ -171,9 +186,9 @@ def test_a_lost_write_to_one_catalog_of_three_loses_no_job(tmp_path, while_runni
             machines.kill(*THREE)
             lose_the_write()
             machines.start(*THREE)
-        assert within(30, lambda: "has lost a write" in machines.log("n1"))
         machines.wait_ready(*THREE)
         assert statuses(machines, "n1", jobs) == {200}
+        assert ("repaired a job" if while_running else "is damaged") in machines.log("n1")
         assert {each["id"] for each in jobs.values()} <= set(feed(machines, "n1"))
         assert all(machines.submit("n1", key, key) == each["id"] for key, each in jobs.items())
 
@@ -185,42 +200,24 @@ def test_a_lone_node_that_lost_a_write_waits_and_then_keeps_what_it_can_read(tmp
         lose_the_write()
         machines.start("n1")
         assert within(30, lambda: not machines.alive("n1"))
-        assert "has lost a write" in machines.log("n1")
+        assert "This is the only copy" in machines.log("n1")
         machines.start("n1", vouch=True)
         machines.wait_ready("n1")
         assert statuses(machines, "n1", earlier) == {200}
-
-
-def test_a_vouch_rebuilds_a_lone_nodes_catalog_in_which_an_index_is_damaged(tmp_path):
-    with machines_in(tmp_path, 1) as machines:
-        jobs = only_archived(machines, ["n1"], 3)
-        compact_logs(machines, ["n1"])
-        machines.kill("n1")
-        with closing(Archive(folder := archive_of(machines, "n1"))) as archive:
-            sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'tags'"
-            ((page,),) = archive._database.query(sql)
-        flip_bit(folder / "catalog.sqlite", page * PAGE - 20)
-        machines.start("n1", vouch=True)
-        machines.wait_ready("n1")
-        assert statuses(machines, "n1", jobs) == {200}
-        tagged = machines.completed("n1", 1, "new", tags=["t"])["new-0"]
-        place_of(machines, "n1", tagged["id"])
-        assert len(machines.call("n1", "/v1/jobs?tag=t")[1]["jobs"]) == 1
-
-
-def test_a_deletion_takes_the_text_out_of_a_lone_nodes_damaged_archive_too(tmp_path):
-    with machines_in(tmp_path, 1) as machines:
-        jobs = only_archived(machines, ["n1"], 3)
-        compact_logs(machines, ["n1"])
-        machines.kill("n1")
-        flip_bit(archive_of(machines, "n1") / "progress", 13)
-        machines.start("n1", vouch=True)
-        machines.wait_ready("n1")
-        assert statuses(machines, "n1", jobs) == {200}
-        doomed = jobs["job-0"]["id"]
-        assert len(files_holding(machines.folder("n1"), doomed)) == 2
+        # No copy of its text stays in the damaged file.
+        doomed = earlier["earlier-0"]["id"]
         assert machines.call("n1", f"/v1/jobs/{doomed}", method="DELETE")[0] == 204
         assert within(10, lambda: not files_holding(machines.folder("n1"), doomed))
+
+
+def test_a_lone_node_makes_a_damaged_index_again_by_itself(tmp_path):
+    with machines_in(tmp_path, 1) as machines:
+        jobs = only_archived(machines, ["n1"], 3, tags=["t"])
+        seal(machines, ["n1"])
+        zero_first_pages(machines, "index")
+        assert len(machines.call("n1", "/v1/jobs?tag=t")[1]["jobs"]) == 3
+        assert within(10, lambda: "made a segment's index again" in machines.log("n1"))
+        assert statuses(machines, "n1", jobs) == {200}
 
 
 def test_a_lone_node_that_has_lost_its_archive_gives_no_backup(tmp_path):
@@ -240,7 +237,7 @@ def test_a_lone_node_denies_no_job_of_a_removed_file_after_a_vouch(tmp_path):
         jobs = only_archived(machines, ["n1"], 3)
         compact_logs(machines, ["n1"])
         machines.kill("n1")
-        for path in archive_of(machines, "n1").glob("rows/*"):
+        for path in archive_of(machines, "n1").glob("segments/*.rows"):
             path.unlink()
         machines.start("n1", vouch=True)
         machines.wait_ready("n1")

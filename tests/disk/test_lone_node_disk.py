@@ -48,6 +48,12 @@ def folder(tmp_path):
     return folder
 
 
+def spoil(folder):
+    """Its journals, and the end of each file of text, so that only its rows can be read."""
+    for path in folder.glob("archive/segments/*"):
+        flip_bit(path, path.stat().st_size - 1 if path.suffix == ".rows" else 0)
+
+
 def test_it_needs_no_vouch_if_a_sound_copy_that_was_set_aside_has_what_is_missing(folder):
     set_aside(folder / "archive")
     assert live_jobs(folder) == LIVE
@@ -58,7 +64,7 @@ def test_without_its_archive_it_waits_for_the_operator_and_then_keeps_its_live_j
     if loss == "missing":
         shutil.rmtree(folder / "archive")
     else:
-        (folder / "archive" / "progress").write_bytes(b"spoilt")
+        spoil(folder)
     with pytest.raises(CannotStart, match="with a backup"):
         open_disk(folder)
     assert live_jobs(folder, vouched=True) == LIVE
@@ -76,7 +82,7 @@ def ended_jobs(folder, **flags):
 def test_only_a_recovery_keeps_the_ended_jobs_that_its_log_knows_nothing_of(folder, log):
     with closing(Archive(folder / "archive")) as archive:
         archive.store([RowRange(0, [job_row(0, 9)], 9, after=4, term=1)])
-    flip_bit(folder / "archive" / "progress", 14)
+    spoil(folder)
     if log == "damaged":
         flip_bit(folder / "log" / "manifest", 20)
     elif log == "missing":
@@ -88,8 +94,7 @@ def test_only_a_recovery_keeps_the_ended_jobs_that_its_log_knows_nothing_of(fold
 
 
 def test_a_recovery_closes_a_gap_with_the_jobs_that_can_be_found(folder):
-    set_aside(folder / "archive")
-    flip_bit(folder / "archive.damaged-1" / "progress", 14)
+    spoil(folder)
     with closing(Archive(folder / "archive")) as archive:
         archive.store([RowRange(0, [], 4, after=4)])
     assert recover(folder.parent).partitions[0].ended[0].gaps == ((0, 4),)
@@ -104,13 +109,13 @@ def test_a_draft_of_the_log_that_a_crash_left_is_removed(folder):
 
 @pytest.mark.parametrize("other_files", [0, 1])
 def test_the_jobs_of_a_missing_file_stay_known_as_lost(folder, monkeypatch, other_files):
-    monkeypatch.setattr("keelhaul.storage.archive.writer.FILE_BYTES", 1)
+    monkeypatch.setattr("keelhaul.storage.archive.segment.TEXT_BYTES", 1)
     rows = [job_row(0, 6, key="gone"), deletion_row(7, "gone"), job_row(0, 8)]
     later = [job_row(0, 9)] * other_files
     with closing(Archive(folder / "archive")) as archive:
         archive.store([RowRange(0, rows, 8, after=4, term=1)])
         archive.store([RowRange(0, later, 9, after=8, term=1)])
-    for path in sorted(folder.glob("archive/rows/*"))[:2]:
+    for path in sorted(folder.glob("archive/segments/*.rows"))[:2]:
         path.unlink()
     recover(folder.parent)
     first, deletion, last, *rest = ended_jobs(folder)

@@ -10,7 +10,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 from msgspec.structs import replace
-from support.archive_rows import all_rows, deletion_row, job_row, slot_of
+from support.archive_rows import all_rows, deletion_row, job_row
 from support.stored_jobs import files_holding
 
 from keelhaul.disk.archiver import Archiver
@@ -59,8 +59,7 @@ async def pair(folder, rows, held):
 
 @pytest.mark.parametrize("seed", range(4))
 async def test_it_erases_only_deleted_jobs_and_ends_up_as_its_peer(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr("keelhaul.storage.archive.archive._DELETIONS_A_CALL", 20)
-    monkeypatch.setattr("keelhaul.storage.archive.archive._SCANNED_A_CALL", 50)
+    monkeypatch.setattr("keelhaul.storage.archive.reader._DELETIONS_A_CALL", 20)
     monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
     random, rows, taken = Random(seed), [], set()
     for index in range(1, 401):
@@ -99,19 +98,20 @@ async def test_a_commit_that_finds_no_room_is_tried_again(tmp_path, monkeypatch)
     async with pair(tmp_path, ROWS, 2) as (full, _, ask):
         with monkeypatch.context() as patch:
             no_room = Mock(side_effect=OSError(errno.ENOSPC, os.strerror(errno.ENOSPC)))
-            patch.setattr(full.archive._database._pages, "check_replaced", no_room)
+            patch.setattr("keelhaul.storage.archive.text.erase", no_room)
             await ask()
-        assert (full.archive.find(slot_of("gone")), full.archiver.failure) == (ROWS[0], "")
+        assert files_holding(full.folder, "<text 0-1>") and not full.archiver.failure
         await ask()
+        assert not files_holding(full.folder, "<text 0-1>")
         assert all_rows(full.archive, 0) == ROWS[1:2]
 
 
-async def test_a_file_of_nothing_but_erased_jobs_is_freed(tmp_path, monkeypatch):
-    monkeypatch.setattr("keelhaul.storage.archive.writer.FILE_BYTES", 1)
+async def test_a_file_of_nothing_but_erased_jobs_is_freed(tmp_path):
     async with pair(tmp_path, ROWS, 1) as (full, _, ask):
+        full.archive.seal()
         full.store(ROWS[1:2], 1)
         await ask()
-        assert [path.stem[-1] for path in full.folder.glob("rows/*")] == ["2"]
+        assert min(full.folder.glob("segments/*.rows")).stat().st_size < 50
         assert all_rows(full.archive, 0) == ROWS[1:2]
 
 

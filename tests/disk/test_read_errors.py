@@ -3,7 +3,7 @@
 from contextlib import contextmanager
 
 import pytest
-from support.disk_faults import PAGE, WornDisk
+from support.disk_faults import WornDisk
 from support.machines import Machines, job
 from support.stored_jobs import (
     archive_of,
@@ -13,6 +13,7 @@ from support.stored_jobs import (
     only_archived,
     patiently,
     place_of,
+    seal,
     statuses,
 )
 from support.waiting import within
@@ -35,8 +36,10 @@ def archived_and_unfinished(machines):
     return jobs | {"open": {"id": machines.submit("n1", open=True)}}
 
 
-def catalogs(machines):
-    return [archive_of(machines, node) / "catalog.sqlite" for node in THREE]
+def segments(machines, nodes=THREE, kind="*"):
+    return [
+        path for node in nodes for path in archive_of(machines, node).glob(f"segments/*.{kind}")
+    ]
 
 
 def recover(machines, disk, *flags):
@@ -49,47 +52,44 @@ def all_logged(machines, nodes, words):
 
 
 @pytest.mark.parametrize("restart", [False, True])
-def test_no_job_is_lost_if_no_catalog_can_be_read_as_the_nodes_start(tmp_path, restart):
+def test_no_job_is_lost_if_no_segment_can_be_read_as_the_nodes_start(tmp_path, restart):
     with worn(tmp_path, THREE) as (machines, disk):
         jobs = archived_and_unfinished(machines)
         machines.kill(*THREE)
-        disk.fail_reads(*catalogs(machines), start=PAGE)
+        disk.fail_reads(*segments(machines))
         machines.start(*THREE, env=disk.env)
-        assert all_logged(machines, THREE, "is set aside")
+        assert all_logged(machines, THREE, "a segment of the archive is damaged")
         disk.recover()
         if restart:
             machines.kill(*THREE)
             machines.start(*THREE)
         machines.wait_ready(*THREE)
         assert [statuses(machines, node, jobs) for node in THREE] == [{200}] * 3
-        assert within(20, lambda: not list(tmp_path.glob("data-*/*/*.damaged-*")))
+        assert within(20, lambda: len(files_holding(tmp_path, jobs["job-0"]["id"])) == 3)
 
 
 def test_a_moment_of_failed_reads_makes_no_running_node_give_up_its_archive(tmp_path):
     with worn(tmp_path, THREE) as (machines, disk):
         jobs = archived_and_unfinished(machines)
-        before = [path.stat().st_ino for path in catalogs(machines)]
-        # A commit empties SQLite's caches, so the next list reads the disk.
-        last = machines.completed("n1", 1, "last")["last-0"]
-        for node in THREE:
-            place_of(machines, node, last["id"])
-        disk.fail_reads(*catalogs(machines), start=PAGE)
+        seal(machines, THREE, env=disk.env)
+        before = segments(machines, kind="rows")
+        disk.fail_reads(*segments(machines))
         for node in THREE:
             machines.call(node, "/v1/jobs")
         machines.pause(*THREE)
         disk.recover()
         machines.resume(*THREE)
-        assert not within(6, lambda: any(tmp_path.glob("data-*/*/*.damaged-*")))
-        assert [path.stat().st_ino for path in catalogs(machines)] == before
+        assert not within(6, lambda: any("copying it again" in machines.log(n) for n in THREE))
+        assert all(path.exists() for path in before)
         assert statuses(machines, "n1", jobs) == {200}
 
 
-def test_one_failed_read_at_a_start_condemns_no_catalog(tmp_path):
+def test_one_failed_read_at_a_start_condemns_no_segment(tmp_path):
     with worn(tmp_path, ["n1"]) as (machines, disk):
         jobs = machines.completed("n1", 3)
         place_of(machines, "n1", jobs["job-2"]["id"])
         machines.stop("n1")
-        disk.fail_one_read(archive_of(machines, "n1") / "catalog.sqlite", 3 * PAGE)
+        disk.fail_one_read(*segments(machines, ["n1"], "journal"), 0)
         machines.start("n1", env=disk.env)
         machines.wait_ready("n1")
         assert statuses(machines, "n1", jobs) == {200}
@@ -99,8 +99,9 @@ def test_one_failed_read_at_a_start_condemns_no_catalog(tmp_path):
 def test_nodes_that_all_give_up_their_archives_take_them_back(tmp_path):
     with worn(tmp_path, THREE) as (machines, disk):
         jobs = archived_and_unfinished(machines)
-        disk.fail_reads(*catalogs(machines), start=PAGE)
-        assert within(30, lambda: any(tmp_path.glob("data-*/*/archive.damaged-*")))
+        seal(machines, THREE, env=disk.env)
+        disk.fail_reads(*segments(machines))
+        assert within(30, lambda: any("copying it again" in machines.log(n) for n in THREE))
         disk.recover()
         machines.wait_ready(*THREE)
         assert [statuses(machines, node, jobs) for node in THREE] == [{200}] * 3
@@ -130,7 +131,7 @@ def test_logs_that_could_not_be_read_are_put_back(tmp_path, nodes, restart):
         (["n1"], "learned"),
         (THREE, "log/*.segment"),
         (THREE, "log/manifest"),
-        (THREE, "archive/progress"),
+        (["n1"], "archive/manifest"),
     ],
 )
 def test_a_node_starts_despite_one_bad_sector(tmp_path, nodes, pattern):
@@ -165,7 +166,7 @@ def test_a_vouch_gives_up_no_job_for_a_read_error_that_passes_afterwards(tmp_pat
         place_of(machines, "n1", jobs["job-2"]["id"])
         compact_logs(machines, ["n1"])
         machines.kill("n1")
-        disk.fail_reads(archive_of(machines, "n1") / "catalog.sqlite")
+        disk.fail_reads(*segments(machines, ["n1"]))
         machines.start("n1", vouch=True, env=disk.env)
         assert within(30, lambda: machines.log("n1").count("took over a shard") == 2)
         assert machines.call("n1", f"/v1/jobs/{jobs['job-0']['id']}")[0] == 503
@@ -179,7 +180,7 @@ def test_a_recovery_is_refused_while_neither_the_log_nor_the_archive_reads(tmp_p
         place_of(machines, "n1", jobs["job-2"]["id"])
         machines.kill("n1")
         worker = machines.folder("n1") / "worker-0"
-        disk.fail_reads(*worker.glob("log/*"), *worker.glob("archive/catalog*"))
+        disk.fail_reads(*worker.glob("log/*"), *worker.glob("archive/segments/*"))
         assert recover(machines, disk) == 1 and "once the disk reads" in machines.log("command")
         machines.start("n1")
         machines.wait_ready("n1")
@@ -190,7 +191,9 @@ def test_a_failed_sync_at_a_start_is_no_reason_to_set_an_archive_aside(tmp_path)
     with worn(tmp_path, ["n1"]) as (machines, disk):
         place_of(machines, "n1", machines.completed("n1", 1)["job-0"]["id"])
         machines.stop("n1")
-        disk.fail_syncs(archive_of(machines, "n1") / "catalog.sqlite-wal")
+        # A start syncs only the text that no journal confirms.
+        segments(machines, ["n1"], "journal")[0].write_bytes(b"")
+        disk.fail_syncs(*segments(machines, ["n1"]))
         machines.start("n1", vouch=True, env=disk.env)
         assert within(30, lambda: not machines.alive("n1"))
         assert "--vouch" not in machines.log("n1") and not list(tmp_path.rglob("*.damaged-*"))
@@ -218,12 +221,12 @@ def test_a_bad_sector_on_the_leader_costs_no_request(tmp_path, writes_too):
 def test_commits_that_fail_again_and_again_take_no_more_room(tmp_path):
     with worn(tmp_path, THREE) as (machines, disk):
         place_of(machines, "n3", machines.completed("n1", 1)["job-0"]["id"])
-        disk.fail_syncs(archive_of(machines, "n3") / "catalog.sqlite-wal")
+        disk.fail_reads(*segments(machines, ["n3"], "journal"), writes_too=True)
         # The sound node's file is the measure, so it must have them all.
         for ended in machines.completed("n1", 20, "more").values():
             place_of(machines, "n1", ended["id"])
         assert all_logged(machines, ["n3"], "the archive failed")
-        rows = {node: archive_of(machines, node) / "rows" / f"{1:012}.rows" for node in THREE}
+        rows = {node: segments(machines, [node], "rows")[0] for node in THREE}
         assert not within(8, lambda: rows["n3"].stat().st_size > 2 * rows["n1"].stat().st_size)
         disk.recover()
         last = machines.completed("n1", 1, "last")["last-0"]

@@ -119,7 +119,8 @@ def test_a_vouched_node_with_no_room_to_copy_its_damaged_archive_gives_up_no_job
             within(0.1, lambda: not any(path.exists() for path in segments))
         machines.kill("n1")
         (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - (1 << 20)))
-        flip_bit(disk / "data" / "worker-0" / "archive" / "progress", 13)
+        for path in disk.glob("data/worker-0/archive/segments/*"):
+            flip_bit(path, path.stat().st_size - 1 if path.suffix == ".rows" else 0)
         start(vouch=True)
         assert within(30, lambda: "waiting for room" in machines.log("n1"))
         (disk / "filler").unlink()
@@ -127,7 +128,7 @@ def test_a_vouched_node_with_no_room_to_copy_its_damaged_archive_gives_up_no_job
         assert {machines.call("n1", f"/v1/jobs/{job_id}")[0] for job_id in ids} == {200}
 
 
-@pytest.mark.parametrize("missing", ["nothing", "archive", "archive/catalog.sqlite-shm"])
+@pytest.mark.parametrize("missing", ["nothing", "archive", "archive/manifest"])
 def test_a_node_on_a_disk_that_another_program_has_filled_waits(tmp_path, missing):
     with small_disk(tmp_path, 40) as (machines, start, disk):
         start()

@@ -137,7 +137,7 @@ def test_jobs_are_kept_after_a_backup_whose_archive_is_ahead_of_its_log(tmp_path
         m.wait_ready("n1")
         jobs = m.completed("n1", 10, "before")
         # The backup waits between its log and its archive, on the lock that guards erasing.
-        lock = os.open(archive_of(m, "n1") / "rows", os.O_RDONLY)
+        lock = os.open(archive_of(m, "n1") / ("rows" if made_by else "segments"), os.O_RDONLY)
         fcntl.flock(lock, fcntl.LOCK_EX)
         backup = threads.submit(back_up, m, "n1", command=command)
         try:
@@ -145,7 +145,7 @@ def test_jobs_are_kept_after_a_backup_whose_archive_is_ahead_of_its_log(tmp_path
             jobs |= m.completed("n1", 50, "during")
             for job in jobs.values():
                 place_of(m, "n1", job["id"])
-            # A job's text is written before the catalog's commit, which the next batch follows.
+            # A job's text is written before its commit, which the next batch follows.
             place_of(m, "n1", m.completed("n1", 1, "next")["next-0"]["id"])
         finally:
             os.close(lock)

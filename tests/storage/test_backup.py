@@ -7,10 +7,10 @@ from pathlib import Path
 import msgspec
 import pytest
 from click.testing import CliRunner
-from keelhaul.storage.archive.row_files import removal_paused
 from msgspec.structs import replace
-from support.archive_rows import all_rows, deletion_row, job_row
+from support.archive_rows import all_rows, deletion_row, job_row, text_in
 from support.disk_faults import PAGE, files_limited_to, flip_bit, overwrite
+from support.old_archives import written_by
 from support.releases import release
 
 from keelhaul.cli import main
@@ -33,8 +33,10 @@ from keelhaul.membership.identity import (
 )
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive.contents import removal_paused
 from keelhaul.storage.backup import back_up, restore
 from keelhaul.storage.log import WriteAheadLog, copy_log
+from keelhaul.storage.old_formats.catalog import Catalog
 
 ROWS = [job_row(0, index + 1) for index in range(50)]
 IDENTITY = Identity(DISK_FORMAT, "a", ("a",), b"disk", ClusterLayout(b"cluster", 2, ()))
@@ -42,9 +44,8 @@ FILES = [
     "identity",
     "worker-0/log/manifest",
     "worker-0/log/000000000001.segment",
-    "worker-0/archive/progress",
-    "worker-0/archive/catalog.sqlite",
-    "worker-0/archive/rows/000000000001.rows",
+    "worker-0/archive/manifest",
+    "worker-0/archive/segments/*.rows",
 ]
 
 
@@ -97,13 +98,11 @@ def test_a_restored_folder_holds_what_the_node_held(data, tmp_path):
         assert modes == {(True, 0o700), (False, 0o600)}
     assert names_in(restored) == {"identity", "worker-0", "worker-1"}
     assert read_worker(restored / "worker-1") == ([founding_batch(1)], ROWS)
-    # Without SQLite's log, reads would wait for writes.
-    assert (restored / "worker-1" / "archive" / "catalog.sqlite-wal").exists()
     assert read_identity(restored) == IDENTITY
     assert files.read_checked(restored / "worker-0" / "learned") == b"weights"
 
 
-def test_a_catalog_that_is_larger_than_sqlites_cache_is_copied_whole(data, tmp_path):
+def test_a_large_archive_is_copied_whole(data, tmp_path):
     rows = [job_row(0, index) for index in range(51, 30_001)]
     with closing(Archive(data / "worker-0" / "archive")) as archive:
         archive.store([RowRange(0, rows, 30_000, after=50)])
@@ -118,10 +117,7 @@ def test_a_catalog_that_is_larger_than_sqlites_cache_is_copied_whole(data, tmp_p
 
 @pytest.mark.parametrize("name", FILES)
 def test_a_damaged_node_gives_no_backup(data, tmp_path, name):
-    flip_bit(data / name, 25)
-    if name.endswith(".sqlite"):
-        # SQLite's log still has the pages of the last commit.
-        (data / f"{name}-wal").unlink()
+    flip_bit(next(data.glob(name)), 25)
     result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
     assert result.exit_code == 1 and str(data) in result.output
     assert names_in(tmp_path / "backup") == set()
@@ -143,16 +139,16 @@ def test_a_node_that_gives_up_its_archive_meanwhile_gives_no_backup(data, tmp_pa
 
     monkeypatch.setattr("keelhaul.storage.backup.copy_log", copy_log_as_the_archive_is_replaced)
     result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
-    assert result.exit_code == 1 and "was found damaged" in result.output
+    assert result.exit_code == 1 and "was replaced" in result.output
     assert names_in(tmp_path / "backup") == set()
 
 
 @pytest.mark.parametrize("spoil", [Path.unlink, lambda path: flip_bit(path, 25)])
-@pytest.mark.parametrize("name", [*FILES, "backup"])
+@pytest.mark.parametrize("name", [*FILES, "worker-0/archive/segments/*.index", "backup"])
 def test_a_spoiled_backup_restores_nothing(backup, tmp_path, name, spoil):
-    spoil(backup / name)
+    spoil(path := next(backup.glob(name)))
     result = keelhaul("restore", "--from", backup, "--data", tmp_path / "restored")
-    assert result.exit_code == 1 and name in result.output
+    assert result.exit_code == 1 and path.name in result.output
     assert names_in(tmp_path / "restored") == set()
 
 
@@ -178,25 +174,32 @@ def begin_a_change(data):
     append_batch(data / "worker-1", Extend(0, 0, [Entry(1, 0.0, as_record(change))]), last_index=1)
 
 
+def in_format_2(data):
+    for folder in data.glob("worker-*/archive"):
+        files.remove(folder)
+        # Two commits, since SQLite's log still has the pages of the last.
+        written_by("0.4.0", folder, [("store", [RowRange(0, ROWS, end)]) for end in (50, 51)])
+
+
 def zero_an_index(data):
-    folder = data / "worker-1" / "archive"
-    with closing(Archive(folder)) as archive:
-        sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'by_time'"
-        ((page,),) = archive._database.query(sql)
-        # A later commit, since SQLite's log still has the pages of the last.
-        archive.store([RowRange(0, [], 51, after=50)])
+    with closing(Catalog(folder := data / "worker-1" / "archive")) as catalog:
+        ((page,),) = catalog.query("SELECT rootpage FROM sqlite_schema WHERE name = 'by_time'")
     overwrite(folder / "catalog.sqlite", (page - 1) * PAGE, bytes(PAGE))
+
+
+def spoil_a_segment(data):
+    for path in data.glob("worker-1/archive/segments/*"):
+        flip_bit(path, 25)
 
 
 UNFIT = [
     (forget_the_log, "not yet recovered"),
     (skip_ahead, "had yet to copy ended jobs"),
     (begin_a_change, "change of membership"),
-    (zero_an_index, "has lost a write"),
 ]
 
 
-@pytest.mark.parametrize(("spoil", "cause"), UNFIT)
+@pytest.mark.parametrize(("spoil", "cause"), [*UNFIT, (spoil_a_segment, "past repair")])
 def test_a_copy_that_could_not_be_restored_is_no_backup(data, tmp_path, spoil, cause):
     spoil(data)
     result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
@@ -205,17 +208,16 @@ def test_a_copy_that_could_not_be_restored_is_no_backup(data, tmp_path, spoil, c
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize(("spoil", "cause"), UNFIT)
+@pytest.mark.parametrize(("spoil", "cause"), [*UNFIT, (zero_an_index, "has lost a write")])
 def test_restore_names_such_a_backup_of_an_earlier_release(
     data, tmp_path, monkeypatch, spoil, cause
 ):
+    in_format_2(data)
     spoil(data)
     # That release checks only the frames of these files.
     monkeypatch.setattr(files, "FORMAT_VERSION", 2)
     for folder in data.glob("worker-*"):
         (folder / "learned").unlink()
-        progress = folder / "archive" / "progress"
-        files.write_atomically(progress, progress.read_bytes()[12:21])
         manifest = folder / "log" / "manifest"
         files.write_atomically(manifest, manifest.read_bytes()[12:-8])
     replace(IDENTITY, format=2).save(data)
@@ -270,7 +272,7 @@ def test_an_empty_volume_can_be_restored_to(backup, tmp_path, name):
 def test_no_node_starts_on_a_backup_unless_one_has_run_there(backup):
     with pytest.raises(CannotStart, match="keelhaul restore"):
         require_own_or_empty(backup)
-    Archive(backup / "worker-0" / "archive").close()
+    (backup / "worker-0" / "archive" / "catalog.sqlite-wal").touch()
     require_own_or_empty(backup)
 
 
@@ -326,23 +328,24 @@ def test_a_full_disk_leaves_no_partial_backup(data, tmp_path):
 
 def test_text_that_is_deleted_during_a_backup_is_erased_after_it(data):
     folder = data / "worker-0" / "archive"
-    rows_file = folder / "rows" / "000000000001.rows"
     with closing(Archive(folder)) as archive:
-        with removal_paused(folder / "rows"):
+        with removal_paused(folder / "segments"):
             archive.store([RowRange(0, [deletion_row(51, "0-7")], 51)])
-            assert b"<text 0-7>" in rows_file.read_bytes()
-        archive.purge()
-        assert b"<text 0-7>" not in rows_file.read_bytes()
+            assert b"<text 0-7>" in text_in(folder)
+        archive.tidy()
+        assert b"<text 0-7>" not in text_in(folder)
 
 
-def test_a_backup_in_an_earlier_format_holds_no_text_that_was_due_to_be_erased(data, tmp_path):
-    folder = data / "worker-0" / "archive"
-    with removal_paused(folder / "rows"), closing(Archive(folder)) as archive:
-        archive.store([RowRange(0, [deletion_row(51, "0-7")], 51)])
-    files.write_atomically(folder / "progress", (folder / "progress").read_bytes()[12:21], 2)
-    back_up(data, tmp_path / "backup")
-    (copy,) = tmp_path.glob("backup/worker-0/archive/rows/*")
-    assert b"<text 0-7>" not in copy.read_bytes() and b"<text 0-8>" in copy.read_bytes()
+@pytest.mark.parametrize("version", [None, pytest.param("0.4.0", marks=pytest.mark.heavy)])
+def test_a_backup_holds_no_text_that_was_due_to_be_erased(data, tmp_path, version):
+    folder, runs = data / "worker-0" / "archive", [RowRange(0, [deletion_row(52, "0-7")], 52)]
+    if version:
+        in_format_2(data)
+    with removal_paused(folder / ("rows" if version else "segments")):
+        written_by(version, folder, [("store", runs)])
+        back_up(data, tmp_path / "backup")
+    copy = text_in(tmp_path / "backup" / "worker-0")
+    assert b"<text 0-7>" in text_in(folder) and b"<text 0-7>" not in copy and b"<text 0-8>" in copy
 
 
 # Job n is logged, then archived, then dropped from the log. One in three is later deleted.
@@ -350,9 +353,9 @@ BUSY_NODE = """
 import itertools, pathlib, sys
 from support.archive_rows import deletion_row, job_row
 from keelhaul.jobs.coverage import Coverage, RowRange
-from keelhaul.storage.archive import Archive, writer
+from keelhaul.storage.archive import Archive, segment
 from keelhaul.storage.log import WriteAheadLog
-writer.FILE_BYTES = 1000
+segment.TEXT_BYTES = 1000
 folder = pathlib.Path(sys.argv[1])
 log, archive = WriteAheadLog(folder / "log"), Archive(folder / "archive")
 list(log.replay())
@@ -363,6 +366,7 @@ for n in itertools.count(51):
     log.drop_older(log.segment_number)
     archive.store([RowRange(0, [job_row(0, n) if n % 3 else deletion_row(n, f"0-{n - 2}")], n)])
     archive.expire(0, (n - 30) / 10)
+    archive.tidy()
     if n == 60:
         print(flush=True)
 """

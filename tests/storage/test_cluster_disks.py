@@ -27,7 +27,7 @@ def read(url, job_id):
 
 
 def rows_file(cluster, name):
-    return cluster.folder(name) / "worker-0" / "archive" / "rows" / "000000000001.rows"
+    return min(eventually(lambda: list(cluster.folder(name).glob("worker-0/archive/*/*.rows"))))
 
 
 def archived_jobs(cluster):

@@ -1,26 +1,23 @@
-"""Pins the disk format with a folder that format 1 wrote. Never regenerate that fixture.
-
-A new format gets a new one: `PYTHONPATH=tests python tests/storage/test_disk_format.py`.
-"""
+"""Pins the disk format with a folder that format 1 wrote. Never regenerate that fixture."""
 
 import shutil
 import tarfile
-import tempfile
 from contextlib import closing, suppress
 from itertools import count
 from pathlib import Path
 
 import pytest
-from keelhaul.storage.archive.row_files import read_rows
 from support.archive_rows import all_rows
 
 from keelhaul.jobs.aggregates import report_row
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
-from keelhaul.storage.archive import Archive, index_buffer, upgrade
-from keelhaul.storage.backup import back_up, restore
+from keelhaul.storage.archive import text
+from keelhaul.storage.backup import restore
 from keelhaul.storage.log import WriteAheadLog
+from keelhaul.storage.old_formats import conversion
+from keelhaul.storage.old_formats.converting import open_archive
 
 FIXTURE = Path(__file__).with_name("format_1.tar.xz")
 RECORDS = [b"first", b"second" * 1000, b"third"]
@@ -42,22 +39,6 @@ DELETION = Row(601, ROWS[9].key_hash, 301.0)
 KEPT = [*ROWS[4:9], *ROWS[10:], DELETION]
 
 
-def write_folders(parent):
-    worker = parent / "node" / "worker-0"
-    with closing(WriteAheadLog(worker / "log")) as log:
-        list(log.replay())
-        log.append(RECORDS[0])
-        log.append(RECORDS[1])
-        log.roll()
-        log.append(RECORDS[2])
-    with closing(Archive(worker / "archive")) as archive:
-        archive.store([RowRange(3, ROWS, 600)])
-        archive.expire(3, 2)
-        archive.store([RowRange(3, [DELETION], 610)])
-    files.write_atomically(parent / "node" / "identity", b"identity")
-    back_up(parent / "node", parent / "backup")
-
-
 @pytest.fixture
 def fixture(tmp_path):
     with tarfile.open(FIXTURE) as archive:
@@ -75,7 +56,7 @@ def test_the_fixture_can_be_read_and_added_to(fixture, from_backup):
     with closing(WriteAheadLog(node / "worker-0" / "log")) as log:
         assert (list(log.replay()), log.damaged) == (RECORDS, False)
         log.append(b"fourth")
-    with closing(Archive(node / "worker-0" / "archive")) as archive:
+    with closing(open_archive(node / "worker-0" / "archive")) as archive:
         archive.store([RowRange(3, [], 611)])
         assert all_rows(archive, 3) == KEPT
         assert [archive.find(row.key_hash) for row in KEPT] == KEPT
@@ -89,33 +70,23 @@ def test_an_upgrade_that_is_cut_short_again_and_again_ends_the_same(tmp_path, mo
     folder = tmp_path / "n1" / "worker-0" / "archive"
 
     def counted(folder):
-        with closing(Archive(folder)) as archive:
+        with closing(open_archive(folder)) as archive:
             sums = [archive.sums(shard, 0, "workflow", None) for shard in archive.archived()]
             sums = [
                 {name: report_row(name, own) for name, own in each.by_name.items()} for each in sums
             ]
             return sums, archive.summaries(None, None, None, 100, {}, workflow="review").jobs
 
-    def read_three(*arguments):
-        if next(reads) == 3:
+    def append_five_times(*arguments, append=text.append):
+        if next(writes) == 5:
             raise InterruptedError
-        return read_rows(*arguments)
+        append(*arguments)
 
     expected, found, starts = counted(shutil.copytree(folder, tmp_path / "copy")), None, 0
-    monkeypatch.setattr(upgrade, "_ROWS_A_COMMIT", 2, raising=False)
-    monkeypatch.setattr(upgrade, "read_rows", read_three)
+    monkeypatch.setattr(conversion, "PAGE_ROWS", 2)
+    monkeypatch.setattr(text, "append", append_five_times)
     while found is None and (starts := starts + 1) < 30:
-        reads = count()
+        writes = count()
         with suppress(InterruptedError):
             found = counted(folder)
     assert found == expected and expected[1] and starts > 3
-
-
-def test_a_start_rebuilds_as_many_slots_as_format_1_keeps_in_memory():
-    assert (index_buffer._BUCKETS, index_buffer._ROWS_A_TURN) == (256, 512)
-
-
-if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as scratch, tarfile.open(FIXTURE, "x:xz") as packed:
-        write_folders(Path(scratch))
-        packed.add(scratch, ".")

@@ -3,12 +3,12 @@
 from contextlib import closing
 
 import pytest
-from support.archive_rows import all_rows, deletion_row, job_row, slot_of
+from support.archive_rows import all_rows, deletion_row, job_row, segment_files, slot_of, text_in
 from support.disk_faults import flip_bit
 
 from keelhaul.disk import archiver
 from keelhaul.jobs.coverage import RowRange
-from keelhaul.storage.archive import Archive, writer
+from keelhaul.storage.archive import Archive
 
 
 @pytest.fixture
@@ -18,7 +18,7 @@ def archive(tmp_path):
 
 
 def holds(folder, index):
-    return any(f"<text 0-{index}>".encode() in path.read_bytes() for path in folder.glob("rows/*"))
+    return f"<text 0-{index}>".encode() in text_in(folder)
 
 
 def store(archive, *rows, after=None):
@@ -32,8 +32,7 @@ def test_a_key_that_is_used_again_and_again_leaves_nothing_to_walk(archive):
             (job_row(0, n, key="k"), deletion_row(n + 1, "k")) for n in range(first, first + 100, 2)
         ]
         store(archive, *[row for pair in pairs for row in pair])
-    assert archive._database.query("SELECT id FROM slots") == [(2000,)]
-    assert not list(archive._writer.recent.row_ids(slot_of("k")))
+    assert [row.index for row in all_rows(archive, 0)] == [2000]
     store(archive, job_row(0, 2001, key="k"))
     assert archive.find(slot_of("k")).index == 2001
 
@@ -52,22 +51,38 @@ def test_expired_text_goes_though_the_rows_after_it_were_deleted(archive, tmp_pa
     for index in range(4, 20, 2):
         store(archive, job_row(0, index, key="probe"), deletion_row(index + 1, "probe"))
         archive.expire(0, (index - 6) / 10)
-    archive.purge()
+    archive.tidy()
     assert not holds(tmp_path, 1)
 
 
-def test_files_of_nothing_but_erased_rows_do_not_pile_up(archive, tmp_path, monkeypatch):
-    monkeypatch.setattr(writer, "FILE_BYTES", 1000)
-    for index in range(1, 200, 2):
-        store(archive, job_row(0, index, key="probe"), deletion_row(index + 1, "probe"))
-    assert len(list(tmp_path.glob("rows/*"))) <= 2
+def test_erased_rows_give_their_room_back(archive, tmp_path):
+    for index in range(1, 20, 2):
+        store(archive, deletion_row(index, "probe"), job_row(0, index + 1, key="probe", size=5000))
+        archive.seal()
+    assert len(text_in(tmp_path)) < 6000
+    store(archive, job_row(0, 21, key="large", size=1 << 20), job_row(0, 22))
+    store(archive, deletion_row(23, "large"))
+    assert 512 * segment_files(tmp_path)[-1].stat().st_blocks < 50_000
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+@pytest.mark.parametrize("lost", ["nothing", "manifest"])
+def test_a_crash_brings_no_deleted_job_back_into_a_list(archive, tmp_path, is_sealed, lost):
+    store(archive, job_row(0, 1), job_row(0, 2))
+    archive.seal()
+    store(archive, deletion_row(3, "0-1"))
+    if is_sealed:
+        archive.seal()
+    (tmp_path / lost).unlink(missing_ok=True)
+    with closing(Archive(tmp_path)) as again:
+        assert [job.id for job in again.summaries(None, None, None, 9, {}).jobs] == ["job_0-2"]
 
 
 def test_a_backfilled_file_goes_though_the_last_row_to_expire_is_in_another(archive, tmp_path):
     store(archive, job_row(0, 9), after=5)
     store(archive, job_row(0, 5), after=0)
     archive.expire(0, 1.0)
-    archive.purge()
+    archive.tidy()
     assert not list(tmp_path.glob("rows/*"))
 
 
@@ -77,12 +92,12 @@ def test_a_deletion_erases_a_job_that_has_expired_meanwhile(archive, tmp_path, i
     archive.expire(0, 0.1)
     if in_a_gap:
         store(archive, job_row(0, 70), after=60)
-        assert not archive.purge()
+        archive.tidy()
     store(archive, deletion_row(60, "doomed"), after=50)
     assert (holds(tmp_path, 1), holds(tmp_path, 50)) == (False, True)
 
 
-def test_a_damaged_deletion_is_read_from_the_catalog(archive, tmp_path):
+def test_a_damaged_deletion_is_read_from_the_index(archive, tmp_path):
     store(archive, deletion := deletion_row(1, "gone"))
-    flip_bit(tmp_path / "rows" / f"{1:012}.rows", 5)
+    flip_bit(segment_files(tmp_path)[0], 5)
     assert all_rows(archive, 0) == [deletion]

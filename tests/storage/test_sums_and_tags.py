@@ -1,11 +1,11 @@
-from contextlib import closing
+import errno
 from random import Random
-from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
-from support.archive_rows import all_rows, deletion_row, job_row, slot_of
-from support.disk_faults import files_limited_to
+from support.archive_rows import deletion_row, job_row, slot_of, text_in
+from support.disk_faults import flip_bit
 
 from keelhaul.cli.report import interval
 from keelhaul.gateway.naming import verdict_key_hash
@@ -13,7 +13,9 @@ from keelhaul.jobs import aggregates
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.records import Facts, Verdict
 from keelhaul.jobs.row import Row
+from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive.segment import Segment
 
 
 @pytest.fixture
@@ -38,7 +40,7 @@ def test_sums_match_the_rows_from_any_tick_though_some_came_twice_or_late(archiv
     for after, through in (600, 1200), (0, 300), (200, 700):
         archive.store([RowRange(0, rows[after:through], through, after)])
     archive.expire(0, 1500)
-    archive.purge()
+    archive.tidy()
     for tick in 150, 191, 192, 193, 300:
         stored = archive.sums(0, tick, "workflow", tenant)
         wanted = [r for r in rows if r.ended_s >= 10 * tick and tenant in (None, r.tenant)]
@@ -64,12 +66,11 @@ def test_sums_over_days_are_exact_from_any_tick(archive):
 def test_no_sums_are_kept_that_count_an_expired_job(archive):
     archive.store([RowRange(0, rows_over_an_hour(), 1200)])
     archive.expire(0, 1500)
-    archive.purge()
-    assert archive._database.query("SELECT min(start) FROM sums") == [(150,)]
+    archive.tidy()
     assert archive.sums(0, 0, "trial", None).by_name[""]["ended"] == 701
 
 
-def test_tags_and_sums_leave_with_their_jobs(archive):
+def test_tags_and_sums_leave_with_their_jobs(archive, tmp_path):
     archive.store([RowRange(0, rows_over_an_hour(), 1200)])
     archive.store(
         [RowRange(0, [replace(deletion_row(1201, "0-1200"), ended_s=50_000)], 1201, 1200)]
@@ -77,16 +78,18 @@ def test_tags_and_sums_leave_with_their_jobs(archive):
     assert archive.summaries(None, None, None, 1, {}, "t").jobs[0].id == "job_0-1199"
     archive.expire(0, 50_000)
     assert archive.summaries(None, None, None, 5, {}, "t").jobs == []
-    archive.purge()
-    left = "SELECT (SELECT count(*) FROM tags), (SELECT count(*) FROM sums)"
-    assert archive._database.query(left) == [(0, 0)]
+    archive.tidy()
+    assert not list(tmp_path.glob("segments/*"))
 
 
 def test_a_rare_tenants_jobs_are_found_in_bounded_calls(archive, monkeypatch):
-    monkeypatch.setattr("keelhaul.storage.archive.archive._SCANNED_A_CALL", 100)
+    monkeypatch.setattr("keelhaul.storage.archive.reader._SEGMENTS_A_CALL", 1)
     rows = [job_row(0, 2 * n) for n in range(1, 501)]
     rows = [replace(row, tenant="rare") if row.index % 142 == 0 else row for row in rows]
-    archive.store([RowRange(0, rows, 1005)])
+    for end in range(50, 501, 50):
+        archive.store([RowRange(0, rows[:end], 2 * end)])
+        archive.seal()
+    archive.store([RowRange(0, [], 1005)])
     for limit in 1, 3, 1000:
         found, after, calls = [], 0, 0
         while after < 1005:
@@ -106,29 +109,12 @@ def test_the_reports_interval_holds_the_true_share_19_times_in_20(share, labels)
 
 def test_a_verdict_can_be_stored_after_its_job_has_expired_and_lost_its_file(archive):
     job = job_row(0, 5)
-    # The gap keeps expired rows in the catalog.
     archive.store([RowRange(0, [job], 5, after=4)])
     archive.expire(0, job.ended_s)
-    archive.purge()
+    archive.tidy()
     verdict = Row(11, verdict_key_hash(job.key_hash, job.job_id), 1.1, facts=Verdict(True))
     archive.store([RowRange(0, [verdict], 11, after=5)])
     assert archive.find(verdict.key_hash) == verdict
-
-
-def test_an_upgrade_drops_the_verdicts_that_format_2_left_of_deleted_jobs(tmp_path):
-    def verdict_on(job, index):
-        key_hash = verdict_key_hash(job.key_hash, job.job_id)
-        return Row(index, key_hash, index / 10, facts=Verdict(True, job.ended_s))
-
-    gone, again, other = job_row(0, 1, key="k"), job_row(0, 4, key="k"), job_row(0, 6)
-    kept = [deletion_row(3, "k"), again, verdict_on(again, 5), other, verdict_on(other, 7)]
-    with closing(Archive(tmp_path)) as archive:
-        archive.store([RowRange(0, [gone, verdict_on(gone, 2), *kept], 7)])
-        with archive._database.transaction():
-            archive._database.execute("PRAGMA application_id = 0")
-        archive._database.settle()
-    with closing(Archive(tmp_path)) as archive:
-        assert all_rows(archive, 0) == kept
 
 
 def test_a_verdict_that_is_deleted_with_its_job_counts_as_long_as_the_job(archive):
@@ -151,26 +137,50 @@ def test_a_verdict_is_not_counted_if_its_job_is_deleted_before_it_is_backfilled(
     assert sums.get("labelled", 0) <= sums.get("ended", 0)
 
 
-@pytest.mark.xfail(strict=True, reason="workflows have no index")
-def test_a_list_by_workflow_does_not_pass_over_every_other_job(archive, monkeypatch):
-    monkeypatch.setattr("keelhaul.storage.archive.archive._SCANNED_A_CALL", 100)
-    archive.store([RowRange(0, [job_row(0, index) for index in range(1, 1001)], 1000)])
-    assert archive.summaries(None, None, None, 10, {}, workflow="rare").before is None
+@pytest.mark.parametrize("rare", ["workflow", "tag", "tenant"])
+def test_a_list_of_rare_jobs_reads_only_the_segments_that_have_them(archive, monkeypatch, rare):
+    rows = [job_row(0, index) for index in range(1, 201)]
+    rows[7] = replace(rows[7], facts=Facts("rare", 1, True, {}), tags=("rare",), tenant="rare")
+    for end in range(10, 201, 10):
+        archive.store([RowRange(0, rows[:end], end)])
+        archive.seal()
+    filters = {
+        "tenant": None,
+        "failed": None,
+        "before": None,
+        "expired_through_s": {},
+        rare: "rare",
+    }
+    with patch.object(Segment, "query", autospec=True, side_effect=Segment.query) as query:
+        listed = archive.summaries(limit=10, **filters)
+    assert ([job.id for job in listed.jobs], listed.before) == (["job_0-8"], None)
+    assert query.call_count == 1
 
 
-def test_an_expiry_of_tagged_jobs_frees_their_files_on_a_full_disk(tmp_path, monkeypatch):
+def test_a_long_report_reads_few_segments_and_believes_no_damaged_roll_up(archive, tmp_path):
+    rows = [replace(row, ended_s=10 * row.ended_s) for row in rows_over_an_hour()]
+    for end in range(10, 1201, 10):
+        archive.store([RowRange(0, rows[end - 10 : end], end, end - 10)])
+        archive.seal()
+    with patch.object(Segment, "tallies", autospec=True, side_effect=Segment.tallies) as read:
+        assert archive.sums(0, 0, "trial", None).by_name[""]["ended"] == 1200
+    assert read.call_count < 12
+    for path in tmp_path.glob("derived/*.sums"):
+        flip_bit(path, 50)
+    assert archive.sums(0, 0, "trial", None).by_name[""]["ended"] == 1200
+
+
+def test_an_expiry_of_tagged_jobs_frees_their_files_on_a_full_disk(archive, tmp_path):
     rows = [job_row(0, index) for index in range(1, 2001)]
-    rows = [replace(row, tags=tuple(f"{row.index}-{n}" for n in range(4))) for row in rows]
-    with closing(Archive(tmp_path)) as archive:
-        archive.store([RowRange(0, rows, 2000)])
-        archive.expire(0, rows[-1].ended_s)
-        with monkeypatch.context() as patch:
-            patch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
-            # SQLite's log has room for a small commit, and no more.
-            patch.setattr(archive._database, "settle", lambda: None)
-            with files_limited_to(200_000):
-                assert not archive.purge()
-        assert not any(path.stat().st_size for path in tmp_path.glob("rows/*"))
-        while archive.purge():
-            pass
-        assert archive._database.query("SELECT count(*) FROM tags") == [(0,)]
+    rows = [replace(row, tags=tuple(f"{row.index}-{n}" for n in range(9))) for row in rows]
+    archive.store([RowRange(0, rows, 2000)])
+    archive.expire(0, rows[-1].ended_s)
+
+    def write_if_there_is_room(*arguments, write=files.write_atomically):
+        if text_in(tmp_path):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(*arguments)
+
+    with patch.object(files, "write_atomically", write_if_there_is_room):
+        archive.tidy()
+    assert not list(tmp_path.glob("segments/*"))

@@ -2,11 +2,12 @@
 
 import os
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 
 from support.waiting import within
 
 from keelhaul.consensus.limits import Limits
+from keelhaul.storage.archive import Archive
 
 
 def archive_of(machines, node):
@@ -39,6 +40,16 @@ def only_archived(machines, nodes, count, prefix="job", **fields):
     # No reply shows when the log's tail has let go of them.
     time.sleep(max(0, ended_at + Limits().tail_s + 3 - time.monotonic()))
     return jobs
+
+
+def seal(machines, nodes, **options):
+    """Restarts the nodes, with all that they have archived in sealed segments."""
+    machines.kill(*nodes)
+    for node in nodes:
+        with closing(Archive(archive_of(machines, node))) as archive:
+            archive.seal()
+    machines.start(*nodes, **options)
+    machines.wait_ready(*nodes)
 
 
 def compact_logs(machines, nodes):

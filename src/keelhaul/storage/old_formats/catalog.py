@@ -126,6 +126,16 @@ class Catalog:
         """
         return self.places(sql, as_json([key.hex() for key in key_hashes])) if key_hashes else []
 
+    def deletions(self, key_hashes: Collection[bytes]) -> dict[bytes, int]:
+        """The index of the last, for each key hash that has one."""
+        return {at.key_hash: at.row for at in self.places_of(key_hashes) if self.deletion(at)}
+
+    def deletion(self, place: Place) -> Row | None:
+        """The row, if it is a deletion. The catalog holds all that there is to one."""
+        ((ended_s,),) = self.query("SELECT ended_s FROM rows WHERE id = ?", place.address[-1])
+        row = Row(place.row, place.key_hash, ended_s)
+        return row if row_files.is_at(place.address, row) else None
+
     def index_newest_rows(self) -> None:
         """`places_of` needs this first."""
         self.query("CREATE TEMP TABLE unindexed (slot, id, PRIMARY KEY (slot, id)) WITHOUT ROWID")
@@ -185,15 +195,14 @@ class Catalog:
                 found = iter(row_files.read_rows(self.folder / ROWS_FOLDER, wanted))
                 return [known.get(address[-1]) or next(found) for _, address in places]
             except DamagedRow as damage:
-                address = next(at for at in wanted if at[-1] == row_id(damage.shard, damage.index))
-                if (lost := self.stand_in(damage.shard, damage.index)) is None:
+                number = row_id(damage.shard, damage.index)
+                deletion = self.deletion(next(at for at in places if at.address[-1] == number))
+                if deletion is None:
+                    lost = self.stand_in(damage.shard, damage.index)
+                    name = (lost and lost.job_id) or "the feedback on a job"
+                    damage.args = (f"{damage}, in {name}",)
                     raise
-                # The catalog holds all that there is to a deletion.
-                deletion = Row(lost.index, lost.key_hash, lost.ended_s)
-                if not row_files.is_at(address, deletion):
-                    damage.args = (f"{damage}, in {lost.job_id or 'the feedback on a job'}",)
-                    raise
-                known[address[-1]] = deletion
+                known[number] = deletion
 
     def stand_in(self, shard: int, row: int) -> Row | None:
         """The row as far as the catalog knows it, marked as lost. None if there is no such row."""

@@ -176,7 +176,7 @@ class Conversion:
         """
         start = row.key_hash[:SHARED_KEY_BYTES]
         later = self.catalog.places(sql, start, start.ljust(16, b"\xff"), row_id(shard, row.index))
-        return any(each.is_deletion for each in self._read(shard, later)[0])
+        return any(map(self.catalog.deletion, later))
 
     def _read_back(self, run: RowRange) -> None:
         after = run.after

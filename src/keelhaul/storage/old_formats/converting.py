@@ -85,11 +85,6 @@ class Converting(Archive):
 
     # Changing.
 
-    def store(self, runs: Sequence[RowRange]) -> None:
-        with self._write_lock:
-            super().store(runs)
-            self._erase([row for run in runs for row in run.rows if row.is_deletion])
-
     def erase_ahead(self, shard: int, deletions: Sequence[Row]) -> None:
         with self._write_lock:
             super().erase_ahead(shard, deletions)
@@ -223,6 +218,15 @@ class Converting(Archive):
         jobs = {(job.created_at, job.id): job for job in old.jobs + new.jobs}
         order = sorted((at for at in jobs if bound is None or at >= bound), reverse=True)[:limit]
         return Listing([jobs[at] for at in order], order[-1] if len(order) == limit else bound)
+
+    def _add(self, run: RowRange) -> None:
+        if conversion := self._conversion:
+            # A job that fills one of the catalog's gaps may have its deletion there.
+            end = conversion.catalog.archived().get(run.shard, Coverage()).through
+            deleted = conversion.catalog.deletions([r.key_hash for r in run.rows if r.index < end])
+            run = run._replace(rows=[r for r in run.rows if r.index > deleted.get(r.key_hash, 0)])
+        super()._add(run)
+        self._erase([row for row in run.rows if row.is_deletion])
 
     def _page(
         self, shard: int, after: int, wanted: Wanted, stand_ins: StandIns

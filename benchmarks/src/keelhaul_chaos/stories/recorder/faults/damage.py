@@ -37,7 +37,7 @@ class DamageFaults(ProcessFaults):
         if self.worn in self.taken:
             return
         async with self.fault("damage", [self.worn]):
-            pattern = self.rng.choice(["*.rows", "catalog.sqlite"])
+            pattern = self.rng.choice(["*.rows", "*.journal", "*.index"])
             if paths := sorted(self.cluster.data(self.worn).rglob(f"archive/**/{pattern}")):
                 self.flip_bytes(self.rng.choice(paths))
             await self.read_everything(self.worn)
@@ -57,12 +57,12 @@ class DamageFaults(ProcessFaults):
     async def damage_rows(self) -> None:
         await self.damage(["*.rows"], self.flip_bytes)
 
-    async def damage_catalog(self) -> None:
-        await self.damage(["catalog.sqlite"], self.flip_bytes)
+    async def damage_index(self) -> None:
+        await self.damage(["*.journal", "*.index"], self.flip_bytes)
 
     async def damage_small_file(self) -> None:
-        await self.damage(["identity", "learned", "manifest", "progress"], self.flip_bytes)
+        await self.damage(["identity", "learned", "manifest"], self.flip_bytes)
 
     async def lose_file(self) -> None:
-        names = ["*.segment", "*.rows", "catalog.sqlite", "identity", "manifest", "progress"]
+        names = ["*.segment", "*.rows", "*.journal", "*.index", "identity", "manifest"]
         await self.damage(names, Path.unlink)

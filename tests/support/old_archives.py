@@ -1,0 +1,33 @@
+"""Archives as an earlier release's own code writes them."""
+
+import subprocess
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+from support.archive_model import change
+from support.releases import release
+
+from keelhaul.storage.archive import Archive
+
+_PROGRAM = """
+import pathlib, sys, msgspec
+from keelhaul.storage.archive import Archive, writer
+Run = next(getattr(writer, name) for name in ("RowRange", "Run") if hasattr(writer, name))
+archive = Archive(pathlib.Path(sys.argv[1]))
+for name, *arguments in msgspec.msgpack.decode(sys.stdin.buffer.read()):
+    if name == "store":
+        arguments = [msgspec.convert(arguments[0], list[Run])]
+    getattr(archive, name)(*arguments)
+archive.close()
+"""
+
+
+def written_by(version, folder, calls):
+    """Makes these calls of that release's archive, or of this one's if it is None."""
+    if version is None:
+        with closing(Archive(folder)) as archive:
+            change(archive, calls)
+        return
+    command = [Path(release(version)[0]).with_name("python"), "-c", _PROGRAM, folder]
+    subprocess.run(command, input=msgspec.msgpack.encode(calls), check=True)
