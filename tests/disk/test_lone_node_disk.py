@@ -117,10 +117,10 @@ def test_the_jobs_of_a_missing_file_stay_known_as_lost(folder, monkeypatch, othe
         archive.store([RowRange(0, later, 9, after=8, term=1)])
     for path in sorted(folder.glob("archive/segments/*.rows"))[:2]:
         path.unlink()
-    recover(folder.parent)
-    first, deletion, last, *rest = ended_jobs(folder)
-    assert [(row.job_id, row.is_lost) for row in (first, last)] == [
-        ("job_0-4", True),
-        ("job_0-8", True),
-    ]
-    assert (deletion, rest) == (rows[1], later)
+    assert recover(folder.parent).partitions[0].unreadable_jobs == ["job_0-4", "job_0-8"]
+    disk = open_disk(folder)
+    with closing(disk.archive) as archive, closing(disk.log):
+        stand_ins = {(0, index): archive.stand_in(0, index) for index in (4, 8)}
+        first, deletion, last, *rest = archive.page(0, 0, 1 << 20, stand_ins)[0]
+    assert [row.job_id for row in (first, last) if row.is_lost] == ["job_0-4", "job_0-8"]
+    assert (deletion, rest) == (rows[1], later) and not disk.replica.backfilling

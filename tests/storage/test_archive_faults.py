@@ -143,7 +143,8 @@ def test_a_check_finds_damage_that_no_read_has_met_and_a_backup_is_whole(clean, 
 
 @pytest.mark.parametrize("name", ["manifest", "segments/*.index", "segments/*.journal"])
 def test_an_earlier_version_of_a_file_is_not_believed(clean, monkeypatch, name):
-    monkeypatch.setattr("keelhaul.storage.archive.upkeep._MOST_ERASED", -9)
+    monkeypatch.setattr("keelhaul.storage.archive.upkeep._MOST_ERASED", 0)
+    monkeypatch.setattr("keelhaul.storage.archive.upkeep._ERASED_SHARE", 0)
     earlier = (path := next(clean.glob(name))).read_bytes()
     deletions = [deletion_row(301, "0-7"), deletion_row(302, "0-207")]
     with closing(Archive(clean)) as archive:

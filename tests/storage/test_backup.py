@@ -320,7 +320,7 @@ def test_sigterm_leaves_no_partial_copy(data, backup, tmp_path, monkeypatch, com
 
 
 def test_a_full_disk_leaves_no_partial_backup(data, tmp_path):
-    with files_limited_to(20_000):
+    with files_limited_to(6000):
         result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
     assert "No backup was made" in result.output
     assert names_in(tmp_path / "backup") == set()

@@ -12,12 +12,13 @@ from keelhaul.storage.archive import Archive
 
 _PROGRAM = """
 import pathlib, sys, msgspec
-from keelhaul.storage.archive import Archive, writer
-Run = next(getattr(writer, name) for name in ("RowRange", "Run") if hasattr(writer, name))
+from keelhaul.storage.archive import Archive
+from keelhaul.jobs.coverage import RowRange
 archive = Archive(pathlib.Path(sys.argv[1]))
 for name, *arguments in msgspec.msgpack.decode(sys.stdin.buffer.read()):
     if name == "store":
-        arguments = [msgspec.convert(arguments[0], list[Run])]
+        runs = [run[: len(RowRange._fields)] for run in arguments[0]]
+        arguments = [msgspec.convert(runs, list[RowRange])]
     getattr(archive, name)(*arguments)
 archive.close()
 """

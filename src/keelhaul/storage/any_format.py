@@ -55,7 +55,7 @@ def copy_archive(source: Path, target: Path, as_of: int | None = None) -> int | 
         if not (old_copying.copy if is_old(source) else copying.copy)(source, target, as_of):
             return None
         with read_only(target) as copy:
-            if copying.has_gaps(copy):
+            if any(held.gaps for held in copy.archived().values()):
                 raise WrongFolder(f"{source} lacks ended jobs, or is still copying them")
             jobs = copying.count_jobs(copy)
     except DamagedRow as error:

@@ -61,15 +61,13 @@ def copy(source: Path, target: Path, as_of: int | None) -> bool:
     # Opening it takes out the text that was due to go.
     with closing(Archive(target)) as archive:
         archive.abandon_damaged(check_first=True)
-        if any(text.size_of(stray.path) for stray in archive.strays()) and has_gaps(archive):
-            raise Damaged("one of its segments is past repair")
+        for stray in archive.strays():
+            held = archive.archived().get(stray.shard, Coverage())
+            if held.gaps or stray.held(stray.shard).through > held.through:
+                raise Damaged(f"its segment {stray.path.stem} is past repair")
         archive.remove_strays()
         archive.seal()
     return True
-
-
-def has_gaps(archive: Paged) -> bool:
-    return any(held.gaps for held in archive.archived().values())
 
 
 def count_jobs(archive: Paged) -> int:

@@ -99,10 +99,11 @@ class Stray:
 
     def __init__(self, folder: Path, info: Info) -> None:
         self.path = folder / f"{info.name}.rows"
-        self._info = info
+        self.shard = info.shard
+        self._mark = info.mark
 
     def held(self, shard: int) -> Coverage:
-        return self._survey[0] if shard == self._info.shard else Coverage()
+        return self._survey[0] if shard == self.shard else Coverage()
 
     def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
         for batch, rows in self._batches(shard):
@@ -113,7 +114,7 @@ class Stray:
                     yield RowRange(shard, [row for n, row in found if low < n <= high], high, low)
 
     def rows(self, shard: int, after: int, through: int) -> list[Iterator[Row]]:
-        if shard != self._info.shard:
+        if shard != self.shard:
             return []
         moved = self._survey[1]
         in_place = (r for _, rows in self._batches(shard) for r in rows if r.index not in moved)
@@ -125,7 +126,7 @@ class Stray:
         """How far it reaches, and the rows that a repair has written after later ones."""
         last = term = 0
         moved = {}
-        for batch, rows in self._batches(self._info.shard):
+        for batch, rows in self._batches(self.shard):
             for row in rows:
                 if row.index <= last:
                     moved[row.index] = row
@@ -135,6 +136,6 @@ class Stray:
         return Coverage(last, term=term), moved
 
     def _batches(self, shard: int) -> Iterator[tuple[text.Batch, list[Row]]]:
-        if shard == self._info.shard:
-            for batch in text.batches(self.path, self._info.mark):
+        if shard == self.shard:
+            for batch in text.batches(self.path, self._mark):
                 yield batch, [text.decode_row(frame.payload) for frame in batch.rows]

@@ -90,11 +90,11 @@ class SealedFile:
 
     def cached_block(self, start: int, end: int) -> memoryview | None:
         """Never waits for the disk. If it would have to, the kernel begins to read the block."""
-        buffer = ctypes.create_string_buffer(size := end - start)
-        vector = _IOVEC.pack(ctypes.addressof(buffer), size)
+        buffer = bytearray(size := end - start)
+        vector = _IOVEC.pack(ctypes.addressof(ctypes.c_char.from_buffer(buffer)), size)
         if _preadv2(self._descriptor, vector, 1, start, os.RWF_NOWAIT) != size:
             return None
-        return self._checked(start, buffer.raw)
+        return self._checked(start, memoryview(buffer))
 
     def blocks(self, bounds: list[int], *, from_disk: bool = False) -> list[memoryview]:
         """Those between these offsets, in one read."""

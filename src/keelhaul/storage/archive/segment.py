@@ -17,7 +17,6 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.jobs.aggregates import aggregate
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
@@ -238,10 +237,10 @@ class Segment:
             parts.append(frame := frames.pack(mark, end, encoded := text.encode_row(row)))
             columns += index.describe(row, end, len(frame), encoded, loss)
             end += len(frame)
-        ending = Ending(start, run.after, run.through, run.term)
+        ending = Ending(start, run.after, run.through, run.term, sums, loss)
         last = frames.pack(mark, end, msgspec.msgpack.encode(ending), frames.Kind.END)
         parts[-1:] = [b"".join([*parts[-1:], last])]
-        entry = self._entry(run.rows, ending, end + len(last), columns, sums)
+        entry = self._entry(run.rows, ending, end + len(last), columns)
         noted = frames.pack(mark, self._journal_bytes, msgspec.msgpack.encode(entry))
         try:
             if not start:
@@ -276,8 +275,9 @@ class Segment:
         """Leaves only an empty batch, from which an index could still be made."""
         info = self.info
         if not info.rows and not info.to_erase and self.memory is None:
-            ending = msgspec.msgpack.encode(Ending(0, info.after, info.through, info.term))
-            frame = frames.pack(info.mark, 0, ending, frames.Kind.END)
+            sums = tally.merged(self.tallies()[1])
+            ending = Ending(0, info.after, info.through, info.term, sums, Loss.NONE)
+            frame = frames.pack(info.mark, 0, msgspec.msgpack.encode(ending), frames.Kind.END)
             text.append(self.path("rows"), 0, [frame], self._folder.give_way)
 
     def reopen(self) -> None:
@@ -324,9 +324,7 @@ class Segment:
             self.path(kind).touch(0o600)
         files.sync(self._folder.path)
 
-    def _entry(
-        self, rows: Sequence[Row], ending: Ending, end: int, columns: list[Any], sums: bytes
-    ) -> _Entry:
+    def _entry(self, rows: Sequence[Row], ending: Ending, end: int, columns: list[Any]) -> _Entry:
         info = self.info
         earlier = [self.describe(row.index) for row in rows if row.index <= ending.after]
         replaced = [found[0] for found in earlier if found]
@@ -348,7 +346,7 @@ class Segment:
             to_erase=(*info.to_erase, *((at.start, at.length) for at in replaced)),
         )
         dropped = [*self._dropped, *(at.row for at in replaced)]
-        return _Entry(ending.start, info, dropped, columns, sums)
+        return _Entry(ending.start, info, dropped, columns, ending.tally)
 
     def _apply(self, entry: _Entry, size: int) -> None:
         assert self.memory is not None
@@ -382,9 +380,8 @@ class Segment:
             rows = [text.decode_row(frame.payload) for frame in batch.rows]
             columns: list[Any] = []
             for row, (start, end, _, encoded) in zip(rows, batch.rows, strict=True):
-                columns += index.describe(row, start, end - start, encoded, int(Loss.UNCOUNTED))
-            sums = tally.tally_of(aggregate(rows))
-            self._apply(self._entry(rows, batch.ending, batch.end, columns, sums), 0)
+                columns += index.describe(row, start, end - start, encoded, batch.ending.loss)
+            self._apply(self._entry(rows, batch.ending, batch.end, columns), 0)
         return True
 
 

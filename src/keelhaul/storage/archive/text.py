@@ -43,6 +43,10 @@ class Ending(NamedTuple):
     after: int
     through: int
     term: int
+    # Reports go on counting a job that is erased.
+    tally: bytes
+    # That of its lost rows, if it has any.
+    loss: int
 
 
 class Batch(NamedTuple):
