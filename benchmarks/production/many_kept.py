@@ -53,7 +53,7 @@ def fill(folder, jobs):
             )
             counts[facts.workflow] += 1
             tagged += [rows[-1].job_id] * (TAG in tags)
-        disk.archive.store([RowRange(0, rows, rows[-1].index)])
+        disk.archive.store_at_length(RowRange(0, rows, rows[-1].index))
     ageing.skip_to(disk, [rows[-1].index], [Entry(log.last.term, rows[-1].ended_s)])
     (folder / "expected.json").write_text(json.dumps([counts, tagged[::-1][:1000]]))
 

@@ -24,22 +24,16 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.config.schema import Cluster
-from keelhaul.jobs import history
+from keelhaul.jobs import history, packing
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import Ledger
-from keelhaul.jobs.records import Accepted, Entry, StepDone
+from keelhaul.jobs.records import Accepted, StepDone
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.sim.load.run import run_load
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.stage import staged
-from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
-
-if IS_FORMAT_1 := files.FORMAT_VERSION == 1:
-    packing = history
-else:
-    from keelhaul.jobs import packing
-    from keelhaul.jobs.coverage import RowRange
 
 Jobs = list[tuple[JobRequest, list[StepResult]]]
 CPU_S = Counter()
@@ -80,10 +74,10 @@ def timed(name):
 def records_of(request, results):
     key_hash, nonce = os.urandom(16), os.urandom(4).hex()
     job_id, body = f"job_{key_hash.hex()}{nonce}", packing.pack_request(request)
-    limits = () if IS_FORMAT_1 else (900.0, request.deadline_s or 60.0)
+    limits = (900.0, request.deadline_s or 60.0)
     yield Accepted(key_hash, job_id, request.tenant, time.time(), body, *limits)
     for step, result in enumerate(results):
-        names = () if IS_FORMAT_1 else (nonce, random.getrandbits(48))
+        names = (nonce, random.getrandbits(48))
         yield StepDone(
             key_hash, step, step + 1 == len(results), packing.pack_result(result), *names
         )
@@ -97,7 +91,7 @@ def measure(path, answers=None):
     leader, replica, entries = Ledger(), Ledger(), []
     with timed("leader"):
         for index, record in enumerate(records, 1):
-            new_entry = Entry if IS_FORMAT_1 else leader.new_entry
+            new_entry = leader.new_entry
             entries.append(new_entry(13, 86_400 + time.monotonic(), record))
             leader.apply(index, entries[-1])
     with timed("each replica"):
@@ -108,8 +102,9 @@ def measure(path, answers=None):
         with timed("each replica"):
             for start in range(0, len(rows), 1000):
                 run = (0, batch := rows[start : start + 1000], batch[-1].index)
-                archive.store([run if IS_FORMAT_1 else RowRange(*run)])
-        paths = [*Path(folder).glob("rows/*"), Path(folder, "catalog.sqlite")]
+                archive.store([RowRange(*run)])
+        archive.seal()
+        paths = Path(folder).glob("*/*")
         disk_bytes = sum(path.stat().st_size for path in paths)
     with timed("a read"):
         states = [history.JobState.from_history(history.history_of(row)) for row in rows]

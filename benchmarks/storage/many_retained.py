@@ -19,9 +19,6 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
-import apsw
-from keelhaul.storage.archive.database import connect
-
 from keelhaul.config.schema import Cluster
 from keelhaul.gateway.naming import key_hash_of_id
 from keelhaul.jobs.history import history_of
@@ -151,27 +148,15 @@ def shrink(folder):
             lists.append((fetch(url, timeout_s=15)[0], time.perf_counter() - sent))
             time.sleep(0.1)
         print(f"{held / 1e9:.2f} GB of rows freed within {time.perf_counter() - started:.0f} s")
-        while count_rows(node):
-            time.sleep(0.5)
-        print(f"the catalog was empty after {time.perf_counter() - started:.0f} s")
         refused = sum(status != 200 for status, _ in lists)
         print(f"{len(lists)} lists, {refused} refused; slowest {max(s for _, s in lists):.2f} s")
 
 
 def row_bytes(node):
     total = 0
-    for path in node.glob("*/archive/rows/*"):
+    for path in node.glob("*/archive/segments/*"):
         with suppress(FileNotFoundError):
             total += path.stat().st_size
-    return total
-
-
-def count_rows(node):
-    """Up to one for each worker."""
-    total = 0
-    for path in node.glob("*/archive/catalog.sqlite"):
-        with closing(connect(path, apsw.SQLITE_OPEN_READONLY)) as catalog:
-            total += catalog.execute("SELECT EXISTS (SELECT id FROM rows)").get
     return total
 
 

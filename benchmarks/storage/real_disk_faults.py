@@ -21,13 +21,13 @@ from pathlib import Path
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
-from keelhaul.storage.archive import Archive, writer
+from keelhaul.storage.archive import Archive, segment
 from keelhaul.storage.errors import Damaged
 from keelhaul.storage.log import WriteAheadLog
 
 SHUTDOWN_WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 ROWS_A_STEP, KEPT_ROWS = 20, 400
-writer.FILE_BYTES = 200_000
+segment.TEXT_BYTES = 200_000
 
 
 def record(step):
@@ -68,6 +68,7 @@ class Node:
         self.archive.store([RowRange(0, rows, rows[-1].index)])
         self.archived += ROWS_A_STEP
         self.archive.expire(0, self.archived - KEPT_ROWS)
+        self.archive.tidy()
 
     def step_until_refused(self):
         # SQLite reports a read that the disk refuses as corruption.

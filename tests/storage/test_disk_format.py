@@ -71,7 +71,9 @@ def test_an_upgrade_that_is_cut_short_again_and_again_ends_the_same(tmp_path, mo
 
     def counted(folder):
         with closing(open_archive(folder)) as archive:
-            sums = [archive.sums(shard, 0, "workflow", None) for shard in archive.archived()]
+            sums = [
+                archive.sums(shard, 0, "workflow", None) for shard in sorted(archive.archived())
+            ]
             sums = [
                 {name: report_row(name, own) for name, own in each.by_name.items()} for each in sums
             ]

@@ -56,7 +56,8 @@ def add_ended_jobs(nodes: Sequence[Path], job: Sequence[JobRecord], count: int) 
                 shard = shard_of(key_hash, len(logs))
                 indexes[shard] += 1
                 rows[shard].append(_copy(job, key_hash, indexes[shard], logs[shard].last))
-            first.archive.store(list(map(RowRange, range(len(logs)), rows, indexes)))
+            for run in map(RowRange, range(len(logs)), rows, indexes):
+                first.archive.store_at_length(run)
             ids.append(rows[shard][0].job_id)
         for disk in disks:
             skip_to(disk, indexes, [log.last for log in logs])
