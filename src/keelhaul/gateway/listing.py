@@ -28,8 +28,7 @@ _LIVE_A_TURN = 2000
 _UNFINISHED = ("accepted", "in_progress", "unfinished")
 _CROWD = "This node has too many lists to make."
 _SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
-_MANY_EXPIRED = "Too many expired jobs are still to be removed for this page to be found in time."
-_RARE_WORKFLOW = "Too many jobs of other workflows were in the way. Narrow the list by time."
+_MANY_OTHERS = "Too many other jobs were in the way. Narrow the list by time."
 _order: Callable[[JobSummary], tuple[float, str]] = attrgetter("created_at", "id")
 
 
@@ -101,7 +100,7 @@ class _Search:
         known = {job.id for job in self.found}
         self._add([job for job in stored if _matches(job, query) and job.id not in known])
         if len(listed.jobs) < self._page.limit:
-            self.obstacle = _RARE_WORKFLOW if query.workflow else _MANY_EXPIRED
+            self.obstacle = _MANY_OTHERS
         self._page = replace(self._page, before=listed.before, limit=_PAGE)
         return (
             listed.before is None

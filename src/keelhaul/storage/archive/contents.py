@@ -7,7 +7,7 @@ import fcntl
 import logging
 import os
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -119,6 +119,9 @@ class Contents:
             self._saved = content
 
     def _read_manifest(self) -> bytes | None:
+        # A read error may pass.
+        with suppress(OSError, Damaged):
+            return files.read_checked(self._path)
         try:
             return files.read_checked(self._path)
         except (OSError, Damaged) as error:

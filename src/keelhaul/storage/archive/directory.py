@@ -98,8 +98,10 @@ def write_run(folder: Path, number: int, terms: np.ndarray, give_way: Callable[[
     return run
 
 
-def due_to_merge(runs: tuple[Run, ...]) -> tuple[Run, ...]:
-    """The newest runs, if they have grown large enough beside the one before them."""
+def due_to_merge(runs: tuple[Run, ...], needed_bytes: int) -> tuple[Run, ...]:
+    """All, if they are mostly of expired segments. Else the newest, once they have grown."""
+    if sum(run.file.size for run in runs) > 2 * needed_bytes + 4096:
+        return runs
     count = size = 0
     for run in reversed(runs):
         if count and run.file.size > _RATIO * size:

@@ -24,6 +24,8 @@ _preadv2 = ctypes.PyDLL(None).preadv2
 _preadv2.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_int, ctypes.c_int64, ctypes.c_int
 _preadv2.restype = ctypes.c_ssize_t
 _IOVEC = struct.Struct("PN")
+# A Python that was built for an older C library lacks this constant.
+_RWF_NOWAIT = 8
 
 
 class Draft:
@@ -92,7 +94,7 @@ class SealedFile:
         """Never waits for the disk. If it would have to, the kernel begins to read the block."""
         buffer = bytearray(size := end - start)
         vector = _IOVEC.pack(ctypes.addressof(ctypes.c_char.from_buffer(buffer)), size)
-        if _preadv2(self._descriptor, vector, 1, start, os.RWF_NOWAIT) != size:
+        if _preadv2(self._descriptor, vector, 1, start, _RWF_NOWAIT) != size:
             return None
         return self._checked(start, memoryview(buffer))
 

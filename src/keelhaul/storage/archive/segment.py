@@ -58,13 +58,14 @@ class Info(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Whether it may hold jobs of disk format 1.
     is_early: bool = False
     # Rows that were erased, but that its sealed index still lists.
-    erased: frozenset[int] = frozenset()
+    erased: tuple[int, ...] = ()
     # Text that is no longer in the index, but may still be in the file.
     to_erase: tuple[Extent, ...] = ()
     index_mark: int = 0
     index_bytes: int = 0
     # Whether the directory leads to all of it.
     is_listed: bool = False
+    directory_bytes: int = 0
 
     @property
     def name(self) -> str:
@@ -258,7 +259,7 @@ class Segment:
         """Takes rows out of every read. `erase` then takes their text."""
         info, extents = self.info, {at.row: (at.start, at.length) for at in addresses}
         if self.memory is None:
-            info = replace(info, erased=info.erased.union(extents))
+            info = replace(info, erased=(*info.erased, *extents))
         else:
             self.memory.drop(extents)
             self._dropped += extents
@@ -287,7 +288,7 @@ class Segment:
             memory.drop(self.info.erased)
             self._create("journal")
             self.memory, self._dropped, self._has_dropped = memory, list(self.info.erased), True
-            self.info = replace(self.info, erased=frozenset())
+            self.info = replace(self.info, erased=())
 
     def write_index(self) -> None:
         """Save the manifest next, and then call `remove_journal`."""
@@ -313,10 +314,13 @@ class Segment:
             raise Damaged(f"{self.path('rows')} is damaged, and so is its index")
         ((found,),) = fresh.query(index.ROWS_AFTER, 0, info.through, -1)
         addresses, due = msgspec.json.decode(found, type=list[Address]), set(info.to_erase)
-        fresh.hide(at for at in addresses if at.row in info.erased or (at.start, at.length) in due)
+        erased = set(info.erased)
+        fresh.hide(at for at in addresses if at.row in erased or (at.start, at.length) in due)
         self._create("journal")
         self.memory, self._has_dropped = fresh.memory, True
-        self.info = replace(fresh.info, is_early=info.is_early, is_listed=info.is_listed)
+        self.info = replace(
+            info, end=fresh.info.end, rows=fresh.info.rows, erased=(), to_erase=fresh.info.to_erase
+        )
         self.finish()
 
     def _create(self, *kinds: str) -> None:

@@ -18,7 +18,9 @@ _log = logging.getLogger(__name__)
 # All of this can wait, so it leaves a nearly full disk to the writes that cannot.
 _SPARE_BYTES = 1 << 20
 # A sealed index is written again once this many of its rows are erased, and this share of the rest.
-_MOST_ERASED, _ERASED_SHARE = 256, 1 / 64
+_MOST_ERASED, _ERASED_SHARE = 256, 1 / 16
+# The manifest names those rows until then, and a start reads it.
+_MOST_ERASED_IN_ALL = 500_000
 
 
 class Upkeep:
@@ -33,8 +35,11 @@ class Upkeep:
     def step(self) -> bool:
         """Does a bounded part of what is due. False if nothing was."""
         contents = self._contents
-        for segment in contents.view.segments:
-            if segment not in contents.folder.suspects and self._tend(segment):
+        counts = [len(segment.info.erased) for segment in contents.view.segments]
+        worst = max(counts) if sum(counts) > _MOST_ERASED_IN_ALL else -1
+        for segment, erased in zip(contents.view.segments, counts, strict=True):
+            is_stale = erased == worst or erased > _MOST_ERASED + _ERASED_SHARE * segment.info.rows
+            if segment not in contents.folder.suspects and self._tend(segment, is_stale=is_stale):
                 return True
         if self._deriving is None and self._derived is not contents.view:
             self._deriving = self._derive()
@@ -94,9 +99,8 @@ class Upkeep:
         if self._deriving is not None:
             self._deriving.close()
 
-    def _tend(self, segment: Segment) -> bool:
+    def _tend(self, segment: Segment, *, is_stale: bool) -> bool:
         contents, info = self._contents, segment.info
-        is_stale = len(info.erased) > _MOST_ERASED + _ERASED_SHARE * info.rows
         is_due = segment.is_finished if segment.memory else is_stale or not info.is_listed
         if not is_due or not self.has_room(segment.room_to_seal):
             return False
@@ -119,7 +123,7 @@ class Upkeep:
         with segment.index() as opened:
             terms = opened.terms()
         run = directory.write_run(contents.derived, number, terms, contents.folder.give_way)
-        segment.info = replace(segment.info, is_listed=True)
+        segment.info = replace(segment.info, is_listed=True, directory_bytes=run.file.size)
         contents.publish(runs=(*contents.view.runs, run))
         segment.keys = None
 
@@ -145,17 +149,18 @@ class Upkeep:
 
     def _merge(self) -> Iterator[bool]:
         contents = self._contents
-        while (due := directory.due_to_merge(contents.view.runs)) and self.has_room(
-            2 * sum(run.file.size for run in due)
-        ):
-            kept, give_way = contents.view.by_number, contents.folder.give_way
-            try:
-                with closing(directory.merge(contents.derived, due, kept, give_way)) as steps:
-                    while (merged := next(steps)) is None:
-                        yield True
-            except Damaged:
-                contents.view.is_suspect |= due[0] in contents.view.runs
-                return
-            if due[0] in (runs := contents.view.runs):
-                first = runs.index(due[0])
-                contents.publish(runs=(*runs[:first], merged, *runs[first + len(due) :]))
+        needed = sum([segment.info.directory_bytes for segment in contents.view.segments])
+        due = directory.due_to_merge(contents.view.runs, needed)
+        if not due or not self.has_room(2 * min(needed, sum(run.file.size for run in due))):
+            return
+        kept, give_way = contents.view.by_number, contents.folder.give_way
+        try:
+            with closing(directory.merge(contents.derived, due, kept, give_way)) as steps:
+                while (merged := next(steps)) is None:
+                    yield True
+        except Damaged:
+            contents.view.is_suspect |= due[0] in contents.view.runs
+            return
+        if due[0] in (runs := contents.view.runs):
+            first = runs.index(due[0])
+            contents.publish(runs=(*runs[:first], merged, *runs[first + len(due) :]))

@@ -25,12 +25,14 @@ from keelhaul.storage.old_formats.catalog import (
     is_past,
     unconverted,
 )
-from keelhaul.storage.old_formats.conversion import PAGE_BYTES, Conversion
+from keelhaul.storage.old_formats.conversion import Conversion
 from keelhaul.storage.old_formats.row_files import INDEX_BITS, LAST_INDEX, row_id
 
 _log = logging.getLogger(__name__)
 # A start converts for this long, which is all that a small archive takes.
 START_S = 1.0
+# The catalog goes last, so the conversion takes room. It leaves this much to the jobs that run.
+_SPARE_BYTES = 256 << 20
 
 
 def open_archive(folder: Path) -> Archive:
@@ -276,7 +278,7 @@ class Converting(Archive):
         """Whether it made progress. Unless it `must`, it waits for room and for read errors."""
         if (conversion := self._conversion) is None:
             return False
-        needed = 2 * min(PAGE_BYTES, sum(conversion.file_sizes.values()))
+        needed = min(_SPARE_BYTES, 2 * sum(conversion.file_sizes.values()))
         if (must or self._upkeep.has_room(needed)) and conversion.step(is_patient=not must):
             return True
         conversion.free_files()
