@@ -230,7 +230,8 @@ def test_commits_that_fail_again_and_again_take_no_more_room(tmp_path):
         assert not within(8, lambda: rows["n3"].stat().st_size > 2 * rows["n1"].stat().st_size)
         disk.recover()
         last = machines.completed("n1", 1, "last")["last-0"]
-        assert len({place_of(machines, node, last["id"])[1] for node in THREE}) == 1
+        places = [place_of(machines, node, last["id"]) for node in THREE]
+        assert len({path.read_bytes()[:at].count(b"job_") for path, at in places}) == 1
 
 
 def test_a_node_whose_disk_hangs_is_named(tmp_path):

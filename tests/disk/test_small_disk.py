@@ -215,7 +215,9 @@ def test_erasing_jobs_takes_their_text_from_a_full_follower(tmp_path):
                 yield job_id
 
         erased = [first, *submit(50, "bulk")]
-        assert within(30, lambda: sum(f.stat().st_size for f in archive.glob("rows/*")) > 10**7)
+        assert within(
+            30, lambda: sum(f.stat().st_size for f in archive.glob("segments/*.rows")) > 10**7
+        )
         (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - (2 << 20)))
         assert within(30, lambda: machines.leader("n2") != "n1")
         kept += submit(120, "kept")

@@ -63,8 +63,8 @@ def scan(path: Path, mark: int, start: int = 0) -> Iterator[Frame]:
     if not path.exists():
         return
     with files.opened(path, os.O_RDONLY) as descriptor:
-        size, window = os.fstat(descriptor).st_size, _Window(descriptor)
-        while start < size:
+        window = _Window(descriptor)
+        while start < (size := window.size):
             header = window.read(start, HEADER.size).ljust(HEADER.size)
             found, _, length, _ = HEADER.unpack(header)
             end, kind = start + HEADER.size + length, None
@@ -86,12 +86,14 @@ class _Window:
     """Reads ahead, and gives zeros for a sector that cannot be read."""
 
     def __init__(self, descriptor: int) -> None:
+        self.size = os.fstat(descriptor).st_size
         self._descriptor = descriptor
         self._start, self._content = 0, b""
 
     def read(self, offset: int, size: int) -> bytes:
         if not self._start <= offset <= self._start + len(self._content) - size:
-            self._start, self._content = offset, self._read(offset, max(size, _WINDOW_BYTES))
+            ahead = min(_WINDOW_BYTES, self.size - offset)
+            self._start, self._content = offset, self._read(offset, max(size, ahead))
         return self._content[offset - self._start : offset - self._start + size]
 
     def find(self, text: bytes, start: int, end: int) -> int:
