@@ -33,7 +33,7 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(directory, "_HELD_BYTES", 2000)
 
 
-@pytest.mark.parametrize("seed", range(int(__import__("os").environ.get("SEEDS", 6))))
+@pytest.mark.parametrize("seed", range(6))
 def test_it_behaves_like_a_list_of_rows(tmp_path, small_limits, seed):
     rng, model, archive = random.Random(seed), ArchiveModel(), Archive(tmp_path)
     for _ in range(50):

@@ -47,7 +47,7 @@ def answers(archive):
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("seed", range(int(__import__("os").environ.get("SEEDS", 3))))
+@pytest.mark.parametrize("seed", range(3))
 def test_it_behaves_like_a_list_of_rows_meanwhile(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(conversion, "PAGE_ROWS", 20)
     rng, model, folder = random.Random(seed), ArchiveModel(), tmp_path / "archive"
