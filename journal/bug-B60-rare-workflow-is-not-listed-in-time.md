@@ -1,4 +1,4 @@
-# B60: a list by a rare workflow passes over every kept job (open)
+# B60: a list by a rare workflow passes over every kept job
 
 **Found by** an independent tester of stored state (a model), by reading.
 
@@ -9,12 +9,12 @@ to narrow the list by time.
 **Cause.** Workflows have no index. Since L14 each page that is read also takes the GIL, which makes a busy worker's scan about ten
 times slower.
 
-**Fix.** None.
+**Fix.** Each [segment](segments.md) indexes workflows, and the directory leads only to the segments that have the workflow.
 
 **What failed.** Without the checksum, and with the GIL kept for the read, the scan beside the loop still took 0.2 to 0.3 s. The call
 from SQLite into Python is what waits.
 
-**Options.** These were only reasoned. Each is a new mechanism whose mistakes would leave jobs out of a list without a sign, where
+**Options before segments.** These were only reasoned. Each is a new mechanism whose mistakes would leave jobs out of a list without a sign, where
 today the caller gets a 503 that says what to do.
 
 - An index on the workflow would remove the scan. It changes the disk format, and to build it a start must sort every
@@ -25,7 +25,6 @@ today the caller gets a 503 that says what to do.
 - A set in memory of the 8 s periods that hold each workflow needs a scan of the catalog at each start. At 5,000 jobs a second,
   100 matches in different periods would still pass over 4 million jobs.
 
-**Test.** `test_a_list_by_workflow_does_not_pass_over_every_other_job` in `tests/storage/test_sums_and_tags.py`, which is
-expected to fail.
+**Test.** `test_a_list_of_rare_jobs_reads_only_the_segments_that_have_them` in `tests/storage/test_sums_and_tags.py`.
 
-**Cost.** None.
+**Cost.** One more index entry for a job that has a workflow.

@@ -75,7 +75,7 @@ async def test_jobs_in_both_memory_and_the_archive_hide_none_of_the_archived(lim
     assert await list_jobs(query, replica, archive, barrier, room_for_lists()) == expected[:limit]
 
 
-@pytest.mark.parametrize(("call_s", "cause"), [(0, "expired jobs"), (9, "disk is slow")])
+@pytest.mark.parametrize(("call_s", "cause"), [(0, "other jobs"), (9, "disk is slow")])
 async def test_a_list_that_runs_out_of_time_says_why(monkeypatch, call_s, cause):
     async def summaries(_):
         await asyncio.sleep(call_s)
