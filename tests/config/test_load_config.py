@@ -124,6 +124,8 @@ def test_accepted_addresses(load, content):
         (MINIMAL.replace("http://", ""), "must be an http:// or https:// URL"),
         (MINIMAL.replace("v1/", "v1/chat/completions"), 'must stop before "/chat/completions"'),
         (MINIMAL + 'draining = ["http://127.0.0.1:1"]', "models[0].draining[0]"),
+        (MINIMAL + 'quality_model = "m"', 'models[0].quality_model: needs quality = "judge"'),
+        (MINIMAL + 'quality = "judge"\nquality_model = "x"', "models[0].quality_model: must name"),
         (MINIMAL + 'quality = "url"', "models[0].quality_url: is required"),
         (MINIMAL + WORKFLOW + "sampling = { lora = 1 }", "steps[0].sampling.lora: is not a"),
         (MINIMAL + 'extra_sampling = ["model"]', "is set by keelhaul itself"),

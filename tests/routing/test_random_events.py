@@ -40,10 +40,12 @@ class TrackedTask(Task):
 
 
 class Storm:
-    def __init__(self, seed, *, is_mixed=False):
+    def __init__(self, seed, *, is_mixed=False, is_judged=False):
         self.is_mixed = is_mixed
         self.rng, self.router, self.now = random.Random(seed), create_router(seed), 0.0
         self.all_models = models(2, 3, ("a", "b", "c"), contexts=(600, 100_000, 20_000))
+        if is_judged:
+            self.all_models = [replace(model, quality="judge") for model in self.all_models]
         self.tasks, self.open, self.committing, self.probes = {}, {}, [], []
         self.ever, self.off_slot = weakref.WeakSet(), set()
         self.hold(self.all_models)
@@ -104,6 +106,7 @@ class Storm:
         timed = {t.step for *_, t in router._dispatcher._postponed}
         waiting = [step for model in state.models for step in model.waiting]
         queued = {*waiting, *state.shared_queue.places, *state.stranded, *timed}
+        queued.update(router._dispatcher.grading.held)
         queued.update(state.background_steps.steps, *state.slow_checks.waiting.values())
         watched = {run for group in router._watch._groups for s in group for run in s.runs}
         for task, job in (state.backlog.jobs | state.background.jobs).items():
@@ -169,6 +172,8 @@ class Storm:
         text = pick(["", "text", answer + pick("12"), *[answer] * 12])
         if attempt.task.streaming is attempt:
             text = self.streamed = "streamed"
+        if attempt.graded is not None:
+            text = pick(["Yes", "Yes", "no", ""])
         reason = pick([reason, "stop", "stop"])
         model_id = None if calm else pick([None, *["same"] * 20, "other", "a"])
         completion = Completion(text, reason, tokens, pick([None, 0, 10**6]), score, None, model_id)
@@ -285,11 +290,12 @@ def no_collector():
 
 
 @pytest.mark.parametrize(
-    ("seed", "is_mixed"), [*product(range(SEEDS), [False, True]), (108, False), (195, False)]
+    ("seed", "sort"),
+    [*product(range(SEEDS), ["plain", "mixed", "judged"]), (108, "plain"), (195, "plain")],
 )
-def test_every_job_ends_and_nothing_is_left(seed, is_mixed, no_collector, monkeypatch):
+def test_every_job_ends_and_nothing_is_left(seed, sort, no_collector, monkeypatch):
     monkeypatch.setattr(slow_checks.SlowChecks, "_limit", 1)
-    storm = Storm(seed, is_mixed=is_mixed)
+    storm = Storm(seed, is_mixed=sort == "mixed", is_judged=sort == "judged")
     for number in range(3000):
         storm.event()
         if number % 5 == 0:

@@ -39,6 +39,7 @@ _LABELLED_COUNTERS = {
     "requests_refused": ("code", "Error replies of the API."),
     "steps_committed": ("model", "Steps whose output was committed."),
     "output_tokens": ("model", "Tokens in committed outputs."),
+    "judge_requests": ("model", "Requests that asked this model to grade an output."),
     "attempts_failed": ("fault", "Requests to model servers that failed."),
 }
 _USAGE_COUNTERS = {

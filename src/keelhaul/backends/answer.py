@@ -335,11 +335,9 @@ class Answer:
         )
 
     def _quality(self) -> float | None:
-        if self._model.quality == "field":
-            return valid_score(self._score)
-        if self._model.quality == "logprobs" and self._chance_count:
-            return self._chance_sum / self._chance_count
-        return None
+        if self._model.quality == "logprobs" or self._prompt.is_for_judge:
+            return self._chance_sum / self._chance_count if self._chance_count else None
+        return valid_score(self._score) if self._model.quality == "field" else None
 
 
 def valid_score(value: object) -> float | None:

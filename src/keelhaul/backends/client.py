@@ -16,6 +16,7 @@ from keelhaul.backends.echoes import before_echo
 from keelhaul.backends.exchange import FetchError
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.formats import FormatChecker
+from keelhaul.backends.grading import grading_prompt
 from keelhaul.backends.listings import Listings
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool
 from keelhaul.backends.prompt import Prompt, chat_body, has_usual_system, step_messages
@@ -71,7 +72,10 @@ class ModelClient:
 
     def send(self, attempt: Attempt, model: Model) -> None:
         self._unsent[attempt] = None
-        begin = functools.partial(self._begin, attempt, Prompt.of(attempt), model)
+        prompt = Prompt.of(attempt)
+        if attempt.graded is not None:
+            prompt = grading_prompt(prompt, attempt.graded)
+        begin = functools.partial(self._begin, attempt, prompt, model)
         if self._configured is not None:
             self._listings.when_known(attempt.server, model, begin)
         else:
@@ -145,7 +149,7 @@ class ModelClient:
         has_format |= bool(outcome.tool_calls and strict_schemas(step.tools or ()))
         is_ollama = stream.fingerprint == OLLAMA_FINGERPRINT
         may_be_cut = is_ollama or llama_cpp.may_be_cut(stream, outcome)
-        if has_format or may_be_cut or model.quality == "url":
+        if has_format or may_be_cut or (model.quality == "url" and attempt.graded is None):
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
             self._report(stream, outcome)
@@ -214,7 +218,7 @@ class ModelClient:
 
     async def _scored(self, prompt: Prompt, model: Model, completion: Completion) -> Completion:
         """A scorer that fails costs the score, never the answer."""
-        if model.quality != "url" or model.quality_url is None:
+        if model.quality != "url" or model.quality_url is None or prompt.is_for_judge:
             return completion
         try:
             body = scoring_body(prompt, model.name, completion)

@@ -33,8 +33,8 @@ BUSY_PAUSES_S = (0.5, 1.0, 2.0)
 _SAMPLE = Task("job_check", JobRequest("Hello.", (StepRequest("Reply with one word."),)), 0.0)
 _OPENING_TAG = re.compile(r"\s*<(think|thinking|reasoning)>")
 _NO_SIGNAL = {
-    "field": 'sends no quality_score; set quality to "logprobs", "url" or "none"',
-    "logprobs": 'sends no logprobs; set quality to "url" or "none"',
+    "field": 'sends no quality_score; set quality to "judge", "logprobs", "url" or "none"',
+    "logprobs": 'sends no logprobs; set quality to "judge", "url" or "none"',
 }
 
 Card = dict[str, Any]

@@ -42,6 +42,7 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
     job_id: str
     inputs: Inputs
     max_tokens: int
+    is_for_judge: bool = False
 
     @classmethod
     def of(cls, attempt: Attempt) -> "Prompt":
@@ -70,7 +71,7 @@ def chat_body(prompt: Prompt, model: Model, dialect: Dialect) -> bytes:
     body[dialect.limit_name], body["stream"] = prompt.max_tokens, True
     if dialect.takes_stream_options:
         body["stream_options"] = _USAGE
-    if model.quality == "logprobs" and dialect.takes_logprobs:
+    if (model.quality == "logprobs" or prompt.is_for_judge) and dialect.takes_logprobs:
         # llama.cpp sends 20 alternatives a token if this is left out, and no logprobs if it is 0.
         body.update(logprobs=True, top_logprobs=1)
     return _encode(body)

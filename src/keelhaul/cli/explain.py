@@ -89,6 +89,9 @@ def _print_decision(decision: Decision) -> None:
         f"{decision.started_s:.2f} to {decision.ended_s:.2f} s on {decision.model} at "
         f"{decision.server} ({decision.reason}): {decision.outcome}{score}"
     )
+    if decision.judge:
+        verdict = "gave no usable grade" if decision.quality_score is None else "graded it"
+        click.echo(f"The judge, {decision.judge}, {verdict} in {decision.judged_s:.2f} s.")
     if decision.options:
         click.echo(f"The job was expected to write {decision.job_remaining_tokens} more tokens.")
         print_table(

@@ -45,6 +45,7 @@ def check_rules(config: Config) -> None:
         _require(model.model != "", f"{key}.model", "must not be empty")
         if model.base is None:
             _check_model(model, key)
+            _check_judge(model, key, config.base_models)
         else:
             _check_adapter(model, key, config.base_models)
     _require_distinct((f"models[{i}].name", m.name) for i, m in enumerate(config.models))
@@ -232,6 +233,14 @@ def _check_model(model: Model, key: str) -> None:
     else:
         _require(model.quality == "url", f"{key}.quality_url", 'needs quality = "url"')
         _check_url(model.quality_url, f"{key}.quality_url")
+
+
+def _check_judge(model: Model, key: str, bases: list[Model]) -> None:
+    if model.quality_model is not None:
+        _require(model.quality == "judge", f"{key}.quality_model", 'needs quality = "judge"')
+        names = [base.name for base in bases]
+        cause = f"must name a model with servers of its own; those are {', '.join(names)}"
+        _require(model.quality_model in names, f"{key}.quality_model", cause)
 
 
 def _check_tenants(config: Config) -> None:

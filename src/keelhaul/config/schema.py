@@ -64,7 +64,10 @@ class Model(Section, frozen=True):
     # models was not measured; simulated scores are in journal/labels-and-weak-scores.md. They are
     # off because not every server gives logprobs and "url" needs a service. Turn one on if steps
     # have no final answers to compare, and jobs get no feedback.
-    quality: Literal["field", "logprobs", "url", "none"] = "field"
+    # "judge" needs neither, but spends the slots of `quality_model`, by default the strongest.
+    # Turn it on if that model can check the others' work. Its gain is in journal/judge.md.
+    quality: Literal["field", "logprobs", "url", "judge", "none"] = "field"
+    quality_model: str | None = None
     quality_url: str | None = None
     quality_timeout_s: float = 2.0
     # Whether its spare slots may run audits, exploration and agreement drafts.

@@ -14,6 +14,8 @@ _OTHER_TENANTS = "(others)"
 
 def count_usage(counters: Counters, attempt: Attempt, completion: Completion | None = None) -> None:
     """What the server did not count is estimated. A request with no token counts for nothing."""
+    if attempt.graded is not None:
+        add(counters.judge_requests, attempt.model)
     if completion is None and not attempt.streamed_chars:
         return
     run = cast(Branch, attempt.task).run

@@ -39,6 +39,9 @@ class Decision(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     held_s: float = 0.0
     # If final answers were compared: attempts that gave the same one have the same number, from 1.
     answer: int = 0
+    # The model that was asked for `quality_score`, and how long the step waited for that.
+    judge: str = ""
+    judged_s: float = 0.0
 
 
 class StepResult(msgspec.Struct, frozen=True, gc=False):

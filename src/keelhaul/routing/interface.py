@@ -130,6 +130,8 @@ class Attempt:
     # has been silent for so long that another is wanted.
     is_side: bool = field(default=False, kw_only=True)
     stalled: bool = field(default=False, kw_only=True)
+    # For a judge's request: the output of that step which it is asked about.
+    graded: "Completion | None" = field(default=None, kw_only=True, repr=False)
     # Set by the driver if the attempt has a span of its own.
     traceparent: str | None = field(default=None, kw_only=True)
 

@@ -128,6 +128,8 @@ class Predictor:
             self.judge.weigh_only(draft, overrun)
             return draft
         model.scored = completion.quality_score is not None
+        if model.judge is not None:
+            model.scored = model.scale.is_telling and model.judge.reputation.is_trusted()
         self.judge.weigh(draft, overrun, weight)
         self.voting.read(draft, weight > 0)
         self._declines.note_output(draft)
@@ -147,7 +149,7 @@ class Predictor:
 
     def tick(self, now: float) -> None:
         self._ticks += 1
-        is_scored = any(model.scored or model.scale.total for model in self._models)
+        is_scored = any(m.scored or (m.scale.total and m.judge is None) for m in self._models)
         self._is_blind = not is_scored and any(model.speed.samples for model in self._models)
         self._table.make_room([model.position for model in self._models])
         for model in self._models:

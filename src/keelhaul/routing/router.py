@@ -65,7 +65,7 @@ class PolicyRouter:
     def __init__(self, seed: int, make_policy: Callable[[RouterState], Policy]) -> None:
         self.state = state = RouterState(seed)
         self.policy = make_policy(state)
-        self._dispatcher = Dispatcher(state, self.policy)
+        self._dispatcher = Dispatcher(state, self.policy, self._take)
         self._skips = Skips()
         self._outlook = Outlook()
         self._sessions = Sessions(state.predictor)
@@ -206,16 +206,27 @@ class PolicyRouter:
         if failure := vetting.check(attempt, completion, self.state):
             self.failed(now, attempt, failure)
             return
-        run, step, model = attempt, attempt.step, attempt.choice.model
-        room = self._dispatcher.room
-        room.time_tokens(now, run, completion)
+        run, model = attempt, attempt.choice.model
+        if run.graded is None:
+            self._dispatcher.room.time_tokens(now, run, completion)
         requests.release(self.state, now, run)
         blame.note_answer(self.state, now, run)
         self._watch.clock.tick(now)
+        for other in run.step.runs[:]:
+            requests.close(self.state, now, other)
+        may_be_graded = model.judge is not None and not run.is_side
+        if run.graded is not None:
+            self._dispatcher.grading.finished(now, run, completion)
+        elif not (may_be_graded and self._dispatcher.hold_for_judge(now, run, completion)):
+            self._take(now, run, completion, now)
+        self._dispatcher.refill(now, model)
+
+    def _take(self, now: float, run: Run, completion: Completion, ended_at: float) -> None:
+        step, model = run.step, run.choice.model
         # Background requests run on fuller servers than normal ones, and so more slowly.
-        is_usual = not run.task.is_background or room.is_idle(model)
+        is_usual = not run.task.is_background or self._dispatcher.room.is_idle(model)
         woke_at = self._watch.clock.woke_at
-        draft = self.state.predictor.read(now, run, completion, woke_at, is_timed=is_usual)
+        draft = self.state.predictor.read(ended_at, run, completion, woke_at, is_timed=is_usual)
         if is_usual:
             self.state.backlog.note_output(run)
         if step.original is not None:
@@ -224,10 +235,7 @@ class PolicyRouter:
         self._revise(step, model, completion.output_tokens)
         self.state.predictor.judge.keep(step, draft)
         self.state.predictor.voting.count(step)
-        for other in step.runs[:]:
-            requests.close(self.state, now, other)
         self._dispatcher.route(now, step)
-        self._dispatcher.refill(now, model)
 
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
         if isinstance(attempt, Run) and attempt.live:
@@ -236,14 +244,13 @@ class PolicyRouter:
                 self._dispatcher.room.clear(now, attempt.host)
             requests.release(self.state, now, attempt)
             if attempt.step.original is not None:
-                # A request that is refused for what it says counts, whatever it was sent for.
-                attempt.step.original.history.spent += failure.fault in (
-                    Fault.CONTEXT,
-                    Fault.REJECTED,
-                )
+                # A refusal of the step's own prompt counts, whatever that was sent for.
+                is_refused = failure.fault in (Fault.CONTEXT, Fault.REJECTED)
+                attempt.step.original.history.spent += is_refused and attempt.graded is None
                 if failure.fault is not Fault.CONTEXT:
                     blame.note_failure(self.state, now, attempt, failure)
                 self._dispatcher.end_side(now, attempt, None)
+                self._dispatcher.refill(now, attempt.choice.model)
                 return
             self._retries.failed(now, attempt, failure)
             self._dispatcher.fill(now, attempt.choice.model)

@@ -28,6 +28,7 @@ class RouterState:
         # Weakest first.
         self.models: list[ModelState] = []
         self.permits = Permits()
+        self.has_judges = False
         self.servers: dict[str, Server] = {}
         # Servers whose slots this router no longer holds, but that still run some of its requests.
         self.leaving: dict[str, Server] = {}
@@ -98,6 +99,11 @@ class RouterState:
                 self.servers[url] = server
                 model.servers.append(server)
                 model.recount(server)
+        by_name = {model.name: model for model in self.models}
+        for model in self.models:
+            judge = model.config.quality_model or (order[-1] if order else model.name)
+            model.judge = by_name.get(judge) if model.config.quality == "judge" else None
+        self.has_judges = any(model.judge for model in self.models)
         self.predictor.groups.regroup()
         self.rests.hear(now, rests.news(now, old_servers.values()))
         for server in old_servers.values():

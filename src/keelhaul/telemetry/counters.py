@@ -46,6 +46,7 @@ class Counters(msgspec.Struct):
     # By model.
     steps_committed: dict[str, int] = {}
     output_tokens: dict[str, int] = {}
+    judge_requests: dict[str, int] = {}
     # By `usage_key`, of every attempt.
     prompt_tokens_used: dict[str, int] = {}
     output_tokens_used: dict[str, int] = {}

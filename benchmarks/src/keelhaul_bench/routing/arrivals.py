@@ -39,6 +39,8 @@ class Arrival:
     open_steps: list[int] = field(default_factory=list)
     # What each output for the current step stands for.
     drafts: dict[str, Outcome] = field(default_factory=dict)
+    # The model that gave the latest of them.
+    author: int = 0
     fate: Fate | None = None
     took_s: float | None = None
 

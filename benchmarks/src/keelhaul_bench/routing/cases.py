@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 
 from keelhaul.jobs.request import Preference
+from keelhaul_bench.routing.judges import Judge
 
 BURSTING_TENANT = 1
 LABEL_DELAY_S = 30.0
@@ -42,6 +43,8 @@ class Case:
     large_servers_die: bool = False
 
     has_scores: bool = True
+    # With one, every model has `quality = "judge"`.
+    judge: Judge | None = None
     labelled_share: float = 0.0
     most_labels: float = math.inf
     prefer: Preference = "balanced"

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from itertools import count
 from typing import Any
 
+from keelhaul.backends.grading import QUESTION, RUBRIC
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import DEFAULT_TIMEOUT_S
 from keelhaul.jobs.result import SKIPPED
@@ -27,6 +28,7 @@ from keelhaul.sim.world import CHARS_PER_TOKEN, count_tokens
 from keelhaul.sim.world.prefill import block_keys
 from keelhaul.sim.world.skipping import verdict
 from keelhaul.sim.world.text import write_filler
+from keelhaul.sim.world.truth import Outcome
 from keelhaul_bench.routing import cases
 from keelhaul_bench.routing.arrivals import Arrival, Fate
 from keelhaul_bench.routing.cases import Case
@@ -79,6 +81,7 @@ class Engine:
                 servers=tuple(server.url for server in servers),
                 slots=servers[0].model.slots,
                 context_tokens=servers[0].model.context_tokens,
+                quality="judge" if self.case.judge else "field",
             )
             for servers in self.models
         ]
@@ -189,21 +192,27 @@ class Engine:
         # An attempt at a step that is already committed names that step.
         named: int | None = getattr(attempt, "step_index", None)
         step = current if named is None else named
-        outcome = self.ground.attempt(
-            arrival.job,
-            step,
-            model,
-            self.skill_drops[model] + server.skill_drop,
-            arrival.history[step],
-            arrival.tried.count((step, model)),
-            attempt.max_tokens,
-        )
-        arrival.tried.append((step, model))
+        prompt = arrival.prompt(step)
+        if (judge := self.case.judge) and (graded := attempt.graded):
+            prompt, author = f"{RUBRIC}{prompt}{graded.text}{QUESTION}", arrival.author
+            decoy = Outcome(graded.output_tokens, "stop", False, 0, None)
+            seed, output = arrival.job.truth.seed, arrival.drafts.get(graded.text, decoy)
+            outcome = judge.reply(seed, step, author, output, is_own=author == model)
+        else:
+            outcome = self.ground.attempt(
+                arrival.job,
+                step,
+                model,
+                self.skill_drops[model] + server.skill_drop,
+                arrival.history[step],
+                arrival.tried.count((step, model)),
+                attempt.max_tokens,
+            )
+            arrival.tried.append((step, model))
         self.attempts += 1
         server.requests += 1
         self.side_requests += step < current or step in arrival.open_steps
         arrival.open_steps.append(step)
-        prompt = arrival.prompt(step)
         keys = block_keys(prompt) if server.model.cache_tokens else ()
         request = Request(arrival, attempt, step, outcome, count_tokens(prompt), keys)
         self._open[attempt] = request
@@ -243,8 +252,9 @@ class Engine:
             text = (
                 verdict(instruction, arrival.job.truth.seed, request.step, is_sound=is_sound) + text
             )
-        if request.step == len(arrival.task.results):
-            arrival.drafts[text] = outcome
+        is_grade = bool(self.case.judge and attempt.graded)
+        if request.step == len(arrival.task.results) and not is_grade:
+            arrival.drafts[text], arrival.author = outcome, server.model_index
         self.prompt_tokens += request.prompt_tokens
         self.cached_tokens += request.cached_tokens
         attempt.streamed_chars, attempt.last_heard_at = len(text), self.now
@@ -255,7 +265,7 @@ class Engine:
             outcome.finish_reason,
             outcome.tokens,
             request.prompt_tokens,
-            outcome.score if self.case.has_scores else None,
+            outcome.score if self.case.has_scores or is_grade else None,
             cached_tokens=request.cached_tokens,
         )
         router = self.routers[arrival.cell]

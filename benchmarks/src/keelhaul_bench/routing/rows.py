@@ -3,6 +3,7 @@
 import pkgutil
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from random import Random
 from statistics import fmean, median
@@ -12,6 +13,7 @@ from keelhaul.sim.world.random_worlds import with_caches
 from keelhaul_bench.routing.answers import AnswerReplay
 from keelhaul_bench.routing.cases import LABEL_DELAY_S, Case, Surge
 from keelhaul_bench.routing.ground import Ground
+from keelhaul_bench.routing.judges import Judge
 from keelhaul_bench.routing.replay import LengthReplay, OutcomeReplay
 from keelhaul_bench.routing.trial import OURS, UNLABELLED, Pool, Trial
 
@@ -125,6 +127,12 @@ def _no_scores(draw: Draw) -> tuple[Pool, Case]:
     return pool, replace(draw.steady(pool, draw.rng.uniform(0.2, 0.9)), has_scores=False)
 
 
+def _judge(draw: Draw, *, is_useful: bool = True) -> tuple[Pool, Case]:
+    """No scores, but a judge whose AUC would be 0.76 to 0.97 without its biases, or else 0.5."""
+    pool, case = _no_scores(draw)
+    return pool, replace(case, judge=Judge.draw(draw.rng, is_useful * draw.rng.uniform(1, 2.7)))
+
+
 def _text(draw: Draw) -> tuple[Pool, Case]:
     """Small pools at any size, since recordings hold too few questions for a large one."""
     assert draw.source.data is not None
@@ -179,6 +187,8 @@ ROWS = {
         Row("no-scores", _no_scores, 10, ("0.5.0", *BLIND_RULES)),
         Row("text", _text, 30, ("0.5.0", *BLIND_RULES)),
         Row("labels", _labels, 5, (OURS + UNLABELLED,)),
+        Row("judge", _judge, 20, (OURS + UNLABELLED,)),
+        Row("useless-judge", partial(_judge, is_useful=False), 20, (OURS + UNLABELLED,)),
         Row("caches", _caches, 6, ("0.5.0",)),
     )
 }

@@ -45,5 +45,9 @@ def verdicts(results: Results, router: str) -> Iterator[Verdict]:
             yield Verdict("3 points ahead of 0.5.0", f"{ahead:.1f}", ahead.value >= 3)
         case "labels":
             yield at_most(0.85, rivals[0])
+        case "judge":
+            yield at_most(1, rivals[0])
+        case "useless-judge":
+            yield at_most(1.02, rivals[0])
         case "caches":
             yield at_most(1, "0.5.0")

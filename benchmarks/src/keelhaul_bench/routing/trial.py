@@ -19,7 +19,7 @@ from keelhaul_bench.routing.rivals.base import Brief
 from keelhaul_bench.routing.summary import Summary, run_and_summarise
 
 OURS = "ours"
-# After a router's name, this withholds the case's labels from it.
+# After a router's name, this withholds the case's labels and its judge from it.
 UNLABELLED = "/unlabelled"
 
 
@@ -44,7 +44,10 @@ class Trial:
         """`router` is ours, a rule, a release, @commit, or module:function of a seed."""
         pool, case = self.pool, self.case
         if router.endswith(UNLABELLED):
-            router, case = router.removesuffix(UNLABELLED), replace(case, labelled_share=0.0)
+            router, case = (
+                router.removesuffix(UNLABELLED),
+                replace(case, labelled_share=0.0, judge=None),
+            )
         arrivals = schedule(pool.ground, case, pool.capacity, self.seed)
         engine = Engine(pool.ground, case, arrivals, pool.counts)
         seeds = [1000 * self.seed + cell for cell in range(pool.cells)]

@@ -8,10 +8,11 @@ from collections.abc import Iterable, Mapping
 from keelhaul.config.permitted import step_objection
 from keelhaul.jobs.step_ids import title_of
 from keelhaul.routing.attempts import record, requests, vetting
+from keelhaul.routing.attempts.grading import Grading, TakeOutput
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
 from keelhaul.routing.culprits import works_on_step
-from keelhaul.routing.interface import TICK_S, Commit, Fail
+from keelhaul.routing.interface import TICK_S, Commit, Completion, Fail
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
@@ -41,13 +42,14 @@ NOT_THE_TENANTS = "None of the models that may run it is among its tenant's `mod
 
 
 class Dispatcher:
-    def __init__(self, state: RouterState, policy: Policy) -> None:
+    def __init__(self, state: RouterState, policy: Policy, take: TakeOutput) -> None:
         self._state = state
         self._policy = policy
         self.economizes = False
         self.canaries = Canaries()
         self.room = Room(state, self.preempt)
         self.sides = SideRequests(state, self.room)
+        self.grading = Grading(state, self.sides, take)
         self._postponed: list[tuple[float, int, Ticket]] = []
         # Models whose free slots a waiting step has declined since the last tick.
         self._spurned: set[ModelState] = set()
@@ -72,7 +74,15 @@ class Dispatcher:
             seconds = model.speed.seconds(step.prompt_chars, tokens, cached) + job.extra_s
             prospect = step.prospects[model]
             choices.append(Choice(model, prospect, stretch, tokens, seconds, limit, stall_s))
+        if self._state.has_judges and self._may_repeat(step):
+            self.grading.offer(step, choices)
         return choices
+
+    def hold_for_judge(self, now: float, run: Run, completion: Completion) -> bool:
+        if not (self._may_repeat(run.step) and self.grading.hold(now, run, completion)):
+            return False
+        self.withdraw(run.step)
+        return True
 
     @works_on_step
     def start(self, now: float, step: Step) -> None:
@@ -109,6 +119,8 @@ class Dispatcher:
     def route(self, now: float, step: Step) -> None:
         """Find the step a place, from wherever it is waiting."""
         self.withdraw(step)
+        if step in self.grading.held:
+            return
         if step.drafts:
             self.review(now, step)
             return
@@ -219,7 +231,6 @@ class Dispatcher:
         step = self.sides.note_end(run, draft)
         if step.drafts and not step.runs:
             self.route(now, step)
-        self.refill(now, run.choice.model)
 
     def postpone(self, step: Step, until: float) -> None:
         self.withdraw(step)
@@ -247,6 +258,8 @@ class Dispatcher:
 
     def fill(self, now: float, model: ModelState) -> None:
         """Give the model's free slots to the steps that wait for it."""
+        if self.grading.held:
+            self.grading.fill(now, model)
         stood_aside = 0
         while model.open and model.waiting:
             steps = model.queue.next_up(QUEUE_LOOKAHEAD, self._state.backlog.tenants)
@@ -346,6 +359,7 @@ class Dispatcher:
         requests.free_closed_slots(self._state, now)
         self.room.review(now, economizes=self.economizes)
         self._spurned.clear()
+        self.grading.tick(now)
         for step in [step for step, commit_by in self._improving.items() if now >= commit_by]:
             self._commit(now, step, self._policy.best_draft(step))
         postponed = self._postponed
@@ -432,6 +446,8 @@ class Dispatcher:
         self.withdraw(step)
         for run in step.runs[:]:
             requests.close(self._state, now, run)
+        if step in self.grading.held:
+            self.grading.drop(now, step)
         step.job.step = None
         self._improving.pop(step, None)
 

@@ -39,7 +39,7 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
         routing.sort(key=lambda decision: decision.started_s)
     queued_s = _round(routing[0].started_s - _round(step.ready_at - step.job.task.accepted_at))
     routing[0] = replace(routing[0], options=step.options, queued_s=queued_s)
-    if now > (ended_at := max([draft.ended_at for draft in drafts])):
+    if now > (ended_at := max([draft.ended_at + draft.run.judged_s for draft in drafts])):
         routing[-1] = replace(routing[-1], held_s=_round(now - ended_at))
     completion = best.completion
     return StepResult(
@@ -72,6 +72,8 @@ def _decision(
         run.job_remaining_tokens,
         score,
         answer=answer,
+        judge=run.judge,
+        judged_s=_round(run.judged_s),
     )
 
 

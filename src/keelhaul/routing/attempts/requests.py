@@ -6,14 +6,14 @@ from keelhaul.routing.attempts import record
 from keelhaul.routing.interface import Close, FreeSlot, Send
 from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import REVISION_CHARS, SILENCE_S, Choice, Run, Step
+from keelhaul.routing.pool.work import JUDGE, REVISION_CHARS, SILENCE_S, Choice, Run, Step
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.state import RouterState
 
 # The time that a server is given to notice a closed connection, before its slot is used again.
 CLOSING_S = 0.05
 # The reasons for a request that passes the queue, beside its step's first or after its output.
-_OUT_OF_TURN = ("stalled", "low_score", "disagreement")
+_OUT_OF_TURN = ("stalled", "low_score", "disagreement", JUDGE)
 
 
 def send(state: RouterState, now: float, step: Step, choice: Choice, server: Server) -> None:
@@ -83,7 +83,7 @@ def await_check(state: RouterState, now: float, run: Run) -> None:
 
 def _free_slot(state: RouterState, now: float, run: Run) -> None:
     server, model, rest = run.host, run.choice.model, run.reserved_tokens
-    if not run.is_side:
+    if not run.is_side or run.reason == JUDGE:
         seconds, had_turn = now - run.started_at, run.reason not in _OUT_OF_TURN
         tenants = state.backlog_of(run.task).tenants
         tenants.note_request(run.step.job.tenant, seconds, had_turn=had_turn)

@@ -9,9 +9,9 @@ from dataclasses import replace
 
 from keelhaul.routing.attempts import requests
 from keelhaul.routing.background.room import Room
-from keelhaul.routing.interface import Task
+from keelhaul.routing.interface import Completion, Task
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import AGREEMENT, CANARY, Choice, Draft, Run, Step
+from keelhaul.routing.pool.work import AGREEMENT, CANARY, JUDGE, Choice, Draft, Run, Step
 from keelhaul.routing.server_choice import placement
 from keelhaul.routing.state import RouterState
 
@@ -48,6 +48,19 @@ class SideRequests:
         stand_in = _stand_in(step, CANARY)
         stand_in.comparison = None
         self._send(now, stand_in, choice, server)
+
+    def grade(
+        self, now: float, step: Step, choice: Choice, output: Completion, prompt_chars: int
+    ) -> Run | None:
+        """Asks a judge about the step's output."""
+        stand_in = _stand_in(step, JUDGE)
+        stand_in.prompt_chars, stand_in.job.prefix = prompt_chars, None
+        if (server := placement.pick(now, stand_in, choice, self._state.rng)) is None:
+            return None
+        self._send(now, stand_in, choice, server)
+        (run,) = stand_in.runs
+        run.model, run.config, run.graded = choice.model.name, choice.model.config, output
+        return run
 
     def _send(self, now: float, stand_in: Step, choice: Choice, server: Server) -> None:
         assert stand_in.original is not None
@@ -98,7 +111,7 @@ class SideRequests:
                 steps -= self._room.make_way(now, model)
             if steps and model.sides:
                 steps -= sum([server.closing for server in model.servers])
-                usable = [run for run in reversed(model.sides) if run.reason != CANARY]
+                usable = [r for r in reversed(model.sides) if r.reason not in (CANARY, JUDGE)]
                 for run in usable[: max(steps, 0)]:
                     self.close(now, run)
 

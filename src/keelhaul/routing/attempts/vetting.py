@@ -17,6 +17,8 @@ def check(run: Run, completion: Completion, state: RouterState) -> Failure | Non
     """Why the output is no answer, or None. Also records what it shows of its server."""
     if completion.model_id is not None and not _accepts_id(run, completion.model_id, state):
         return Failure(Fault.WRONG_MODEL, "the reply is from another model")
+    if run.graded is not None:
+        return None
     fitting.note_accepted(run, completion)
     return _check_cut(run, completion) if completion.finish_reason == "length" else None
 

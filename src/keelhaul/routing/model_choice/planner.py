@@ -84,6 +84,8 @@ class Planner(Pacing):
             )
             won, lost = (1 - confidence) * if_wrong, confidence * (1 - if_right)
             separation = choice.model.reading(step.job.forecast).separation
+            if choice.model.judge is not choice.judge or not _has_score(draft):
+                separation, choice.judge = separation * (choice.model.judge is None), None
             gain = probability.worth_of_looking(won, lost, separation)
             if choice.model is model and step.comparison is not None and step.is_compared:
                 gain *= 1 - repetition(step.comparison, model.position)
@@ -116,6 +118,10 @@ class Planner(Pacing):
         utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
         for choice in choices:
             price, seconds = choice.price, choice.seconds
+            if choice.judge is not None:
+                choice.judging_cost = (
+                    self.prices.quote(choice.judge) + time_cost
+                ) * choice.judging_s
             choice.cost = price * (seconds + choice.stall_s) + time_cost * (seconds + choice.wait_s)
         return utility
 
@@ -144,6 +150,8 @@ def _pick(
             gain, harmless_doubt = _second_chance(
                 choice, reading.separation, choices, utility, if_right
             )
+        if choice.model.judge is not None and (gain := gain - choice.judging_cost) <= 0:
+            gain, choice.judge = 0.0, None
         second = None
         if opinions is not None:
             by_opinion, second = opinions.best_beside(choice, if_right)

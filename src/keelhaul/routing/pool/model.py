@@ -12,6 +12,7 @@ from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.step_queue import StepQueue
 from keelhaul.routing.pool.work import Choice, Run, Step
+from keelhaul.routing.quality_signals.grades import Reputation
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.sampler import Sampler
 from keelhaul.routing.statistics.score_scale import Reading, Scale
@@ -34,6 +35,10 @@ class ModelState:
         self.scale = Scale()
         # For the tenants whose scores are unlike the others'.
         self.own_scales: dict[str, Scale] = {}
+        # The model that grades its outputs, which may be itself.
+        self.judge: ModelState | None = None
+        # As a judge.
+        self.reputation = Reputation()
         self.scored = False
         self.compared = False
         self.degradation = Degradation()

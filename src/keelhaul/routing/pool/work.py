@@ -41,6 +41,8 @@ OUTAGE_GRACE_S = 30.0
 AGREEMENT = "agreement"
 # The reason for a request that tests whether a server has recovered.
 CANARY = "trial"
+# The reason for a request that grades another's output.
+JUDGE = "judge"
 
 
 @dataclass(slots=True, eq=False)
@@ -210,6 +212,10 @@ class Choice(msgspec.Struct, eq=False):
     price: float = 0.0
     wait_s: float = 0.0
     cost: float = 0.0
+    # The model that is to grade its output, and the time of a slot there that a grade takes.
+    judge: ModelState | None = None
+    judging_s: float = 0.0
+    judging_cost: float = math.inf
 
     @property
     def confidence(self) -> float:
@@ -252,6 +258,9 @@ class Run(Attempt):
     live: bool = True
     # Whether it has given up its slot, and only waits for the check of its output.
     is_slow_to_check: bool = False
+    # The model that was asked to grade its output, and how long the output was held for that.
+    judge: str = ""
+    judged_s: float = 0.0
 
     def answered_at(self, now: float) -> float:
         """When its server was done, if its output is judged now."""

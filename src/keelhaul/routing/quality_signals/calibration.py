@@ -32,6 +32,8 @@ LEAST_SEPARATION = 0.12
 MOST_SEPARATION = 3.2
 # Mean token probability follows the topic more than the truth: its AUC is about 0.6.
 LOGPROBS_SEPARATION = 0.5
+# The shape of a judge's grades shows only how sure of itself it is.
+JUDGE_SEPARATION = 1.5
 # Between these separations, scores come to be trusted to show an error rate.
 UNTRUSTED, TRUSTED = 0.3, 1.2
 # Until then, each output draws its model's level back toward its scale's with this precision.
@@ -70,6 +72,8 @@ class Calibration:
         separation = max(UNDERSTATEMENT * estimate.separation, LEAST_UNAIDED)
         if model.config.quality == "logprobs":
             separation = min(separation, LOGPROBS_SEPARATION)
+        elif model.judge is not None:
+            separation = JUDGE_SEPARATION
         separation += SEPARATION_UNIT * self._sum(positions.separation)
         scale.free_separation = separation
         scale.read_as(*self._in_range(model, scale, separation, 0.0))

@@ -1,0 +1,167 @@
+"""With `quality = "judge"`, holds an output back while a model of the pool grades it.
+
+The judge's request runs on a copy of the step, as a side request does. Whatever befalls it costs
+only the grade.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from keelhaul.routing.attempts.side_requests import SideRequests
+from keelhaul.routing.interface import Completion
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.work import Choice, Run, Step
+from keelhaul.routing.quality_signals.grades import decoy_for, grade_in
+from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.state import RouterState
+
+# What the judge's prompt adds to the step's prompt and output.
+RUBRIC_CHARS = 400
+# The share of outputs with which a judge is tested: while it is in doubt, and after.
+EARLY_TESTS, TESTS = 0.15, 0.005
+# A model's first outputs are all graded, since a grade means nothing until there is a scale.
+FIRST_GRADES = 30
+# A grade is awaited for `quality_timeout_s`, or for this many times its predicted time if longer.
+PATIENCE = 3.0
+
+# Gets the time, and an output that was held with the time when it ended.
+TakeOutput = Callable[[float, Run, Completion, float], None]
+
+
+@dataclass(slots=True)
+class _Held:
+    run: Run
+    output: Completion
+    ended_at: float
+    until: float
+    # On the judge.
+    choice: Choice
+    decoy: Completion | None
+    # None while it waits for a slot.
+    request: Run | None = None
+    grade: float | None = None
+
+
+class Grading:
+    def __init__(self, state: RouterState, sides: SideRequests, take: TakeOutput) -> None:
+        self._state, self._sides, self._take = state, sides, take
+        self.held: dict[Step, _Held] = {}
+        # By judge: those that wait for a slot, which they get before any step.
+        self._waiting: dict[ModelState, dict[Step, _Held]] = {}
+
+    def offer(self, step: Step, choices: Sequence[Choice]) -> None:
+        """Name the judge of each choice whose output could be graded. A policy may decline it."""
+        for choice in choices:
+            chars = _chars(step, int(choice.tokens * choice.model.speed.chars_per_token))
+            judge = self._judge(step, choice.model, chars)
+            if judge is not None and judge.reputation.is_trusted(step.job.tenant):
+                choice.judge, choice.judging_s = judge, _seconds(judge, chars)
+
+    def hold(self, now: float, run: Run, output: Completion) -> bool:
+        """False if the output is to go without a grade."""
+        step, job, model = run.step, run.step.job, run.choice.model
+        chars = _chars(step, max(run.streamed_chars, len(output.text)))
+        if (judge := self._judge(step, model, chars)) is None:
+            return False
+        decoy, share = None, EARLY_TESTS if judge.reputation.is_in_doubt(job.tenant) else TESTS
+        is_first = model.scale.total < FIRST_GRADES and judge.reputation.is_trusted(job.tenant)
+        if self._state.rng.random() < share:
+            decoy = decoy_for(output, job.task.request.input_text)
+        elif run.choice.judge is None and not is_first:
+            return False
+        seconds = _seconds(judge, chars)
+        delay_s = seconds if decoy is None else 2 * seconds
+        delay_s += 0.0 if judge.open else judge.speed.step_s / judge.slots
+        later_s = (job.path_tokens - step.tokens) * self._state.backlog.token_s
+        if (spare_s := (job.due_at - now - later_s) / 2) < delay_s:
+            return False
+        until = now + min(max(model.config.quality_timeout_s, PATIENCE * delay_s), spare_s)
+        # It writes one token, but counts for as many as could be written in its time.
+        choice = Choice(judge, run.choice.prospect, 1.0, seconds / judge.speed.token_s, seconds, 1)
+        self.held[step] = _Held(run, output, now, until, choice, decoy)
+        self._ask(now, step)
+        return True
+
+    def fill(self, now: float, judge: ModelState) -> None:
+        waiting = self._waiting.get(judge)
+        while waiting and judge.open:
+            held = waiting.pop(step := next(iter(waiting)))
+            shown = held.output if held.grade is None or held.decoy is None else held.decoy
+            chars = _chars(step, len(shown.text))
+            # The settings may have changed while it waited.
+            if self._judge(step, held.run.choice.model, chars) is judge:
+                held.request = self._sides.grade(now, step, held.choice, shown, chars)
+            if held.request is None:
+                held.until = now
+        if not waiting:
+            self._waiting.pop(judge, None)
+
+    def finished(self, now: float, request: Run, reply: Completion) -> None:
+        """Call once the judge's request has been released."""
+        step, reputation = self._sides.note_end(request), request.choice.model.reputation
+        held, grade = self.held[step], grade_in(reply)
+        if grade is not None:
+            held.request = None
+            reputation.note_request(gave_grade=True)
+            if held.grade is not None:
+                reputation.note_test(step.job.tenant, held.grade, grade)
+            else:
+                held.grade = grade
+                reputation.note_time((now - request.started_at) / request.choice.seconds)
+                if held.decoy is not None:
+                    self._ask(now, step)
+                    return
+        self._end(now, step)
+
+    def tick(self, now: float) -> None:
+        for step, held in list(self.held.items()):
+            has_failed = held.request is not None and not held.request.live
+            if (has_failed or now >= held.until) and step in self.held:
+                self._end(now, step)
+
+    def drop(self, now: float, step: Step) -> _Held:
+        held = self.held.pop(step)
+        self._waiting.get(held.choice.model, {}).pop(step, None)
+        if held.request is not None and held.request.live:
+            self._sides.close(now, held.request)
+        return held
+
+    def _ask(self, now: float, step: Step) -> None:
+        held = self.held[step]
+        self._waiting.setdefault(held.choice.model, {})[step] = held
+        self.fill(now, held.choice.model)
+
+    def _end(self, now: float, step: Step) -> None:
+        held = self.drop(now, step)
+        run, judge = held.run, held.choice.model
+        if held.request is not None:
+            judge.reputation.note_request(gave_grade=False)
+        run.judge, run.judged_s = judge.name, now - held.ended_at
+        grade = held.grade if judge.reputation.is_trusted(step.job.tenant) else None
+        self._take(now, run, replace(held.output, quality_score=grade), held.ended_at)
+
+    def _judge(self, step: Step, model: ModelState, chars: int) -> ModelState | None:
+        """The model's judge, if that works, may see the step, and can read all of it."""
+        judge, job = model.judge, step.job
+        if judge is None or not judge.slots or job.task.is_background:
+            return None
+        if chars / judge.speed.prompt_chars_per_token >= judge.config.context_tokens:
+            return None
+        # A step that may have crashed a server is shown to no more of them than it must be.
+        if job.task.request.sends_images(step.request) or step.history.crashes:
+            return None
+        if job.permits.is_free(job.task.request, step.index):
+            return judge
+        # Leave to use one of its adapters is no leave to use the model itself.
+        is_permitted = any(each.name == judge.name for each in fitting.variants(step, judge))
+        return judge if is_permitted else None
+
+
+def _seconds(judge: ModelState, chars: int) -> float:
+    return judge.speed.seconds(chars, 1) * judge.reputation.slowness
+
+
+def _chars(step: Step, output_chars: int) -> int:
+    return step.prompt_chars + output_chars + RUBRIC_CHARS
