@@ -161,11 +161,12 @@ function runRow(step, name, task, open) {
 const scored = ({ quality_score }) => (quality_score == null ? "" : `, score ${quality_score.toFixed(2)}`);
 
 function describe(decision) {
-  const { reason, model, server, outcome, started_s, ended_s, queued_s, held_s } = decision;
+  const { reason, model, server, outcome, started_s, ended_s, queued_s, held_s, judge, judged_s } = decision;
   const why = reason === "first" ? "First attempt" : `Attempt (${reason.replace("_", " ")})`;
   const waited = queued_s ? `, having waited ${seconds(queued_s)} for a slot` : "";
   const held = held_s ? ` The step then waited ${seconds(held_s)} for a slot for another attempt, which was not made.` : "";
-  return `${why} on ${model} at ${server}${waited}: ${outcome} after ${seconds(ended_s - started_s)}${scored(decision)}.${held}`;
+  const judged = judge ? ` Its judge, ${judge}, took ${seconds(judged_s ?? 0)}.` : "";
+  return `${why} on ${model} at ${server}${waited}: ${outcome} after ${seconds(ended_s - started_s)}${scored(decision)}.${judged}${held}`;
 }
 
 function reasons(decision) {
