@@ -89,7 +89,7 @@ def test_accepted_addresses(load, content):
         (MINIMAL + "slots = 0", "models[0].slots: must be 1 or more"),
         (MINIMAL + "slots =\xa04", "it has a no-break space there"),
         (MINIMAL + "model = \u201cid\u201d", "it has a left double quotation mark there"),
-        (MINIMAL + 'quality = "LOGPROBS"', 'quality: must be one of "field", "logprobs", "none"'),
+        (MINIMAL + 'quality = "LOGPROBS"', 'quality: must be one of "field", "judge", "logprobs"'),
         (MINIMAL + "slots = ", "is not valid TOML"),
         (MINIMAL.encode("utf-16"), "save the file as UTF-8"),
         (NODE, "missing `models`"),
