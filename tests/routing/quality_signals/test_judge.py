@@ -8,7 +8,7 @@ from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion, Fault
-from keelhaul.routing.quality_signals.grades import decoy_for, grade_in
+from keelhaul.routing.pool.grades import decoy_for, grade_in
 
 CHANCES = {"small": 0.6, "large": 0.9}
 

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.interface import Completion
+from keelhaul.routing.pool.grades import decoy_for, grade_in
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Choice, Run, Step
-from keelhaul.routing.quality_signals.grades import decoy_for, grade_in
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.state import RouterState
 

@@ -6,13 +6,13 @@ from collections import defaultdict
 from keelhaul.config.schema import Model
 from keelhaul.routing.pool.allowance import Allowance
 from keelhaul.routing.pool.degradation import Degradation
+from keelhaul.routing.pool.grades import Reputation
 from keelhaul.routing.pool.limits import ServerProfile
 from keelhaul.routing.pool.prefixes import PrefixIndex
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.step_queue import StepQueue
 from keelhaul.routing.pool.work import Choice, Run, Step
-from keelhaul.routing.quality_signals.grades import Reputation
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.sampler import Sampler
 from keelhaul.routing.statistics.score_scale import Reading, Scale
