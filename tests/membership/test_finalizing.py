@@ -1,28 +1,49 @@
-"""Upgrades that need no stop. The next release is played by this one, with a higher version."""
+"""Upgrades that need no stop. The next release is an edited copy of this one."""
 
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
 from support.machines import Machines, machines_in
 from support.reconfiguring import change_to, statuses, why_unready
+from support.steady_load import steady_load
 from support.waiting import within
 
+import keelhaul
 from keelhaul.config.schema import Cluster
+from keelhaul.consensus.replay import read_batch
 from keelhaul.membership.identity import Identity
 from keelhaul.peers.protocol import NEWEST
 from keelhaul.storage.files import read_checked
+from keelhaul.storage.log import read_intact
 
 NODES = ["n1", "n2", "n3"]
+# Once it is finalized, it writes one field of every new job in a way that this release cannot read.
+NEXT_RELEASE = [
+    ("peers/protocol.py", f"NEWEST = {NEWEST}", f"NEWEST = {NEWEST + 1}"),
+    ("jobs/records.py", "may_be_wide: bool =", "may_be_wide: bool | int ="),
+    (
+        "consensus/replica.py",
+        "        self._elections.led[shard].propose(",
+        f"""
+        if hasattr(record, "may_be_wide") and self.shards[shard].committed_protocol > {NEWEST}:
+            from msgspec.structs import replace
+            record = replace(record, may_be_wide=int(record.may_be_wide))
+        self._elections.led[shard].propose(""",
+    ),
+]
 
 
 @pytest.fixture
 def next_release(tmp_path):
     """The environment that makes a process one of it."""
-    (folder := tmp_path / "next-release").mkdir()
-    (folder / "sitecustomize.py").write_text(
-        "from keelhaul.peers import protocol\nprotocol.NEWEST += 1\n"
-    )
+    package = (folder := tmp_path / "next-release") / "keelhaul"
+    shutil.copytree(Path(keelhaul.__file__).parent, package)
+    for name, old, new in NEXT_RELEASE:
+        source = (package / name).read_text()
+        assert source.count(old) == 1, name
+        (package / name).write_text(source.replace(old, new))
     return {"PYTHONPATH": str(folder)}
 
 
@@ -39,10 +60,16 @@ def protocol_of(m, node):
     return identity_of(m, node).current.protocol
 
 
+def read_logs(m, node):
+    """As this release does."""
+    for log in m.folder(node).glob("worker-*/log"):
+        assert list(map(read_batch, read_intact(log)))
+
+
 def restart(m, *nodes, env=None):
     for node in nodes:
         assert m.stop(node) == [0]
-        m.start(node, env=env)
+        (m.start if node in NODES else m.start_runner)(node, env=env)
         m.wait_ready(node)
 
 
@@ -62,24 +89,36 @@ def test_a_new_cluster_is_finalized_as_far_as_its_oldest_founder_allows(tmp_path
 def test_nodes_roll_forward_and_back_until_the_upgrade_is_finalized(tmp_path, next_release):
     with machines_in(tmp_path, 3, cluster=Cluster(workers=1, partitions=2)) as m:
         m.start_runner("runner")
-        jobs = m.completed("n1", 4)
-        restart(m, "n1", "n2", env=next_release)
-        jobs |= m.completed("n3", 4, "mixed")
-        restart(m, "n2")
-        assert "yet to be upgraded" in (refused := finalize(m, "n1")).stderr and refused.returncode
+        with steady_load(m, machines := [*NODES, "runner"]) as load:
+            restart(m, *machines, env=next_release)
+            load.go_on()
+            restart(m, *reversed(machines))
+            restart(m, "n1", "n2", env=next_release)
+            assert "upgraded: " in (refused := finalize(m, "n1")).stderr and refused.returncode
 
-        restart(m, "n2", "n3", env=next_release)
-        assert f"upgraded: {m.api('runner')}." in finalize(m, "n2").stderr
-        m.stop("runner", "n3")
-        assert "Start n3" in finalize(m, "n2").stderr
-        assert protocol_of(m, "n1") == NEWEST
+            restart(m, "n3", env=next_release)
+            assert f"upgraded: {m.api('runner')}." in finalize(m, "n2").stderr
+            restart(m, "runner", env=next_release)
+            m.stop("n3")
+            assert "Start n3" in finalize(m, "n2").stderr
+            assert protocol_of(m, "n1") == NEWEST
+            read_logs(m, "n3")
 
-        m.start("n3", env=next_release)
-        m.wait_ready("n3")
-        for _ in range(2):
-            assert f"protocol {NEWEST + 1}." in finalize(m, "n3").stdout
-        assert within(10, lambda: all(protocol_of(m, node) == NEWEST + 1 for node in NODES))
-        assert statuses(m, "n3", jobs) == {200}
+            m.start("n3", env=next_release)
+            m.wait_ready("n3")
+            assert within(10, lambda: m.call("n1", "/v1/cluster/finalize", method="POST")[0] == 200)
+            m.kill("n1", "n2")
+            m.start("n1", "n2", env=next_release)
+            m.wait_ready(*NODES)
+            for _ in range(2):
+                assert f"protocol {NEWEST + 1}." in finalize(m, "n3").stdout
+            assert within(10, lambda: all(protocol_of(m, node) == NEWEST + 1 for node in NODES))
+            load.go_on()
+            m.kill("n1")
+            with pytest.raises(msgspec.ValidationError):
+                read_logs(m, "n1")
+            m.start("n1", env=next_release)
+            m.wait_ready("n1")
 
 
 def test_a_finalized_cluster_refuses_the_old_release(tmp_path, next_release):

@@ -2,11 +2,8 @@
 
 import shutil
 import socket
-import threading
-import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from itertools import count
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +11,7 @@ from support.machines import Machines, machines_in
 from support.reconfiguring import change_to
 from support.recovering import back_up, recover, restore
 from support.releases import release
+from support.steady_load import steady_load
 from support.stored_jobs import feed, statuses
 from support.waiting import within
 
@@ -158,50 +156,17 @@ def test_growth_to_12_under_load_with_nodes_killed_fails_loses_and_doubles_no_jo
     with machines_in(tmp_path, 3, cluster=Cluster(workers=2, partitions=1)) as m:
         m.start_runner("r1")
         m.wait_ready("r1")
-        machines, numbers, seen, stop = [*m.founders, "r1"], count(), {}, threading.Event()
-
-        def client():
-            """Each key is sent by two clients at about the same time, to different machines."""
-            while not stop.is_set():
-                number = next(numbers)
-                key, until = f"key-{number // 2}", time.monotonic() + 90
-                while (reply := m.post(machines[number % 4], key, key, steps=2))[0] not in (
-                    200,
-                    202,
-                ):
-                    assert reply[0] in (0, 503, 504) and time.monotonic() < until, reply
-                    number += 1
-                    time.sleep(0.05)
-                seen.setdefault(key, set()).add(reply[1]["id"])
-                time.sleep(0.05)
-
-        with ThreadPoolExecutor(9) as threads:
-            tasks = [threads.submit(client) for _ in range(8)]
-            try:
-                assert within(30, lambda: len(seen) > 50)
-                growing = threads.submit(grow, m, 12, *m.founders)
-                assert within(30, (m.folder("n2") / "worker-1").exists)
-                m.kill("n1", "n2")
-                m.start("n1", "n2")
-                assert within(90, lambda: read_identity(m.folder("n3")).current.generation)
-                m.kill("n1")
-                shutil.rmtree(m.folder("n1"))
-                m.start("n1")
-                growing.result()
-                m.wait_ready(*machines)
-                before = len(seen)
-                assert within(30, lambda: len(seen) > before + 100)
-            finally:
-                stop.set()
-            for task in tasks:
-                task.result()
-
-        assert {len(found) for found in seen.values()} == {1}
-        assert within(60, lambda: len(feed(m, "n1")) >= len(seen))
-        assert sorted(feed(m, "n1")) == sorted(set().union(*seen.values()))
-        assert not listed(m, "n1", "status=failed")
-        for key in list(seen)[::5]:
-            assert {m.submit("n1", key, key, steps=2)} == seen[key]
+        with steady_load(m, machines := [*m.founders, "r1"]), ThreadPoolExecutor() as threads:
+            growing = threads.submit(grow, m, 12, *m.founders)
+            assert within(30, (m.folder("n2") / "worker-1").exists)
+            m.kill("n1", "n2")
+            m.start("n1", "n2")
+            assert within(90, lambda: read_identity(m.folder("n3")).current.generation)
+            m.kill("n1")
+            shutil.rmtree(m.folder("n1"))
+            m.start("n1")
+            growing.result()
+            m.wait_ready(*machines)
 
 
 @pytest.mark.heavy

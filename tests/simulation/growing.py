@@ -30,6 +30,7 @@ class GrowingWorkload(LateWorkload):
         # What each process has heard, which is often less than its replica knows.
         self._known = {}
         self._processes = {}
+        self._hurry()
         cluster.tell_partitions = self._tell_partitions
         cluster.timeline.after(self._random.uniform(0.3, 1.5), self._grow)
 
@@ -51,6 +52,14 @@ class GrowingWorkload(LateWorkload):
         for each in self.partitions[1:]:
             each.close()
         super().close()
+
+    def _hurry(self):
+        """Requests come thick while a generation is about to begin, or has begun only in part."""
+        self._cluster.timeline.after(0.01, self._hurry)
+        begun = {each.membership.generation for each in self.partitions}
+        is_due = self._cluster.membership.is_growing and all(p.leaders(0) for p in self.partitions)
+        if self.active and (is_due or len(begun) > 1) and self._unanswered < 30:
+            self._make_request()
 
     def _grow(self):
         cluster = self._cluster

@@ -58,6 +58,11 @@ class Promises:
         job = self._by_slot.get(key_hash)
         return job if job is not None and job.gone_at == math.inf else None
 
+    def is_deletion_kept(self, key_hash):
+        """Whether the key has a deletion that will outlast any request which begins now."""
+        age_s = self._cluster.timeline.now - self._deleted_at.get(key_hash, -math.inf)
+        return age_s + 100 < self._retention_s
+
     def step_requested(self, task):
         """Returns the output that the server will give."""
         shown, job = [result.output for result in task.inputs.earlier], self.jobs.get(task.id)

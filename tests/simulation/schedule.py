@@ -1,5 +1,6 @@
 """One seeded schedule: a cluster, a storm of faults under load, and an ending."""
 
+from dataclasses import replace
 from random import Random
 
 from simulation import endings
@@ -52,6 +53,8 @@ def run_schedule(size, seed, workload="records", trace=None):
     """Raises on any broken property. The same arguments always give the same run."""
     random = Random(f"{workload} {size} {seed}")
     setup = draw_setup(random, size)
+    if workload == "partitions":
+        setup = replace(setup, shards=min(setup.shards, 1 + seed % 2), page_rows=100)
     (ending,) = random.choices(list(_ENDINGS), list(_ENDINGS.values()))
     ending = _OWN_ENDINGS.get(workload, ending)
     if trace is not None:
