@@ -1,6 +1,8 @@
 import errno
 import os
 import random
+import shutil
+from contextlib import nullcontext
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -9,7 +11,7 @@ from support.disk_faults import files_limited_to, flip_bit
 
 from keelhaul.storage import files
 from keelhaul.storage.errors import UnknownFormat
-from keelhaul.storage.log import WriteAheadLog
+from keelhaul.storage.log import WriteAheadLog, copy_log
 from keelhaul.storage.segment import BLOCK_BYTES, record_bytes
 
 RECORDS = [random.Random(size).randbytes(size) for size in (10, 5000, 1, 4064, 9000, 13000)]
@@ -48,6 +50,47 @@ def assert_recovers(folder, prefix, *, damaged):
 
 def test_records_come_back_in_order(tmp_path, segments):
     assert_recovers(tmp_path, RECORDS, damaged=False)
+
+
+@pytest.mark.parametrize("later", [[], RECORDS[:2]])
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_checkpoint_replaces_older_records_only_once_it_is_whole(tmp_path, later, fails):
+    log, _ = opened(folder := tmp_path / "log")
+    log.append(b"old")
+    log.roll()
+    piece = random.Random(0).randbytes(3 << 20)
+
+    def pieces():
+        yield piece
+        for record in later:
+            log.append(record)
+        shutil.copytree(folder, tmp_path / "crashed")
+        if fails:
+            raise OSError(errno.ENOSPC, "full")
+        yield b"end"
+
+    with pytest.raises(OSError, match="full") if fails else nullcontext():
+        log.replace_older(log.segment_number, pieces())
+    log.close()
+    assert len(list(folder.glob("*.segment"))) == 2
+    expected = [b"old" if fails else piece + b"end", *later]
+    copy_log(folder, tmp_path / "copy")
+    assert replayed(tmp_path / "copy")[0] == expected
+    assert_recovers(folder, expected, damaged=False)
+    assert_recovers(tmp_path / "crashed", [b"old", *later], damaged=False)
+
+
+@pytest.mark.parametrize(
+    "harm", [Path.unlink, lambda p: os.truncate(p, 0), lambda p: flip_bit(p, 99)]
+)
+def test_nothing_is_replayed_past_a_damaged_checkpoint(tmp_path, segments, harm):
+    log, _ = opened(tmp_path)
+    log.roll()
+    log.append(b"later")
+    log.replace_older(log.segment_number, RECORDS)
+    log.close()
+    harm(min(tmp_path.glob("*.segment")))
+    assert_recovers(tmp_path, [], damaged=True)
 
 
 @pytest.mark.parametrize("size", [0, 4063, 4065, (4 << 20) - 32, (9 << 20) + 1])

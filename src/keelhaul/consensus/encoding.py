@@ -5,12 +5,12 @@ can outlast the peers' patience. The bytes are plain MessagePack either way.
 """
 
 import io
-from collections.abc import Callable
+from collections.abc import Iterator
 
 import msgspec
 
 from keelhaul.consensus.messages import Batch, Transfer
-from keelhaul.jobs.ledger import LedgerImage
+from keelhaul.jobs.ledger import LedgerImage, LiveSnapshot
 
 _encode = msgspec.msgpack.Encoder().encode
 _ARRAY_32, _MAP_32 = b"\xdd", b"\xdf"
@@ -19,22 +19,22 @@ _ARRAY_32, _MAP_32 = b"\xdd", b"\xdf"
 def encode_in_pieces(value: Batch | Transfer) -> bytes:
     # Pieces kept for one join at the end would double the memory, which the allocator then keeps.
     out = io.BytesIO()
-    _write(value, out.write)
+    out.writelines(pieces_of(value))
     return out.getvalue()
 
 
-def _write(value: object, write: Callable[[bytes], object]) -> None:
+def pieces_of(value: object) -> Iterator[bytes]:
     if isinstance(value, Batch | Transfer | LedgerImage):
         tag = value.__struct_config__.tag
         value = [*([] if tag is None else [tag]), *msgspec.structs.astuple(value)]
     if isinstance(value, list):
-        write(_ARRAY_32 + len(value).to_bytes(4))
+        yield _ARRAY_32 + len(value).to_bytes(4)
         for item in value:
-            _write(item, write)
-    elif isinstance(value, dict):
-        write(_MAP_32 + len(value).to_bytes(4))
+            yield from pieces_of(item)
+    elif isinstance(value, dict | LiveSnapshot):
+        yield _MAP_32 + len(value).to_bytes(4)
         for key, item in value.items():
-            write(_encode(key))
-            write(_encode(item))
+            yield _encode(key)
+            yield _encode(item)
     else:
-        write(_encode(value))
+        yield _encode(value)

@@ -5,7 +5,6 @@ import logging
 import operator
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -15,6 +14,7 @@ from keelhaul.consensus.outbox import Event
 from keelhaul.consensus.ready import Beat
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.writes import Write
+from keelhaul.disk.checkpoints import Checkpoints
 from keelhaul.disk.thread import DiskThread
 from keelhaul.eventloop.ticks import CYCLE_S, until_tick_s
 from keelhaul.peers.mesh import Mesh
@@ -32,10 +32,6 @@ _MOST_STRETCH, _LATE_AT_LONGEST_S = 3, AIM_S / 2
 _OVERDUE_S = 0.12
 _RETRY_S = 0.5
 _HUNG_S = 20.0
-# How far the log grows between checkpoints, unless the live jobs alone come near that.
-_LEAST_GROWTH_BYTES, _MOST_GROWTH_BYTES = 4 << 20, 256 << 20
-# The log holds the text of deleted and expired jobs until its segment goes.
-_SEGMENT_S = 120.0
 
 
 class GroupCommit:
@@ -48,7 +44,7 @@ class GroupCommit:
         pump: Callable[[], None],
     ) -> None:
         """`pump` must call `advance`, handle the events, and call `schedule`."""
-        self.failure = ""
+        self._failure = ""
         # Makes a write, and room for it if need be.
         self.with_room: Callable[[Callable[[], None]], None] = operator.call
         self._replica = replica
@@ -58,7 +54,8 @@ class GroupCommit:
         self._pump = pump
         self._loop = asyncio.get_running_loop()
         self._disk = DiskThread("log")
-        self._janitor = DiskThread("log-janitor")
+        self._checkpoints = Checkpoints(replica, log, lambda write: self.with_room(write))
+        self.compact_if_due = self._checkpoints.begin_if_due
         self._cycle_s = self._usual_cycle_s
         self._next_cycle_at = 0.0
         self._overdue_at = 0.0
@@ -66,12 +63,6 @@ class GroupCommit:
         self._is_cycle_due = self._is_ack_due = False
         self._timer: asyncio.Handle | None = None
         self._writing_since: float | None = None
-        self._compacted_at = self._loop.time()
-        self._compacted_bytes = self._compacted_live_bytes = 0
-        self._compacting = False
-        # Every node's log grows alike, and commits would stall if a majority compacted at once.
-        nodes = sorted([replica.me, *replica.others])
-        self._stagger = 1 - nodes.index(replica.me) / len(nodes) / 2
         self._closed = False
 
     @property
@@ -81,7 +72,11 @@ class GroupCommit:
 
     @property
     def live_bytes(self) -> int:
-        return sum([shard.ledger.live_bytes for shard in self._replica.shards])
+        return self._checkpoints.live_bytes
+
+    @property
+    def failure(self) -> str:
+        return self._failure or self._checkpoints.failure
 
     @property
     def hang(self) -> str:
@@ -124,26 +119,10 @@ class GroupCommit:
         if self._timer is None and (can_write or replica.wants_heartbeat):
             self._timer = self._loop.call_at(self._next_cycle_at, self._cycle)
 
-    def compact_if_due(self, now: float, *, short_of_space: bool) -> None:
-        grown = self._wal.segment_bytes - self._compacted_bytes
-        # A checkpoint costs in proportion to the live jobs, and holds up this node's other work.
-        live = self.live_bytes
-        usual = min(_LEAST_GROWTH_BYTES + 8 * live, _MOST_GROWTH_BYTES)
-        is_large = grown > self._stagger * max(usual, 3 * live)
-        # Jobs that end leave the log no smaller, and fill the archive.
-        needless = grown + self._compacted_live_bytes - live
-        frees_room = short_of_space and needless > max(_LEAST_GROWTH_BYTES // 4, live)
-        if not self._compacting and (
-            is_large or frees_room or now - self._compacted_at > self._stagger * _SEGMENT_S
-        ):
-            self._compacting = True
-            # That takes several syncs, for which no append should wait.
-            self._janitor.run(self._prepare).add_done_callback(lambda _: self._replica.compact())
-
     async def close(self) -> None:
         self._closed = True
         await self._disk.close()
-        await self._janitor.close()
+        await self._checkpoints.close()
         self._wal.close()
 
     def _cycle(self) -> None:
@@ -167,49 +146,30 @@ class GroupCommit:
     def _start(self, write: Write) -> None:
         if self._closed:
             return
-        if write.is_large or write.starts_segment:
-            call = partial(self._write_large, write)
-        else:
+        if not write.is_large:
             # It is encoded here, where its entries are still in the processor's cache.
-            call = partial(self._wal.append, write.payload)
-        self._disk.start(partial(self.with_room, call), partial(self._written, write))
+            _ = write.payload
+        self._disk.start(partial(self._append, write), partial(self._written, write))
 
-    def _write_large(self, write: Write) -> None:
-        if write.starts_segment:
-            self._wal.roll()
-            write.starts_segment = False
-        self._wal.append(write.payload)
-
-    def _prepare(self) -> None:
-        # If this fails, the write that needs the segment tries again and reports the error.
-        with suppress(OSError):
-            self._wal.prepare()
-
-    def _drop_older(self, than: int) -> None:
-        try:
-            self._wal.drop_older(than)
-        except OSError as error:
-            _log.warning("old log stays until the next compaction", extra={"cause": str(error)})
+    def _append(self, write: Write) -> None:
+        self.with_room(partial(self._wal.append, write.payload))
+        if write.checkpoint is not None:
+            self._checkpoints.start(write.checkpoint)
 
     def _written(self, write: Write, _: None, error: Exception | None) -> None:
         if error is not None:
             if not isinstance(error, OSError):
                 raise error
-            if not self.failure:
+            if not self._failure:
                 _log.error("cannot write the log; retrying", extra={"cause": str(error)})
-            self.failure = f"The log cannot be written: {error.strerror}."
+            self._failure = f"The log cannot be written: {error.strerror}."
             self._loop.call_later(_RETRY_S, self._start, write)
             return
         if self._closed or self._writing_since is None:
             return
         now = self._loop.time()
         self._counters.sync_duration.observe(now - self._writing_since)
-        self._writing_since, self.failure = None, ""
-        if write.frees_older:
-            self._compacting = False
-            self._compacted_at, self._compacted_bytes = now, self._wal.segment_bytes
-            self._compacted_live_bytes = self.live_bytes
-            self._janitor.run(partial(self._drop_older, self._wal.segment_number))
+        self._writing_since, self._failure = None, ""
         self._replica.synced(now, write)
         if not self._replica.leads:
             # A follower's heartbeat waits for the fsync, to carry its ack, or else for a cycle.

@@ -51,6 +51,8 @@ class DiskThread:
                 self._loop.call_soon_threadsafe(done, call(), None)
             except Exception as error:
                 self._loop.call_soon_threadsafe(done, None, error)
+            # The call may hold much text, and the next may be long in coming.
+            del item, call, done
             self._began_at = math.inf
             end_batch_wait()
 

@@ -1,8 +1,9 @@
 """One shard's jobs, as its committed entries leave them. Every replica derives the same."""
 
 from collections import Counter, deque
-from collections.abc import Sequence, Set
+from collections.abc import Iterator, Sequence, Set
 from itertools import takewhile
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -85,6 +86,24 @@ class History(list[Entry]):
         if not hasattr(self, "_workflow"):
             self._workflow = workflow_of(acceptance(self))
         return self._workflow
+
+
+class LiveSnapshot:
+    """The live jobs at one moment, for any thread to read.
+
+    A history only grows, so its length says what it held. Copying each would stall the loop.
+    """
+
+    def __init__(self, live: dict[bytes, History]) -> None:
+        self._histories = list(live.values())
+        self._lengths = list(map(len, self._histories))
+
+    def __len__(self) -> int:
+        return len(self._histories)
+
+    def items(self) -> Iterator[tuple[bytes, list[Entry]]]:
+        for history, length in zip(self._histories, self._lengths, strict=True):
+            yield acceptance(history).key_hash, history[:length]
 
 
 class Ledger:
@@ -194,9 +213,14 @@ class Ledger:
             if self.newest_row[row.key_hash] is row:
                 del self.newest_row[row.key_hash]
 
-    def image(self, archived: int) -> LedgerImage:
-        """The whole state, for a reader whose archive is complete through `archived`."""
-        live = {key_hash: list(history) for key_hash, history in self.live.items()}
+    def image(self, archived: int, *, is_lazy: bool = False) -> LedgerImage:
+        """The whole state, for a reader whose archive is complete through `archived`.
+
+        One that `is_lazy` is quick to take, and is good only for encoding in pieces.
+        """
+        live: Any = LiveSnapshot(self.live)
+        if not is_lazy:
+            live = dict(live.items())
         rows, after = self.rows_since(archived), max(archived, self.rows_after)
         times = self.expired_through_s, self.last_ended_s, self.last_expiry, self.last_created_at
         return LedgerImage(live, rows, after, *times, documents=dict(self.documents))

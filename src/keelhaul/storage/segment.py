@@ -9,11 +9,11 @@ import errno
 import mmap
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest
 
 from keelhaul.storage.files import open_private
 
@@ -29,6 +29,8 @@ _BUFFER_BYTES = 4 << 20
 # For a large one, writing its blocks twice costs more than that saves.
 _ZEROS_AHEAD_BYTES = 256 << 10
 _SMALL_RECORD_BYTES = 32 << 10
+# The most that an append may find queued before it on the disk, of a record written beside it.
+_SLICE_BYTES = 2 << 20
 
 
 def record_bytes(payload_bytes: int) -> int:
@@ -69,6 +71,34 @@ def is_torn_tail(file: BinaryIO, mark: bytes, start: int) -> bool:
         if offset > start and block.startswith(mark):
             return False
     return True
+
+
+def write_whole_segment(path: Path, mark: bytes, pieces: Iterable[bytes]) -> int:
+    """Durably writes a file of one record, which is never whole in memory. Returns its size."""
+    checksum, length, synced = xxh3_64(), 0, 0
+    with open(path, "wb", buffering=_BUFFER_BYTES, opener=open_private) as file:
+        file.write(bytes(_HEADER.size))
+        for piece in pieces:
+            checksum.update(piece)
+            length += file.write(piece)
+            if length - synced > _SLICE_BYTES:
+                _sync(file)
+                synced = length
+        file.write(mark.rjust(record_bytes(length) - _HEADER.size - length, _PADDING))
+        file.seek(0)
+        file.write(_HEADER.pack(mark, length, checksum.intdigest()))
+        _sync(file)
+    return record_bytes(length)
+
+
+def forget_cached(file: BinaryIO) -> None:
+    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def _sync(file: BinaryIO) -> None:
+    file.flush()
+    os.fsync(file.fileno())
+    forget_cached(file)
 
 
 class SegmentWriter:

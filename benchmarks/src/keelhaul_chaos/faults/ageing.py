@@ -11,6 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from keelhaul.consensus.encoding import pieces_of
 from keelhaul.consensus.messages import Transfer
 from keelhaul.disk.opening import WorkerDisk, open_worker_disk
 from keelhaul.gateway.naming import new_job_id, random_key_hash, shard_of
@@ -94,9 +95,10 @@ def skip_to(disk: WorkerDisk, indexes: list[int], last_entries: list[Entry]) -> 
         place = shard.number, index, last.term, last.time_s
         shard.install(Transfer(*place, [], image, lineage=shard.lineage))
     disk.replica.compact()
+    write = disk.replica.ready(0.0, may_write=True).write
+    assert write is not None
+    disk.log.append(write.payload)
     disk.log.roll()
-    while write := disk.replica.ready(0.0, may_write=True).write:
-        disk.log.append(write.payload)
-    disk.log.drop_older(disk.log.segment_number)
+    disk.log.replace_older(disk.log.segment_number, pieces_of(write.checkpoint))
     disk.log.close()
     disk.archive.close()
