@@ -46,7 +46,7 @@ def assert_only_the_poisoned_job_fails(partition, bystanders, poisoned):
             "finished",
             lambda _, now, attempt, text: attempt.task.request.tenant == "poisoner",
         ),
-        (Leader, "_propose", lambda _, now, job, notice: job.record.tenant == "poisoner"),
+        (Leader, "_propose_output", lambda _, now, job, notice: job.record.tenant == "poisoner"),
         (Handout, "tell_committed", lambda _, job, attempt: job.record.tenant == "poisoner"),
     ],
 )

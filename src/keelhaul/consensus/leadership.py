@@ -31,7 +31,8 @@ class Leadership:
 
     def propose(self, now: float, record: Record | None, summary: Summary | None = None) -> None:
         shard = self.shard
-        time_s = max(shard.clock(now), shard.log.last.time_s)
+        if (time_s := now + shard.clock_offset_s) < shard.log.last.time_s:
+            time_s = shard.log.last.time_s
         shard.append(shard.ledger.new_entry(shard.term, time_s, record, summary))
         self._outbox.tell_all = True
 

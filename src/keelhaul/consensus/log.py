@@ -2,10 +2,11 @@
 
 from array import array
 from bisect import bisect_left
+from itertools import accumulate
 from operator import attrgetter
 
 from keelhaul.consensus.lineage import Position
-from keelhaul.jobs.records import Entry
+from keelhaul.jobs.records import Entry, sizes_of
 
 
 class Log:
@@ -44,13 +45,19 @@ class Log:
         if index != self.last_index:
             kept = index + 1 - self.base_index
             del self._entries[kept:], totals[kept:]
-        total = before = totals[-1]
-        for entry in entries:
-            total += entry.size
-            totals.append(total)
+        before = totals.pop()
+        totals.extend(accumulate(sizes_of(entries), initial=before))
         self._entries += entries
         self.last, self.last_index = self._entries[-1], index + len(entries)
-        return total - before
+        return totals[-1] - before
+
+    def append(self, entry: Entry) -> int:
+        """Returns its size."""
+        self._entries.append(entry)
+        self._totals.append(self._totals[-1] + (size := entry.size))
+        self.last = entry
+        self.last_index += 1
+        return size
 
     def trim(self, at_most_through: int, older_than_s: float, keep_bytes: int) -> None:
         old = bisect_left(self._entries, older_than_s, key=attrgetter("time_s")) - 1

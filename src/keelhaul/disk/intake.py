@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from keelhaul.consensus.messages import Heartbeat, Message, Transfer
 from keelhaul.consensus.shard import Shard
-from keelhaul.jobs.records import Entry
+from keelhaul.jobs.records import Entry, sizes_of
 
 # The next offer may be smaller, but each costs its sender a checkpoint.
 _PAUSE_S = 30.0
@@ -59,4 +59,4 @@ class Intake:
 
 def _job_bytes(entries: Iterable[Entry]) -> int:
     """Those that cancel, delete or expire jobs are always taken, since they make room."""
-    return sum([entry.size for entry in entries if getattr(entry.record, "body", None)])
+    return sum(sizes_of([entry for entry in entries if getattr(entry.record, "body", None)]))

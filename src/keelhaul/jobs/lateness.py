@@ -8,8 +8,11 @@ def due_from_s(history: list[Entry]) -> float:
 
     A bare close is an append too, since the job has only waited for its client until then.
     """
-    appended = (entry for entry in reversed(history) if isinstance(entry.record, Appended))
-    return next(appended, history[0]).time_s
+    if getattr(history[0].record, "open_steps", 0):
+        for entry in reversed(history):
+            if isinstance(entry.record, Appended):
+                return entry.time_s
+    return history[0].time_s
 
 
 def late_s(history: list[Entry], deadline_s: float) -> float:

@@ -1,8 +1,9 @@
 """One shard's jobs, as its committed entries leave them. Every replica derives the same."""
 
-from collections import Counter, deque
-from collections.abc import Iterator, Sequence, Set
-from itertools import takewhile
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from operator import attrgetter
 from typing import Any
 
 import msgspec
@@ -18,6 +19,7 @@ from keelhaul.jobs.packing import (
     with_times,
 )
 from keelhaul.jobs.records import (
+    ENTRY_OVERHEAD_BYTES,
     Accepted,
     Appended,
     Deleted,
@@ -37,7 +39,8 @@ from keelhaul.jobs.step_ids import StepId
 
 # A smaller background job counts as this size, so that the limit on bytes also limits their number.
 LEAST_BACKGROUND_BYTES = 4096
-_NONE_DONE = frozenset[StepId]()
+_INDEX = attrgetter("index")
+_MAY_END = StepDone, Failed, Appended
 # A time that is further ahead came from a clock that was wrong, and must not hold for good.
 MOST_CLOCK_ERROR_S = 2 * 86_400
 
@@ -60,26 +63,50 @@ class History(list[Entry]):
     caches by then, and every replica would pay to read them again.
     """
 
-    __slots__ = ("_workflow", "appends", "done", "is_background", "nonce", "size", "was_open")
+    __slots__ = (
+        "_done",
+        "_workflow",
+        "appends",
+        "is_background",
+        "next_step",
+        "nonce",
+        "size",
+        "was_open",
+    )
 
-    def __init__(self, entries: list[Entry]) -> None:
-        super().__init__(entries)
-        self.nonce = acceptance(entries).nonce
-        self.is_background = acceptance(entries).is_background
-        self.was_open = acceptance(entries).open_steps > 0
-        # Most jobs of a large batch have none, and share this.
-        self.done: Set[StepId] = _NONE_DONE
+    def __init__(self, first: Entry, job: Accepted) -> None:
+        self.append(first)
+        self.nonce, self.size = job.nonce, ENTRY_OVERHEAD_BYTES + len(job.body)
+        self.is_background, self.was_open = job.is_background, job.open_steps > 0
         self.appends: tuple[Appended, ...] = ()
-        if len(entries) > 1:
-            self.appends = tuple([e.record for e in entries if isinstance(e.record, Appended)])
-            self.done = {e.record.step for e in entries if isinstance(e.record, StepDone)}
-        self.size = sum([entry.size for entry in entries])
+        # Most jobs commit their steps in order. Once one does not, it has a set, and this is -1.
+        self.next_step = 0
 
-    def note_done(self, step: StepId) -> None:
-        if isinstance(self.done, set):
-            self.done.add(step)
+    @classmethod
+    def of(cls, entries: list[Entry]) -> "History":
+        history = cls(entries[0], acceptance(entries))
+        for entry in entries[1:]:
+            history.add(entry)
+        return history
+
+    @property
+    def done(self) -> Collection[StepId]:
+        return self._done if self.next_step < 0 else range(self.next_step)
+
+    def add(self, entry: Entry) -> None:
+        self.append(entry)
+        self.size += entry.size
+        if isinstance(record := entry.record, Appended):
+            self.appends += (record,)
+        elif not isinstance(record, StepDone):
+            return
+        elif record.step == self.next_step:
+            self.next_step += 1
+        elif self.next_step >= 0:
+            self._done: set[StepId] = {*self.done, record.step}
+            self.next_step = -1
         else:
-            self.done = {step}
+            self._done.add(record.step)
 
     @property
     def workflow(self) -> str | None:
@@ -111,7 +138,7 @@ class Ledger:
 
     def __init__(self, image: LedgerImage | None = None) -> None:
         image = image or LedgerImage({}, [], 0, -1.0, -1.0, Expired(-1.0, settled_s=0.0))
-        self.live = {key_hash: History(entries) for key_hash, entries in image.live.items()}
+        self.live = {key_hash: History.of(entries) for key_hash, entries in image.live.items()}
         self.live_bytes = sum(history.size for history in self.live.values())
         # The part of that which is background jobs, and their unpacked size by tenant.
         self.background_packed_bytes = 0
@@ -126,7 +153,7 @@ class Ledger:
         self.rows_after = image.rows_after
         self.row_bytes = 0
         self.newest_row: dict[bytes, Row] = {}
-        self._rows: deque[Row] = deque()
+        self._rows: list[Row] = []
         for row in image.rows:
             self._add_row(with_facts(row))
         self.expired_through_s = image.expired_through_s
@@ -136,36 +163,53 @@ class Ledger:
         self.last_created_at = image.last_created_at
         self.documents = dict(image.documents)
 
+    def apply_all(self, after: int, entries: list[Entry]) -> None:
+        """As `apply` for each in turn, with a short cut for a plain job's next step."""
+        live = self.live
+        for index, entry in enumerate(entries, after + 1):
+            record = entry.record
+            if (
+                type(record) is StepDone
+                and (history := live.get(record.key_hash)) is not None
+                and record.step == history.next_step
+                and record.nonce == history.nonce
+                and not (history.is_background or history.was_open)
+            ):
+                history.append(entry)
+                history.next_step += 1
+                if record.last:
+                    self._end(index, record.key_hash)
+                else:
+                    history.size += (size := ENTRY_OVERHEAD_BYTES + len(record.body))
+                    self.live_bytes += size
+            else:
+                self.apply(index, entry)
+
     def apply(self, index: int, entry: Entry) -> None:
         """The first record to decide something wins, and any later rival changes nothing."""
         record = entry.record
-        if isinstance(record, (StepDone, RetrySpent, Failed, Appended)):
+        if isinstance(record, Accepted):
+            if record.key_hash not in self.live:
+                begun = self.live[record.key_hash] = History(entry, record)
+                self.live_bytes += begun.size
+                if not 0 < self.last_created_at - record.created_at < MOST_CLOCK_ERROR_S:
+                    self.last_created_at = record.created_at
+                if record.is_background:
+                    self._count_background(begun, begun, 1)
+                if record.open_steps:
+                    self._count_growth(record, begun)
+        elif isinstance(record, (StepDone, RetrySpent, Failed, Appended)):
             history = self.live.get(record.key_hash)
             if not history or not _comes_next(record, history):
                 return
-            history.append(entry)
-            if isinstance(record, StepDone):
-                history.note_done(record.step)
-            elif isinstance(record, Appended):
-                history.appends += (record,)
-            history.size += (size := entry.size)
-            self.live_bytes += size
+            history.add(entry)
+            self.live_bytes += entry.size
             if history.is_background:
                 self._count_background(history, [entry], 1)
             if history.was_open:
                 self._count_growth(acceptance(history), [entry])
             if ends_job(record):
                 self._end(index, record.key_hash)
-        elif isinstance(record, Accepted):
-            if record.key_hash not in self.live:
-                history = self.live[record.key_hash] = History([entry])
-                self.live_bytes += history.size
-                if not 0 < self.last_created_at - record.created_at < MOST_CLOCK_ERROR_S:
-                    self.last_created_at = record.created_at
-                if record.is_background:
-                    self._count_background(history, history, 1)
-                if history.was_open:
-                    self._count_growth(record, history)
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.key_hash, entry.time_s))
         elif isinstance(record, Labelled):
@@ -184,7 +228,7 @@ class Ledger:
     ) -> Entry:
         """Makes a leader's next entry. If the record will end a job, the entry carries its row."""
         entry = Entry(term, time_s, record)
-        if not isinstance(record, (StepDone, Failed, Appended)) or not ends_job(record):
+        if not isinstance(record, _MAY_END) or not getattr(record, "last", True):
             return entry
         history = self.live.get(record.key_hash)
         # The nonce ties the entry to this job, whose history can only grow.
@@ -200,18 +244,17 @@ class Ledger:
         return Entry(term, time_s, record, repacked, len(history), facts)
 
     def rows_since(self, index: int) -> list[Row]:
-        rows = list(takewhile(lambda row: row.index > index, reversed(self._rows)))
-        rows.reverse()
-        return rows
+        return self._rows[bisect_right(self._rows, index, key=_INDEX) :]
 
     def forget_rows(self, through: int) -> None:
         """Drop rows that the archive now has."""
         self.rows_after = max(self.rows_after, through)
-        while self._rows and self._rows[0].index <= through:
-            row = self._rows.popleft()
+        count, newest = bisect_right(self._rows, through, key=_INDEX), self.newest_row
+        for row in self._rows[:count]:
             self.row_bytes -= len(row.records)
-            if self.newest_row[row.key_hash] is row:
-                del self.newest_row[row.key_hash]
+            if newest[row.key_hash] is row:
+                del newest[row.key_hash]
+        del self._rows[:count]
 
     def image(self, archived: int, *, is_lazy: bool = False) -> LedgerImage:
         """The whole state, for a reader whose archive is complete through `archived`.
@@ -239,8 +282,20 @@ class Ledger:
         records = end.repacked if is_foreseen else b""
         records = records or pack_history([*history[:-1], Entry(end.term, end.time_s, end.record)])
         facts = end.facts if is_foreseen else facts_of(job, history)
-        listed = job.job_id, job.tenant, failed, job.created_at
-        self._add_row(Row(index, key_hash, end.time_s, records, *listed, facts, job.tags))
+        self._add_row(
+            Row(
+                index,
+                key_hash,
+                end.time_s,
+                records,
+                job.job_id,
+                job.tenant,
+                failed,
+                job.created_at,
+                facts,
+                job.tags,
+            )
+        )
 
     def _count_background(self, history: History, entries: list[Entry], sign: int) -> None:
         job, by_tenant = acceptance(history), self.background_bytes

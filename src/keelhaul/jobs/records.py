@@ -209,7 +209,7 @@ Record = (
     | Document
 )
 
-_ENTRY_OVERHEAD_BYTES = 64
+ENTRY_OVERHEAD_BYTES = 64
 
 
 def ends_job(record: Record) -> bool:
@@ -230,4 +230,12 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc
 
     @property
     def size(self) -> int:
-        return _ENTRY_OVERHEAD_BYTES + len(getattr(self.record, "body", b"")) + len(self.repacked)
+        return ENTRY_OVERHEAD_BYTES + len(getattr(self.record, "body", b"")) + len(self.repacked)
+
+
+def sizes_of(entries: list[Entry]) -> list[int]:
+    """Each one's `size`, without a call for each."""
+    return [
+        ENTRY_OVERHEAD_BYTES + len(getattr(entry.record, "body", b"")) + len(entry.repacked)
+        for entry in entries
+    ]

@@ -9,7 +9,7 @@ from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.records import Appended, Entry, StepDone
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.executors import Attached, Executors
-from keelhaul.leader.job import JobStage, LiveJob
+from keelhaul.leader.job import ACCEPTED, OFFERED, LiveJob
 from keelhaul.leader.protocol import (
     Assign,
     Claim,
@@ -87,7 +87,7 @@ class Handout:
         self._give(job, executor)
         job.handout = claim.handout
         self.tell_watched(job)
-        if job.stage is JobStage.ACCEPTED and not claim.records:
+        if job.stage is ACCEPTED and not claim.records:
             self.tell_committed(job, 0)
         for entry in missed:
             if isinstance(entry.record, Appended):
@@ -228,9 +228,9 @@ class Handout:
 
         None unless the log holds all that it builds on, and no other executor's output.
         """
-        if job.executor is not None or job.stage is JobStage.OFFERED:
+        if job.executor is not None or job.stage is OFFERED:
             return None
-        history = self._history(job) if job.stage is JobStage.ACCEPTED else []
+        history = self._history(job) if job.stage is ACCEPTED else []
         known = set(claim.records)
         if (job.ending and not job.outputs) or not known <= set(fingerprints(history)):
             return None
@@ -271,4 +271,4 @@ def _needs_executor(job: LiveJob) -> bool:
     """A job is queued again once an output or an append that is on its way is committed."""
     is_idle = job.executor is None and not job.outputs and not job.appending
     is_waiting = job.is_open and job.finished_steps == job.total_steps
-    return is_idle and not is_waiting and job.stage is JobStage.ACCEPTED and not job.ending
+    return is_idle and not is_waiting and job.stage is ACCEPTED and not job.ending

@@ -1,11 +1,10 @@
 """An unfinished job, as its leader tracks it. The text stays packed."""
 
 import enum
-from dataclasses import dataclass, field
 
-from keelhaul.jobs.history import unpacked_bytes
-from keelhaul.jobs.ledger import held_bytes
-from keelhaul.jobs.packing import unpack_head
+import msgspec
+
+from keelhaul.jobs.packing import expanded_bytes, unpack_head
 from keelhaul.jobs.records import Accepted, Appended, RetrySpent
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.leader.drafts import Subscriptions
@@ -20,8 +19,11 @@ class JobStage(enum.Enum):
     ACCEPTED = enum.auto()  # and is committed
 
 
-@dataclass(slots=True, eq=False)
-class LiveJob:
+# In Python 3.11, each look-up of an enum's member runs a descriptor.
+OFFERED, PROPOSED, ACCEPTED = JobStage.OFFERED, JobStage.PROPOSED, JobStage.ACCEPTED
+
+
+class LiveJob(msgspec.Struct, eq=False):
     record: Accepted
     nonce: str
     shard: int
@@ -45,13 +47,13 @@ class LiveJob:
     # The one that had it last. An open job goes back there, to the servers that have it cached.
     last_executor: int | None = None
     # The steps whose outputs are committed, and those on their way through the log.
-    done: set[StepId] = field(default_factory=set)
-    outputs: dict[StepId, Output] = field(default_factory=dict)
+    done: set[StepId] = set()
+    outputs: dict[StepId, Output] = {}
     # See `ledger.finished_steps`. The second counts what is only proposed.
     finished_steps: int = 0
     proposed_steps: int = 0
     # The latest that was proposed for each step that has no output yet.
-    setbacks: dict[StepId, RetrySpent] = field(default_factory=dict)
+    setbacks: dict[StepId, RetrySpent] = {}
     # The record that ends the job is on its way, so no other may follow.
     ending: bool = False
     obstacle: str = ""
@@ -81,8 +83,8 @@ class LiveJob:
         timeout_s, deadline_s = record.timeout_s, record.deadline_s
         if not timeout_s:
             timeout_s, deadline_s = unpack_head(record.body).time_limits_s
-        size = unpacked_bytes(record)
+        size = expanded_bytes(record.body)
         job = cls(record, record.nonce, shard, accepted_at, timeout_s, deadline_s, size, stage)
         job.total_steps, job.is_open = record.open_steps, record.open_steps > 0
-        job.held_bytes = held_bytes(record)
+        job.held_bytes = size + record.object_bytes
         return job

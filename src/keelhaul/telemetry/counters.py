@@ -20,10 +20,10 @@ class Histogram(msgspec.Struct):
     # The sum of each bucket's values, which says where in a wide bucket they lie.
     sums_s: list[float] = msgspec.field(default_factory=lambda: [0.0] * (len(BUCKETS_S) + 1))
 
-    def observe(self, seconds: float) -> None:
+    def observe(self, seconds: float, times: int = 1) -> None:
         bucket = bisect_left(BUCKETS_S, seconds)
-        self.counts[bucket] += 1
-        self.sums_s[bucket] += seconds
+        self.counts[bucket] += times
+        self.sums_s[bucket] += times * seconds
 
     def count_above(self, bound_s: float) -> int:
         """`bound_s` is one of `BUCKETS_S`."""
