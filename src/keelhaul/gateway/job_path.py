@@ -77,6 +77,14 @@ class JobPath:
         self._lists = room_for_lists()
         self.front = Front(replica, jobs, caller, condition, read_barrier)
 
+    def accept_at_once(self, request: requests.Accept) -> Awaitable[Any] | None:
+        """A short cut for `serve`, which must be called if this returns None."""
+        try:
+            return self._leading.accept_at_once(request) if len(self._replica.shards) == 1 else None
+        except Exception as error:
+            _log.error("a request raised an error", exc_info=error)
+            return None
+
     async def serve(self, request: requests.JobsRequest) -> Any:
         began_at = asyncio.get_running_loop().time()
         try:

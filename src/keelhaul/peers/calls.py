@@ -2,7 +2,8 @@
 
 import asyncio
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -11,6 +12,8 @@ from keelhaul.jobs.problem import Lag, Problem
 from keelhaul.peers.link import Link
 
 _encode = msgspec.msgpack.Encoder().encode
+# By the number of the call.
+_Serving = dict[int, asyncio.Future[Any]]
 
 
 class Call(msgspec.Struct, array_like=True, gc=False, tag=20):
@@ -51,7 +54,7 @@ class Calls:
         self._serve = serve
         self._numbers = itertools.count()
         self._waiting: dict[Link, dict[int, asyncio.Future[msgspec.Raw]]] = {}
-        self._serving: dict[Link, dict[int, asyncio.Task[None]]] = {}
+        self._serving: dict[Link, _Serving] = {}
 
     def call(self, link: Link, request: msgspec.Struct) -> asyncio.Future[msgspec.Raw]:
         """The encoded result. Ending the future early tells the peer to stop working on it."""
@@ -71,10 +74,19 @@ class Calls:
     def received(self, link: Link, message: CallMessage) -> None:
         if isinstance(message, Call):
             serving = self._serving.setdefault(link, {})
-            serving[message.number] = asyncio.create_task(self._answer(link, message, serving))
+            number, served = message.number, self._serve(message.request)
+            if isinstance(served, asyncio.Future):
+                # It needs no task, and many such end together.
+                served.add_done_callback(partial(_answer_soon, link, number, serving))
+                serving[number] = served
+            else:
+                serving[number] = task = asyncio.create_task(_answer(link, number, serving, served))
+                if isinstance(served, Coroutine):
+                    # The task may be cancelled before it starts.
+                    task.add_done_callback(lambda _: served.close())
         elif isinstance(message, Abandon):
-            if (task := self._serving.get(link, {}).pop(message.number, None)) is not None:
-                task.cancel()
+            if (work := self._serving.get(link, {}).pop(message.number, None)) is not None:
+                work.cancel()
         elif (reply := self._waiting[link].pop(message.number, None)) and not reply.done():
             if isinstance(message, Reply):
                 reply.set_result(message.result)
@@ -88,21 +100,30 @@ class Calls:
             if not reply.done():
                 reply.set_exception(Interrupted())
 
-    async def _answer(self, link: Link, call: Call, serving: dict[int, asyncio.Task[None]]) -> None:
-        answer: Reply | Refused
-        try:
-            answer = Reply(call.number, msgspec.Raw(_encode(await self._serve(call.request))))
-        except Problem as p:
-            answer = Refused(
-                call.number,
-                p.status,
-                p.code,
-                p.detail,
-                p.retry_after_s,
-                p.offers_wanted,
-                p.members,
-                p.lag,
-            )
-        finally:
-            serving.pop(call.number, None)
-        link.write(_encode(answer))
+
+async def _answer(link: Link, number: int, serving: _Serving, served: Awaitable[Any]) -> None:
+    try:
+        link.write(_reply(number, await served))
+    except Problem as problem:
+        link.write(_refusal(number, problem))
+    finally:
+        serving.pop(number, None)
+
+
+def _answer_soon(link: Link, number: int, serving: _Serving, served: asyncio.Future[Any]) -> None:
+    serving.pop(number, None)
+    if served.cancelled():
+        return
+    if isinstance(problem := served.exception(), Problem):
+        link.write_soon(_refusal(number, problem))
+    else:
+        link.write_soon(_reply(number, served.result()))
+
+
+def _reply(number: int, result: object) -> bytes:
+    return _encode(Reply(number, msgspec.Raw(_encode(result))))
+
+
+def _refusal(number: int, p: Problem) -> bytes:
+    hints = p.retry_after_s, p.offers_wanted, p.members, p.lag
+    return _encode(Refused(number, p.status, p.code, p.detail, *hints))
