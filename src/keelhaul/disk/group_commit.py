@@ -9,14 +9,14 @@ from functools import partial
 
 import msgspec
 
-from keelhaul.admission.load import AIM_S
 from keelhaul.consensus.outbox import Event
 from keelhaul.consensus.ready import Beat
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.writes import Write
 from keelhaul.disk.checkpoints import Checkpoints
+from keelhaul.disk.cycle import Cycle
 from keelhaul.disk.thread import DiskThread
-from keelhaul.eventloop.ticks import CYCLE_S, until_tick_s
+from keelhaul.eventloop.ticks import until_tick_s
 from keelhaul.peers.mesh import Mesh
 from keelhaul.storage.log import WriteAheadLog
 from keelhaul.telemetry.counters import Counters
@@ -24,11 +24,6 @@ from keelhaul.telemetry.counters import Counters
 _log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
 
-# A cycle costs every node a write and a heartbeat, so small clusters can afford shorter ones. These
-# are pairs of the most nodes and their cycle.
-_SHORTER_CYCLES = (3, CYCLE_S / 4), (6, CYCLE_S / 2)
-# For processes that are short of CPU. It is reached well before admission refuses jobs.
-_MOST_STRETCH, _LATE_AT_LONGEST_S = 3, AIM_S / 2
 _OVERDUE_S = 0.12
 _RETRY_S = 0.5
 _HUNG_S = 20.0
@@ -56,7 +51,7 @@ class GroupCommit:
         self._disk = DiskThread("log")
         self._checkpoints = Checkpoints(replica, log, lambda write: self.with_room(write))
         self.compact_if_due = self._checkpoints.begin_if_due
-        self._cycle_s = self._usual_cycle_s
+        self._pace = Cycle(self._loop.time(), time.process_time())
         self._next_cycle_at = 0.0
         self._overdue_at = 0.0
         # What the next `Ready` may hold.
@@ -64,11 +59,6 @@ class GroupCommit:
         self._timer: asyncio.Handle | None = None
         self._writing_since: float | None = None
         self._closed = False
-
-    @property
-    def _usual_cycle_s(self) -> float:
-        nodes = len(self._replica.others) + 1
-        return next((cycle_s for most, cycle_s in _SHORTER_CYCLES if nodes <= most), CYCLE_S)
 
     @property
     def live_bytes(self) -> int:
@@ -92,9 +82,9 @@ class GroupCommit:
             self._mesh.pulse()
 
     def economize(self, late_s: float) -> None:
-        """Every node pays for each of the leader's cycles, so they lengthen when any is late."""
-        shortage = min(late_s / _LATE_AT_LONGEST_S, 1.0) ** 2
-        self._cycle_s = self._usual_cycle_s * round(1 + shortage * (_MOST_STRETCH - 1))
+        """Call each tick, with the worse of this process's lateness and its executors'."""
+        nodes = len(self._replica.others) + 1
+        self._pace.observe(self._loop.time(), nodes, time.process_time(), late_s)
 
     def advance(self, now: float) -> list[Event]:
         """Takes the replica's `Ready`, starts its heartbeat and its write, and returns the rest."""
@@ -106,7 +96,7 @@ class GroupCommit:
         self._send(ready.beat)
         if ready.write is not None:
             if not is_cycle:
-                self._next_cycle_at = now + self._cycle_s
+                self._next_cycle_at = now + self._pace.length_s
             self._writing_since = now
             self._start(ready.write)
         return ready.events
@@ -129,7 +119,7 @@ class GroupCommit:
         if self._closed:
             return
         now = self._loop.time()
-        self._timer, self._next_cycle_at = None, now + until_tick_s(self._cycle_s)
+        self._timer, self._next_cycle_at = None, now + until_tick_s(self._pace.length_s)
         self._is_cycle_due = True
         self._pump()
 

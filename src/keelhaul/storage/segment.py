@@ -26,9 +26,9 @@ _PADDING = b"\xff"
 _SECTOR_BYTES = 512
 _BUFFER_BYTES = 4 << 20
 # Overwriting zeros changes no file system metadata, which makes a small durable write cheaper.
-# For a large one, writing its blocks twice costs more than that saves.
+# While records are larger on average, writing their blocks twice costs more than that saves.
 _ZEROS_AHEAD_BYTES = 256 << 10
-_SMALL_RECORD_BYTES = 32 << 10
+_SMALL_RECORD_BYTES, _AVERAGED_RECORDS = 16 << 10, 16
 # The most that an append may find queued before it on the disk, of a record written beside it.
 _SLICE_BYTES = 2 << 20
 
@@ -107,7 +107,7 @@ class SegmentWriter:
     def __init__(self, path: Path, mark: bytes, size: int) -> None:
         self.size = size
         self._mark = mark
-        self._zeroed_until = size
+        self._zeroed_until, self._usual_bytes = size, 0.0
         # Direct writes need memory that is aligned, as a mapping is.
         self._buffer = memoryview(mmap.mmap(-1, _BUFFER_BYTES, flags=mmap.MAP_PRIVATE))
         self._zeros = memoryview(mmap.mmap(-1, _ZEROS_AHEAD_BYTES, flags=mmap.MAP_PRIVATE))
@@ -124,9 +124,12 @@ class SegmentWriter:
     def append(self, payload: bytes) -> None:
         total = record_bytes(len(payload))
         end = self.size + total
-        ahead = 0
+        self._usual_bytes += (
+            min(total, _ZEROS_AHEAD_BYTES) - self._usual_bytes
+        ) / _AVERAGED_RECORDS
+        ahead, is_small = 0, max(total, self._usual_bytes) <= _SMALL_RECORD_BYTES
         # After a failure the disk may have room for the record but not for the zeros.
-        if end > self._zeroed_until and total <= _SMALL_RECORD_BYTES and not self._has_stray_tail:
+        if end > self._zeroed_until and is_small and not self._has_stray_tail:
             ahead = min(end, _ZEROS_AHEAD_BYTES)
         self.drop_stray_tail()
         self._has_stray_tail = True

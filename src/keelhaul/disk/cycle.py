@@ -1,0 +1,42 @@
+"""How long a commit cycle is: short while there is CPU to spare, and longer as it runs out.
+
+A cycle costs every node a write and a heartbeat, however few entries it has.
+"""
+
+from keelhaul.admission.load import AIM_S
+from keelhaul.eventloop.ticks import CYCLE_S
+
+# Small clusters can afford shorter ones. These are pairs of the most nodes and their cycle.
+_SHORTER_CYCLES = (3, CYCLE_S / 4), (6, CYCLE_S / 2)
+# The share of a core above which a cycle doubles, and that below which it halves again. The first
+# pair is for cycles up to `CYCLE_S`, which hardly show in a request's time.
+_SHORT_BOUNDS, _LONG_BOUNDS = (0.4, 0.2), (0.75, 0.5)
+_LONGEST_S = 2 * CYCLE_S
+_MEASURED_S = 0.5
+# For processes that run late. It is reached well before admission refuses jobs.
+_MOST_STRETCH, _LATE_AT_LONGEST_S = 3, AIM_S / 2
+
+
+class Cycle:
+    def __init__(self, now: float, cpu_s: float) -> None:
+        self.length_s = self._affordable_s = _SHORTER_CYCLES[0][1]
+        self._measured_at, self._cpu_s = now, cpu_s
+
+    def observe(self, now: float, nodes: int, cpu_s: float, late_s: float) -> None:
+        """`cpu_s` is this process's so far, and `late_s` the worse of its and its executors'."""
+        usual_s = next((cycle_s for most, cycle_s in _SHORTER_CYCLES if nodes <= most), CYCLE_S)
+        cycle_s = max(self._affordable_s, usual_s)
+        if now - self._measured_at >= _MEASURED_S:
+            share = (cpu_s - self._cpu_s) / (now - self._measured_at)
+            self._measured_at, self._cpu_s = now, cpu_s
+            if share > _bounds(2 * cycle_s)[0]:
+                cycle_s = min(2 * cycle_s, _LONGEST_S)
+            elif share < _bounds(cycle_s)[1]:
+                cycle_s /= 2
+        self._affordable_s = cycle_s
+        shortage = min(late_s / _LATE_AT_LONGEST_S, 1.0) ** 2
+        self.length_s = max(cycle_s, usual_s * round(1 + shortage * (_MOST_STRETCH - 1)))
+
+
+def _bounds(cycle_s: float) -> tuple[float, float]:
+    return _LONG_BOUNDS if cycle_s > CYCLE_S else _SHORT_BOUNDS
