@@ -178,13 +178,18 @@ HAS_SHARD = "shard" in inspect.signature(requests.Accept).parameters
 ACCEPT = partial(requests.Accept, keyed=True, **({"shard": 0} if HAS_SHARD else {}))
 
 
-async def offer(runners, rate):
+async def offer(runners, most, totals):
+    """After refusals it offers less, as a runner does, and then more again."""
     while not all(runner.has_slots for runner in runners):
         await asyncio.sleep(0.1)
-    due_at = time.monotonic()
+    due_at = steer_at = time.monotonic()
+    rate, refused = most / 2, 0
     while True:
         # What a stall of this process would pile up is dropped, and shows as a lower rate.
         due_at = max(due_at, (now := time.monotonic()) - 0.1)
+        if now > steer_at:
+            rate = 0.9 * rate if totals["refused"] > refused else min(rate + most / 40, most)
+            steer_at, refused = now + 0.2, totals["refused"]
         while due_at < now:
             random.choice(runners).submit()
             due_at += random.expovariate(rate)
@@ -199,7 +204,10 @@ async def send_batches(runners):
 
 
 async def main(config, plan):
+    # One process checks what another has run.
+    random.seed(0)
     jobs, totals, acks = list(templates(plan)), Counter(), []
+    random.seed()
     runners = [Runner(n, config, plan, jobs, totals, acks) for n in range(plan["runners"])]
 
     def tell():
@@ -211,7 +219,7 @@ async def main(config, plan):
 
     asyncio.get_running_loop().add_reader(sys.stdin, tell)
     dialling = [runner.uplink.mesh.dial() for runner in runners]
-    working = offer(runners, plan["rate"]), send_batches(runners), collect_garbage()
+    working = offer(runners, plan["rate"], totals), send_batches(runners), collect_garbage()
     await asyncio.gather(*working, *dialling)
 
 

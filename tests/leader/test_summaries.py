@@ -22,9 +22,11 @@ def test_an_executor_makes_the_row_that_its_leader_would_have(monkeypatch, deadl
         patch.delattr(ledger, "repack_history")
         patch.delattr(ledger, "facts_of")
         by_executor = archived_row(deadline_s)
-    propose = Leader._propose
+    propose = Leader._propose_output
     monkeypatch.setattr(
-        Leader, "_propose", lambda *given: propose(*given[:-1], replace(given[-1], summary=None))
+        Leader,
+        "_propose_output",
+        lambda *given: propose(*given[:-1], replace(given[-1], summary=None)),
     )
     assert by_executor == archived_row(deadline_s)
     assert by_executor.facts.on_time == (deadline_s == 60)

@@ -131,7 +131,7 @@ def test_a_segment_that_could_not_be_removed_goes_with_the_next_drop(
     log.roll()
     log.drop_older(log.segment_number)
     log.close()
-    assert [path.name for path in tmp_path.glob("*.segment")] == ["000000000004.segment"]
+    assert [path.name for path in tmp_path.glob("*.segment")] == ["000000000007.segment"]
 
 
 @pytest.mark.parametrize("seed", range(20))

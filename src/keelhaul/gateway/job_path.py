@@ -79,8 +79,10 @@ class JobPath:
 
     def accept_at_once(self, request: requests.Accept) -> Awaitable[Any] | None:
         """A short cut for `serve`, which must be called if this returns None."""
+        if len(self._replica.shards) > 1 or len(request.record.body) >= TextWindow.SMALL_BYTES:
+            return None
         try:
-            return self._leading.accept_at_once(request) if len(self._replica.shards) == 1 else None
+            return self._leading.accept_at_once(request)
         except Exception as error:
             _log.error("a request raised an error", exc_info=error)
             return None
