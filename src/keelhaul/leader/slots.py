@@ -8,6 +8,7 @@ import math
 import zlib
 from collections import Counter
 from collections.abc import Collection, Sequence
+from itertools import chain
 from typing import NamedTuple
 
 from keelhaul.config.schema import Model
@@ -111,8 +112,8 @@ def _assign_model(
     free = dict(capacity)
     shares: list[Slots] = [{} for _ in held]
     for slots, share in zip(held, shares, strict=True):
-        for url, count in slots.items():
-            _move(url, min(count, free.get(url, 0)), free, share)
+        for url in filter(capacity.__contains__, slots):
+            _move(url, min(slots[url], free.get(url, 0)), free, share)
     for url in [url for url in free if url in down]:
         _move(url, free[url], free, min(shares, key=len))
     working = [url for url, count in capacity.items() if count and url not in down]
@@ -161,8 +162,12 @@ def _even_out(
         if lack < 0:
             _give_up(share, -lack, free, most, down)
     for limits in most_a_server, dues:
+        # In reverse, so that servers leave the line cheaply as they are used up.
+        line = list(reversed(free))
         for holder, share in enumerate(shares):
-            for url in [url for url in share if url in free] + list(free):
+            while line and line[-1] not in free:
+                line.pop()
+            for url in chain([url for url in share if url in free], reversed(line)):
                 if lacks[holder] <= 0:
                     break
                 count = min(lacks[holder], free.get(url, 0), limits[holder] - share.get(url, 0))
