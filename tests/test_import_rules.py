@@ -89,7 +89,7 @@ def test_only_its_drivers_and_proposers_can_change_a_replica():
     users = {m for m, names in IMPORTS.items() if "keelhaul.consensus.replica.Replica" in names}
     assert {"/".join(module) for module in users} <= {
         *("disk/opening", "disk/group_commit", "disk/archiver", "disk/audit"),
-        *("runtime/partition_peers", "membership/coordinator"),
+        *("disk/checkpoints", "runtime/partition_peers", "membership/coordinator"),
         *("leader/leader", "leader/timekeeping", "runtime/document_log"),
         *("gateway/job_path", "gateway/leader_requests", "gateway/read_barrier"),
     }
