@@ -14,6 +14,7 @@ from keelhaul.api.chat_request import ChatRequest, decode_chat, to_earlier_job, 
 from keelhaul.api.jobs import check_image_models, check_models
 from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.protocols import ClientProtocol, Fields
+from keelhaul.api.service import DrawnKey
 from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
 from keelhaul.api.submitting import find, submit_job
 from keelhaul.api.workflows import chat_workflow, no_such_model, placeholder
@@ -160,7 +161,7 @@ def _earlier_jobs(call: Call, forms: list[Fields]) -> Iterator[tuple[ChatRequest
 
 
 async def _submit_keyless(call: Call, request: JobRequest) -> Rendered:
-    key = call.proxy_key() or f"chat-{secrets.token_hex(16)}"
+    key = call.proxy_key() or DrawnKey(f"chat-{secrets.token_hex(16)}")
     try:
         return (await submit_job(call, request, key))[0]
     except Problem as problem:
@@ -169,7 +170,7 @@ async def _submit_keyless(call: Call, request: JobRequest) -> Rendered:
     absences = 0
     while absences < _ABSENCES and not call.shared.stopping:
         with contextlib.suppress(Problem):
-            if (job := await find(call, request, key)) is not None:
+            if (job := await find(call, request, str(key))) is not None:
                 await cancel_abandoned(call, job.id)
                 break
             absences += 1

@@ -36,10 +36,14 @@ def check_size(size: int) -> None:
         raise Problem(413, "too_large", f"The body passes the size limit of {limit}.")
 
 
-def decoding_work(body: bytes) -> int:
+def count_marks(body: bytes) -> int:
+    """Its commas and brackets, with those inside strings."""
+    return len(body.translate(None, _NOT_MARKS))
+
+
+def decoding_work(body: bytes, marks: int) -> int:
     """As a size of plain text that takes as long. Each value costs far more than its bytes."""
-    marks = min(len(body.translate(None, _NOT_MARKS)), limits.BODY_MARKS)
-    return len(body) + _BYTES_A_MARK * marks
+    return len(body) + _BYTES_A_MARK * min(marks, limits.BODY_MARKS)
 
 
 def check_headers(headers: Iterable[tuple[bytes, bytes]]) -> None:
@@ -95,10 +99,10 @@ def step_refusal(index: int, objection: Objection) -> Problem:
     return invalid(f"`steps[{index}].{objection.field}` {objection.cause}.")
 
 
-def decode_body(body: bytes, shape: type[T]) -> T:
-    # A mark is a comma or a bracket. This quick count includes those inside strings, and is usually
-    # low enough to settle both limits.
-    most_marks = len(body.translate(None, _NOT_MARKS))
+def decode_body(body: bytes, shape: type[T], marks: int | None = None) -> T:
+    """`marks` is the body's `count_marks` if that is known, or 0 if it was decoded before."""
+    # This quick count is usually low enough to settle both limits.
+    most_marks = count_marks(body) if marks is None else marks
     if most_marks > limits.BODY_MARKS or _has_many_digits(body):
         _check_values(body)
     try:
@@ -175,7 +179,7 @@ def _check_values(body: bytes) -> None:
     # Each mark separates at most two strings, so a body with more quotes than that has too many
     # marks as well.
     bare = without_strings(body, 4 * limits.BODY_MARKS)
-    if len(bare.translate(None, _NOT_MARKS)) > limits.BODY_MARKS:
+    if count_marks(bare) > limits.BODY_MARKS:
         raise Problem(
             413,
             "too_large",

@@ -14,6 +14,7 @@ import msgspec
 from keelhaul.admission.door import likeness
 from keelhaul.api.service import (
     ClusterHealth,
+    DrawnKey,
     Growth,
     MembershipChange,
     NodeState,
@@ -100,7 +101,7 @@ class NodeService(Generic[_Worker]):
             request = msgspec.structs.replace(request, model_lists=((0, models),))
         key_hash = random_key_hash() if key is None else hash_key(worker.layout.key_id, tenant, key)
         partition = partition_of(key_hash, worker.generations.partitions)
-        keyed = key is not None
+        keyed = key is not None and not isinstance(key, DrawnKey)
         send = partial(
             submission.submit, worker, context, key_hash, request, keyed=keyed, follows=follows
         )
