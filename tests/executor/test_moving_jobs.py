@@ -57,7 +57,7 @@ def test_a_live_step_that_began_slowly_is_not_moved_with_its_slots(partition):
     partition.run(14)
     slow = partition.sent[0]
     assert slow.stalled
-    partition.leader.watch(partition.now, job)
+    partition.watch(job)
     partition.pump()
     slow.first_heard_at = slow.last_heard_at = partition.now
     node.drafted(slow, 0, "Be")
@@ -70,13 +70,13 @@ def test_a_live_step_streams_from_the_attempt_that_replaces_a_silent_one(partiti
     executor = partition.add_executor()
     job = partition.submit(live=True)
     while len(partition.sent) < 2:
-        watched = partition.leader.watch(partition.now, job)
+        partition.watch(job)
         partition.run(1)
     silent, second = partition.sent
     for attempt, text in (second, "Be"), (silent, "Late"):
         executor.drafted(attempt, 0, text)
         partition.pump()
-    assert watched.text.text == "Be"
+    assert [piece[4] for pieces in executor.drafts.values() for piece in pieces] == ["Be"]
 
 
 def test_the_servers_that_a_step_has_crashed_still_count_on_the_next_executor(partition):

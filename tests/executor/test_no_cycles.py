@@ -18,7 +18,7 @@ def test_an_ended_job_is_freed_at_once(ending, is_live):
     try:
         jobs = [partition.submit(tenant=tenant, live=is_live) for _ in range(5)]
         for job in jobs:
-            partition.leader.watch(partition.now, job)
+            partition.watch(job)
         partition.pump()
         for attempt in partition.sent:
             executor.drafted(attempt, 0, "Be")

@@ -14,6 +14,7 @@ from keelhaul.jobs.history import JobState, history_of
 from keelhaul.jobs.packing import pack_request, unpack_request
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.leader.drafts import Addressee, Subscriber
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Profile
 from keelhaul.routing import create_router
@@ -120,6 +121,9 @@ class ScriptedPartition:
         job = self.leader.offer(self.now, 0, record, affinity(unpack_request(record.body)))
         self.pump()
         return job
+
+    def watch(self, job):
+        self.leader.watch(job, Subscriber(Addressee("node", 0, "node"), 1))
 
     def state(self, job):
         ledger, key_hash = self.replica.shards[0].ledger, job.record.key_hash
