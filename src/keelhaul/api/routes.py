@@ -63,6 +63,7 @@ from keelhaul.api.shapes import (
     WantedKey,
 )
 from keelhaul.jobs.bodies import AppendBody, JobBody
+from keelhaul.jobs.spans import Timing
 from keelhaul.jobs.view import Job
 
 
@@ -86,6 +87,8 @@ ROUTES = (
           query=ListQuery, reply=JobPage),
     Route("GET", "/v1/jobs/{id}", jobs.read, "tenant", "Read a job, or wait for its end",
           headers=("If-None-Match",), query=JobQuery, reply=Job, successes=(200, 304)),
+    Route("GET", "/v1/jobs/{id}/timing", jobs.timing, "tenant", "Say where a job's time went",
+          reply=Timing),
     Route("DELETE", "/v1/jobs/{id}", jobs.delete, "tenant", "Erase an ended job and its key",
           successes=(204,), refusals=(409, 504)),
     Route("GET", "/v1/jobs/{id}/events", events.stream, "tenant", "Follow a job as it changes",

@@ -3,10 +3,12 @@ from collections.abc import Iterator
 from typing import Any
 
 import click
+import msgspec
 
 from keelhaul.cli._remote import headline, one_line, print_json, print_table, remote
 from keelhaul.client import AsyncClient, CompletedStep
 from keelhaul.jobs.result import Decision
+from keelhaul.jobs.spans import Activity, Span, Timing
 from keelhaul.jobs.view import Step
 
 _SHOWN_CHARS = 200
@@ -15,16 +17,28 @@ _WITHOUT_A_SERVER = {
     "skipped": "skipped",
     "completed": "given by the client",
 }
+_ACTIVITIES: dict[Activity, str] = {
+    "running": "running",
+    "discarded": "in discarded attempts",
+    "failed": "in failed attempts",
+    "held": "waiting to try again for a better answer",
+    "queued": "waiting for a slot",
+    "client": "waiting for the client",
+    "interrupted": "interrupted or moved",
+    "overhead": "between steps",
+    "unknown": "not recorded",
+}
 
 
 @click.command()
 @click.argument("job_id")
 @remote()
 async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
-    """Show what a job asked, and why each step ran where it did."""
+    """Show what a job asked, where its time went, and why each step ran where it did."""
     job = await client.get(job_id, with_request=True)
+    timing = await client.timing(job_id)
     if as_json:
-        print_json(job)
+        print_json(msgspec.to_builtins(job) | {"timing": timing})
         return
     click.echo(headline(job))
     if job.session is not None:
@@ -35,6 +49,7 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
         if isinstance(asked, list):
             asked = " ".join(part.get("text", "[image]") for part in asked)
         click.echo(f"Input: {_start_of(asked)}")
+    _print_timing(timing, is_running=job.duration_s is None)
     asked_steps: Iterator[dict[str, Any]] = itertools.chain(
         request.get("steps", ()), itertools.repeat({})
     )
@@ -42,6 +57,9 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
         title = f"\nStep {number}, {one_line(step.name or step.kind)}"
         if (parts := step.rounds if step.items is None else step.items) is None:
             _print_step(title, step, fields)
+            for span in timing.spans if step.status == "pending" else ():
+                if span.step == number - 1:
+                    click.echo(f"{span.from_s:.2f} to {span.to_s:.2f} s: {_words(span)}")
             continue
         word = "round" if step.items is None else "item"
         done = sum(part.status != "pending" for part in parts)
@@ -51,6 +69,19 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
         _print_asked(fields)
         for place, part in enumerate(parts, 1):
             _print_step(f"{title}, {word} {place}", part, {})
+
+
+def _print_timing(timing: Timing, *, is_running: bool) -> None:
+    late = f", {timing.late_s:.2f} s past its deadline" if timing.late_s else ""
+    click.echo(f"Time: {timing.total_s:.2f} s{' so far' if is_running else ''}{late}")
+    for activity, seconds in timing.parts.items():
+        click.echo(f"{seconds:10.2f} s {_ACTIVITIES[activity]}")
+    if timing.obstacle:
+        click.echo(f"Held up: {one_line(timing.obstacle)}")
+
+
+def _words(span: Span) -> str:
+    return _ACTIVITIES[span.activity] + (f" on {span.model}" if span.model else "")
 
 
 def _print_step(title: str, step: Step, fields: dict[str, Any]) -> None:
@@ -92,6 +123,8 @@ def _print_decision(decision: Decision) -> None:
     if decision.judge:
         verdict = "gave no usable grade" if decision.quality_score is None else "graded it"
         click.echo(f"The judge, {decision.judge}, {verdict} in {decision.judged_s:.2f} s.")
+    if decision.held_s:
+        click.echo(f"It then waited {decision.held_s:.2f} s for a slot for another attempt.")
     if decision.options:
         click.echo(f"The job was expected to write {decision.job_remaining_tokens} more tokens.")
         print_table(

@@ -66,6 +66,7 @@ class Client:
     submit = _blocking(AsyncClient.submit)
     append = _blocking(AsyncClient.append)
     get = _blocking(AsyncClient.get)
+    timing = _blocking(AsyncClient.timing)
     wait = _blocking(AsyncClient.wait)
     cancel = _blocking(AsyncClient.cancel)
     feedback = _blocking(AsyncClient.feedback)

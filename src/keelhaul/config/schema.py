@@ -156,6 +156,8 @@ class Tenant(Section, frozen=True):
     weight: float = 1.0
     # The only models that may see its text. By default any may.
     models: tuple[str, ...] | None = None
+    # Prompt and output tokens of all its attempts, past which its new work is refused.
+    tokens_per_minute: int | None = None
 
 
 class Tls(Section, frozen=True):

@@ -1,15 +1,18 @@
 """An executor's open requests to model servers, and what its driver has yet to do about them."""
 
-import itertools
 from collections import Counter
 from random import Random
 from typing import cast
 
 from keelhaul.executor.drafting import DraftSender, Follow
 from keelhaul.executor.run import Branch, RunningJob
+from keelhaul.jobs.spans import Activity, Span, Unsettled
+from keelhaul.jobs.step_ids import index_of
 from keelhaul.routing.interface import Attempt, Close, FreeSlot, Probe, Send
 
 Request = Send | Close | FreeSlot | Probe | Follow
+# The time of a step's earlier requests counts as a wait.
+_SPANS_KEPT = 32
 
 
 class Requests:
@@ -28,8 +31,8 @@ class Requests:
         waiting, self.waiting = self.waiting, []
         return waiting
 
-    def abort(self, close: Close) -> None:
-        self.close(close.attempt)
+    def abort(self, now: float, close: Close) -> None:
+        self.close(now, close.attempt, "discarded")
         self.waiting.append(close)
 
     def free_slot(self, free: FreeSlot) -> None:
@@ -46,30 +49,39 @@ class Requests:
         branch.sent += 1
         self.attempts[attempt] = branch.step, branch.sent
         self._running[attempt.server] += 1
-        branch.requests += 1
+        branch.requests.append(attempt)
         self.waiting.append(send)
         if branch.run.audience and branch is branch.run.spotlight:
             self._follow_text(attempt, branch.sent)
 
-    def close(self, attempt: Attempt) -> Branch | None:
+    def close(self, now: float, attempt: Attempt, activity: Activity) -> Branch | None:
         if attempt not in self.attempts:
             return None
-        del self.attempts[attempt]
+        step, _ = self.attempts.pop(attempt)
         self._running[attempt.server] -= attempt not in self._off_slot
         self._off_slot.discard(attempt)
         branch = cast(Branch, attempt.task)
-        branch.requests -= 1
+        branch.requests.remove(attempt)
+        if step == branch.step and not attempt.is_side:
+            branch.spans = (*branch.spans[1 - _SPANS_KEPT :], _span(now, attempt, activity))
         self.unfollow(attempt)
         return branch
+
+    def unsettled(self, now: float, run: RunningJob) -> Unsettled:
+        running = (
+            _span(now, attempt, "running")
+            for branch in run.branches.values()
+            for attempt in branch.requests
+            if self.attempts[attempt][0] == branch.step and not attempt.is_side
+        )
+        return run.unsettled(now, running)
 
     def unfollow(self, attempt: Attempt) -> None:
         self._drafting.unfollow(attempt)
 
     def watch(self, run: RunningJob) -> None:
         if (branch := run.spotlight) is not None:
-            # A watcher usually comes just after the step has begun, so this starts at the newest.
-            own = (attempt for attempt in reversed(self.attempts) if attempt.task is branch)
-            for attempt in reversed(list(itertools.islice(own, branch.requests))):
+            for attempt in branch.requests:
                 step, number = self.attempts[attempt]
                 if step == branch.step:
                     self._follow_text(attempt, number)
@@ -77,3 +89,9 @@ class Requests:
     def _follow_text(self, attempt: Attempt, number: int) -> None:
         if follow := self._drafting.follow(attempt, number):
             self.waiting.append(follow)
+
+
+def _span(now: float, attempt: Attempt, activity: Activity) -> Span:
+    task = attempt.task
+    times_s = attempt.started_at - task.accepted_at, now - task.accepted_at
+    return Span(activity, *times_s, index_of(task.step), attempt.model)

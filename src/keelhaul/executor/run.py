@@ -18,14 +18,17 @@ from keelhaul.jobs.records import Appended, Entry, RetrySpent, StepDone, Summary
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sizes import MAX_SHOWN_BYTES, shown_bytes
+from keelhaul.jobs.spans import Span, Unsettled, flattened
 from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of, item_of
 from keelhaul.leader.protocol import Claim, Output, fingerprints
-from keelhaul.routing.interface import Task
+from keelhaul.routing.interface import Attempt, Task
 
 # A step that has a draft would lose it in a move, so the router gets this long to commit it.
 _DRAFT_KEPT_S = 2.0
 # Each request has a copy of its job's text, so a large job runs fewer steps at once.
 _MOST_BRANCHES, _BRANCHES_BYTES = 512, 256 << 20
+# A failed job's record holds these.
+_MOST_SPANS = 128
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -38,12 +41,15 @@ class Branch(Task):
     pending: Output | None = None
     # The step's failed attempts, its open requests, and when one last finished.
     failures: int = 0
-    requests: int = 0
+    requests: list[Attempt] = field(default_factory=list)
     drafted_at: float = -math.inf
     # The servers that have failed it for more than being busy or away.
     failed_on: set[str] = field(default_factory=set)
     # The requests that were made for it.
     sent: int = 0
+    # From the job's acceptance until the step was ready here, and its latest requests that ended.
+    ready_s: float = 0.0
+    spans: tuple[Span, ...] = ()
 
     @property
     def is_current(self) -> bool:
@@ -119,6 +125,10 @@ class RunningJob:
         return self.accepted_at + self.request.time_limits_s[1]
 
     @property
+    def times_out_at(self) -> float:
+        return self.accepted_at + self.request.time_limits_s[0]
+
+    @property
     def appended_after_s(self) -> float:
         return next(reversed(self.appends.values()), 0.0)
 
@@ -140,11 +150,18 @@ class RunningJob:
     def is_idle(self) -> bool:
         return not any(each.requests or each.result for each in self.branches.values())
 
+    def unsettled(self, now: float, running: Iterable[Span]) -> Unsettled:
+        """`running` stands for its open requests."""
+        age_s, spans = round(now - self.accepted_at, 3), list(running)
+        for step, branch in self.branches.items():
+            spans += (*branch.spans, Span("queued", branch.ready_s, age_s, index_of(step)))
+        return Unsettled(age_s, tuple(flattened(spans, age_s)[-_MOST_SPANS:]), self.obstacle)
+
     def as_task(self) -> Task:
         """For a router to learn from."""
         return Task(self.id, self.request, self.accepted_at, self.progress)
 
-    def branch_out(self, most: int = _MOST_BRANCHES) -> list[Branch]:
+    def branch_out(self, now: float, most: int = _MOST_BRANCHES) -> list[Branch]:
         """Give branches to the ready steps that have none, and return those."""
         branches = list[Branch]()
         if len(self.branches) + len(self.unstarted) > 1:
@@ -159,6 +176,7 @@ class RunningJob:
                 self.progress,
                 step,
                 run=self,
+                ready_s=now - self.accepted_at,
                 appended_after_s=self.appended_after_s,
                 appends=self.appends,
                 item_turns=self.item_turns,
@@ -215,7 +233,7 @@ class RunningJob:
         self.pending[attempt] = branch
         return branch.pending
 
-    def commit(self, attempt: int) -> Branch:
+    def commit(self, now: float, attempt: int) -> Branch:
         """The leader has confirmed this pending output. Its branch either goes on or ends."""
         branch = self.pending.pop(attempt)
         assert branch.result is not None and branch.pending is not None
@@ -230,6 +248,7 @@ class RunningJob:
         branch.result = branch.pending = None
         branch.drafted_at, branch.crashes, branch.memo = -math.inf, (), b""
         branch.failed_on.clear()
+        branch.ready_s, branch.spans = now - self.accepted_at, ()
         branch.failures = branch.inherited_failures = branch.sent = 0
         return branch
 
@@ -247,7 +266,7 @@ class RunningJob:
         for branch in self.branches.values():
             if branch.result is not None or now - branch.drafted_at <= _DRAFT_KEPT_S:
                 return False
-            stalled -= branch.requests
+            stalled -= len(branch.requests)
         return self.accepted and not stalled
 
     def end(self) -> Iterable[Branch]:

@@ -1,5 +1,7 @@
 """Counts the tokens of every request to a model server, whether or not its output is kept."""
 
+from collections import Counter
+from collections.abc import Collection, Iterable
 from typing import cast
 
 from keelhaul.executor.run import Branch
@@ -12,18 +14,45 @@ _MOST_PAIRS = 2000
 _OTHER_TENANTS = "(others)"
 
 
-def count_usage(counters: Counters, attempt: Attempt, completion: Completion | None = None) -> None:
-    """What the server did not count is estimated. A request with no token counts for nothing."""
-    if attempt.graded is not None:
-        add(counters.judge_requests, attempt.model)
-    if completion is None and not attempt.streamed_chars:
-        return
-    run = cast(Branch, attempt.task).run
-    key = usage_key(attempt.model, run.tenant)
-    if key not in counters.output_tokens_used and len(counters.output_tokens_used) >= _MOST_PAIRS:
-        key = usage_key(attempt.model, _OTHER_TENANTS)
+class Usage:
+    def __init__(self, counters: Counters) -> None:
+        self._counters = counters
+        # For the tenants that have had a quota.
+        self._metered: dict[str, int] = {}
+
+    def meter(self, tenants: Iterable[str]) -> None:
+        self._metered = dict.fromkeys(tenants, 0) | self._metered
+
+    def count(self, attempt: Attempt, completion: Completion | None = None) -> None:
+        """Call as a request ends. One with no token counts for nothing."""
+        if attempt.graded is not None:
+            add(self._counters.judge_requests, attempt.model)
+        if completion is None and not attempt.streamed_chars:
+            return
+        counters, tenant = self._counters, cast(Branch, attempt.task).run.tenant
+        key, pairs = usage_key(attempt.model, tenant), counters.output_tokens_used
+        if key not in pairs and len(pairs) >= _MOST_PAIRS:
+            key = usage_key(attempt.model, _OTHER_TENANTS)
+        prompt_tokens, output_tokens = _tokens(attempt, completion)
+        add(counters.prompt_tokens_used, key, prompt_tokens)
+        add(counters.output_tokens_used, key, output_tokens)
+        if tenant in self._metered:
+            self._metered[tenant] += prompt_tokens + output_tokens
+
+    def of(self, tenants: Collection[str], running: Iterable[Attempt]) -> Counter[str]:
+        """All that these metered tenants have used, with what their open requests have so far."""
+        used = Counter({tenant: self._metered.get(tenant, 0) for tenant in tenants})
+        for attempt in running:
+            tenant = cast(Branch, attempt.task).run.tenant
+            if attempt.streamed_chars and tenant in used:
+                used[tenant] += sum(_tokens(attempt, None))
+        return used
+
+
+def _tokens(attempt: Attempt, completion: Completion | None) -> tuple[int, int]:
+    """Those of the prompt and of the output. What the server did not count is estimated."""
     if completion is None or (prompt_tokens := completion.prompt_tokens) is None:
         prompt_tokens = estimate_tokens(attempt.prompt_chars)
-    output_tokens = estimate_tokens(attempt.streamed_chars)
-    add(counters.prompt_tokens_used, key, prompt_tokens)
-    add(counters.output_tokens_used, key, completion.output_tokens if completion else output_tokens)
+    if completion is None:
+        return prompt_tokens, estimate_tokens(attempt.streamed_chars)
+    return prompt_tokens, completion.output_tokens

@@ -57,6 +57,7 @@ class JobPath:
         disk_trouble: Callable[[], str],
         pump: Callable[[], None],
         tell_lead: Callable[[Lead], None],
+        quota_refusal: Callable[[str], Problem | None] = lambda _: None,
     ) -> None:
         """`tell_lead` must reach `caller`, and those of the partition's guests."""
         # Has another node serve a request. It is given the result's type and the request's wait.
@@ -68,7 +69,7 @@ class JobPath:
         self._jobs = jobs = LocalJobs(replica, self._archived, cpu)
         self.read_barrier = read_barrier = ReadBarrier(replica, condition.unreadable, pump)
         self._leading = LeaderRequests(
-            replica, leader, jobs, read_barrier, admission, disk_trouble, pump
+            replica, leader, jobs, read_barrier, admission, disk_trouble, pump, quota_refusal
         )
         self._caller, self._tell_lead = caller, tell_lead
         self._lead: Lead | None = None
@@ -133,6 +134,8 @@ class JobPath:
                 return await self._caller.call(request.request, object, in_time(), once=True)
             case requests.Accept():
                 return await self._accept(request)
+            case requests.ReadTiming():
+                return await self.front.timing(request.job)
             case requests.Delete():
                 return await self.front.delete(request.job)
             case requests.Feedback():

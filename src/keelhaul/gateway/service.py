@@ -43,6 +43,7 @@ from keelhaul.jobs.problem import OUTGROWN, Problem, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
 from keelhaul.jobs.trials import draw_trial
+from keelhaul.jobs.spans import Timing
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
 from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.membership.waiting import Waiting
@@ -165,6 +166,10 @@ class NodeService(Generic[_Worker]):
     async def cancel_later(self, job_id: str, tenant: str | None, delay_s: float) -> None:
         partition, job = self._locate(job_id, tenant)
         await self._ask(partition, requests.Stop(job, True, delay_s), object)
+
+    async def timing(self, job_id: str, tenant: str | None) -> Timing:
+        partition, job = self._locate(job_id, tenant)
+        return await self._ask(partition, requests.ReadTiming(job), Timing)
 
     async def delete(self, job_id: str, tenant: str | None) -> None:
         partition, job = self._locate(job_id, tenant)

@@ -10,6 +10,7 @@ import math
 import msgspec
 
 from keelhaul.jobs.request import ModelList
+from keelhaul.jobs.spans import Span
 from keelhaul.jobs.step_ids import StepId
 
 _KEY_HASH_END, _NONCE_CHARS = len("job_") + 32, 8
@@ -107,6 +108,8 @@ class Failed(_Record, frozen=True, tag=4):
     code: str
     message: str
     nonce: str = ""
+    # What its steps that were never committed had spent their time on.
+    spans: tuple[Span, ...] = ()
 
 
 class Appended(_Record, frozen=True, tag=7):

@@ -6,10 +6,13 @@ import msgspec
 
 from keelhaul.jobs.packing import expanded_bytes, unpack_head
 from keelhaul.jobs.records import Accepted, Appended, RetrySpent
+from keelhaul.jobs.spans import Unsettled
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.leader.drafts import Subscriptions
 from keelhaul.leader.protocol import Output
 from keelhaul.routing.interface import Refusal
+
+_NOTHING_HEARD = Unsettled()
 
 
 class JobStage(enum.Enum):
@@ -56,7 +59,8 @@ class LiveJob(msgspec.Struct, eq=False):
     setbacks: dict[StepId, RetrySpent] = {}
     # The record that ends the job is on its way, so no other may follow.
     ending: bool = False
-    obstacle: str = ""
+    # What its executor last said of it.
+    unsettled: Unsettled = _NOTHING_HEARD
     # For a job that was submitted open: how many steps it has, and whether it is open still.
     # Both count appends that are only proposed.
     total_steps: int = 0

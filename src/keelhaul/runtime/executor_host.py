@@ -22,7 +22,7 @@ from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
 from keelhaul.executor.requests import Request
 from keelhaul.executor.shared_slots import SharedSlots
-from keelhaul.executor.usage import count_usage
+from keelhaul.executor.usage import Usage
 from keelhaul.leader.drafts import Drafts
 from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
@@ -75,6 +75,7 @@ class ExecutorHost:
         self.senders: dict[str, Callable[[list[Notice]], None]] = {}
         self.send_drafts: Callable[[Drafts], None] = lambda drafts: None
         self.load = load
+        self.usage = Usage(counters)
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
         self._client = create_client(self._finished, self._failed)
         self._client.check_models(lambda: self._models.values())
@@ -106,6 +107,7 @@ class ExecutorHost:
         self.core.confine(self._now(), config.tenant_models)
         self.core.configure(self._now(), models)
         self.core.weigh(config.weights)
+        self.usage.meter(each.name for each in config.tenants if each.tokens_per_minute)
         if is_committed and self._early is not None:
             self.core.tick(self._now())
             self._pump()
@@ -205,7 +207,7 @@ class ExecutorHost:
         elif isinstance(request, Close):
             # One that has finished was counted then.
             if not self._outputs.discard(request.attempt):
-                count_usage(self._counters, request.attempt)
+                self.usage.count(request.attempt)
             self._client.close(request.attempt)
             self._held_back.pop(request.attempt, None)
             self._shared_slots.leave(request.attempt)
@@ -257,7 +259,7 @@ class ExecutorHost:
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
         self._shared_slots.leave(attempt)
-        count_usage(self._counters, attempt, completion)
+        self.usage.count(attempt, completion)
         self._outputs.add(attempt, completion)
 
     def _deliver(self, attempt: Attempt, completion: Completion) -> None:
@@ -266,6 +268,6 @@ class ExecutorHost:
     def _failed(self, attempt: Attempt, failure: Failure) -> None:
         self._shared_slots.leave(attempt)
         add(self._counters.attempts_failed, failure.fault.value)
-        count_usage(self._counters, attempt)
+        self.usage.count(attempt)
         self.core.failed(self._now(), attempt, failure)
         self._pump()

@@ -50,6 +50,11 @@ from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
+from collections import Counter
+from functools import partial
+from collections.abc import Collection
+from keelhaul.telemetry.token_window import UsageNews
+from keelhaul.runtime.metering import Metering
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.server_ids import ServerIds
 from keelhaul.runtime.uplink import Uplink
@@ -93,6 +98,7 @@ class Worker:
         self.cpu = CpuQueue(lambda: load.late_s)
         self.model_ids = ModelIds()
         self._server_ids = ServerIds(self.model_ids, settings, config)
+        self._metering = Metering()
         self._shared_slots = SharedSlots(generations.partitions)
         self.executors: dict[int, ExecutorHost] = {}
         self.uplinks: dict[int, Uplink] = {}
@@ -105,6 +111,7 @@ class Worker:
     def configure(self) -> None:
         # An executor has them before it gets its first slot.
         self._server_ids.take_committed()
+        self._metering.configure(self._config())
         for executor in self.executors.values():
             executor.configure(self._config(), is_committed=self._settings.are_usable)
         for partition in self.partitions.values():
@@ -123,6 +130,8 @@ class Worker:
             tasks.create_task(self._settings.follow(self.layout.id, self))
             tasks.create_task(self._server_ids.run())
             tasks.create_task(self._record_vitals())
+            ask_leader = partial(self.ask, 0, result=UsageNews)
+            tasks.create_task(self._metering.run(self._tokens_used, ask_leader))
             if self._profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             while True:
@@ -311,6 +320,10 @@ class Worker:
         while True:
             self._vitals.observe(self._now(), self._config())
             await next_tick(1.0)
+
+    def _tokens_used(self, tenants: Collection[str]) -> Counter[str]:
+        hosts = self.executors.values()
+        return sum((host.usage.of(tenants, host.core.attempts) for host in hosts), Counter())
 
     async def _measure_load(self) -> None:
         while True:

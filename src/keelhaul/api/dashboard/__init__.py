@@ -23,6 +23,7 @@ FILES = {
             "cluster",
             "list",
             "job",
+            "timing",
             "report",
         )
     },

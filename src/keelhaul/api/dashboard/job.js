@@ -3,6 +3,7 @@
 import {
   byId, colourOf, counted, dateAndTime, el, meter, modelName, price, prose, seconds, span, table, whole,
 } from "./elements.js";
+import { showTiming } from "./timing.js";
 
 let drawn = null;
 
@@ -33,6 +34,7 @@ export function showJob(job) {
       asked("Input", job.request?.input ?? job.request?.messages?.flatMap(spoken)),
       asked("Metadata", Object.keys(job.metadata).length ? JSON.stringify(job.metadata, null, 2) : "", "metadata"),
       el("div", { className: "axis soft" }, el("div", { id: "job-ticks" })),
+      el("div", { id: "job-timing" }),
       el("div", { id: "job-steps" }),
     );
   }
@@ -51,11 +53,20 @@ export function showJob(job) {
     old ? old.replaceWith(row) : rows.append(row);
     if (hadFocus) row.querySelector("summary").focus({ preventScroll: true });
   });
-  const ends = job.steps.flatMap(decisionsOf).map((decision) => decision.ended_s);
-  const length_s = Math.max(job.duration_s ?? 0, ...ends) || 1;
-  byId("job-ticks").replaceChildren(...[0, length_s / 2, length_s].map((at) => span("", seconds(at))));
-  rows.style.setProperty("--length", length_s);
   drawn = job;
+  scaleTo(job.duration_s ?? 0);
+}
+
+export function showJobTiming(timing) {
+  showTiming(timing);
+  scaleTo(timing.total_s);
+}
+
+function scaleTo(total_s) {
+  const ends = drawn.steps.flatMap(decisionsOf).map((decision) => decision.ended_s);
+  const length_s = Math.max(total_s, ...ends) || 1;
+  byId("job-ticks").replaceChildren(...[0, length_s / 2, length_s].map((at) => span("", seconds(at))));
+  byId("job").style.setProperty("--length", length_s);
 }
 
 const partsOf = (step) => step.items ?? step.rounds;

@@ -4,7 +4,7 @@ import { chosenJob, filters, isListNarrowed, jobIdIn, setFilters } from "./addre
 import { ask } from "./ask.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./elements.js";
-import { isShown, noteCurrentJob, noteStaleJob, showJob, showNoJob } from "./job.js";
+import { isShown, noteCurrentJob, noteStaleJob, showJob, showJobTiming, showNoJob } from "./job.js";
 import { listQuery, showList, showListError, watchFilters } from "./list.js";
 import { reportQuery, showReport, showReportError } from "./report.js";
 
@@ -100,6 +100,13 @@ async function refreshJob(isListed) {
     fetched = { ...(news ?? last), at: performance.now() };
     if (reply) showJob(reply.body);
     noteCurrentJob();
+    // The time of a job that runs is spent even while the job does not change.
+    if (!fetched.isTimed) {
+      const timing = await ask(`v1/jobs/${encodeURIComponent(id)}/timing`);
+      if (id !== chosen() || !isShown(id)) return;
+      showJobTiming(timing.body);
+      fetched.isTimed = fetched.hasEnded;
+    }
   } catch (error) {
     // A job stays on the page through an outage, and leaves it only once it is known to be gone.
     if (id !== chosen()) return;

@@ -1,0 +1,80 @@
+"""The tokens that each tenant with a quota has used in the last minute, over the whole cluster.
+
+The first partition's leader adds up what every process reports, and each process keeps a copy.
+Nothing is stored: the next leader goes on from its own copy. Ages pass between machines, and never
+times, so no two clocks are compared.
+"""
+
+from collections import Counter, deque
+from itertools import islice
+
+import msgspec
+
+WINDOW_S = 60.0
+# Reports are gathered for this long, so that the batches do not grow with the number of processes.
+_BATCH_S = 0.5
+
+ByTenant = dict[str, int]
+# Names a leader's window, and counts the batches that it has had.
+Position = tuple[int, int]
+
+
+class UsageNews(msgspec.Struct, frozen=True, array_like=True):
+    position: Position
+    # With their ages: those that the asker lacks, or all if it has another leader's window.
+    batches: list[tuple[float, ByTenant]]
+
+
+class TokenWindow:
+    def __init__(self) -> None:
+        self.position: Position = 0, 0
+        self._batches: deque[tuple[float, ByTenant]] = deque()
+        self._totals = Counter[str]()
+        self._gathered = Counter[str]()
+
+    def wait_s(self, now: float, tenant: str, quota: int) -> float:
+        """How long until the tenant is below its quota, if it uses nothing more."""
+        self._expire(now)
+        used, free_at = self._totals[tenant], now
+        for at, batch in self._batches:
+            if used < quota:
+                break
+            used, free_at = used - batch.get(tenant, 0), at + WINDOW_S
+        return free_at - now
+
+    def take(self, now: float, news: UsageNews) -> None:
+        """`news` answers this window's present `position`."""
+        if news.position[0] != self.position[0]:
+            self._batches.clear()
+            self._totals.clear()
+        for age_s, batch in news.batches:
+            self._append(now - age_s, batch)
+        self.position = news.position
+        self._expire(now)
+
+    def fork(self, now: float, name: int) -> "TokenWindow":
+        """For a new leader to add to."""
+        window = TokenWindow()
+        window.take(now, UsageNews((name, 0), self.news(now, (name, 0)).batches))
+        return window
+
+    def add(self, now: float, used: ByTenant) -> None:
+        self._gathered.update(used)
+        if self._gathered and (not self._batches or now - self._batches[-1][0] >= _BATCH_S):
+            self._append(now, dict(self._gathered))
+            self._gathered.clear()
+            self.position = self.position[0], self.position[1] + 1
+
+    def news(self, now: float, known: Position) -> UsageNews:
+        self._expire(now)
+        lacking = self.position[1] - known[1] if known[0] == self.position[0] else None
+        newest = [(now - at, batch) for at, batch in islice(reversed(self._batches), lacking)]
+        return UsageNews(self.position, newest[::-1])
+
+    def _append(self, at: float, batch: ByTenant) -> None:
+        self._batches.append((at, batch))
+        self._totals.update(batch)
+
+    def _expire(self, now: float) -> None:
+        while self._batches and now - self._batches[0][0] >= WINDOW_S:
+            self._totals -= Counter(self._batches.popleft()[1])
