@@ -55,7 +55,9 @@ async def test_a_running_job_shows_its_lateness_and_keeps_the_readers_place():
 async def test_an_unchanged_job_is_not_sent_again_and_a_label_still_shows():
     async with dashboard() as (api, page):
         job, statuses = api.service.jobs[await submit(api)], []
-        page.on("response", lambda reply: job.id in reply.url and statuses.append(reply.status))
+        page.on(
+            "response", lambda reply: f"{job.id}?" in reply.url and statuses.append(reply.status)
+        )
         await page.clock.install()
         await page.goto(f"{api.url}/#{job.id}")
         await expect(page.locator("#job pre").first).to_be_visible()
@@ -136,3 +138,11 @@ def test_steps_count_as_waiting_while_every_server_is_down(tmp_path):
             return sum(model["waiting"] for model in m.call("n1", "/v1/status")[1]["models"])
 
         assert within(20, lambda: waiting() == 20), waiting()
+
+
+async def test_the_timeline_says_where_the_time_went():
+    async with dashboard() as (api, page):
+        await page.goto(f"{api.url}/#{await submit(api)}")
+        await expect(page.locator("#job-timing")).to_contain_text("1.5 s waiting for a slot")
+        boxes = [await each.bounding_box() for each in await page.locator(".spans i").all()]
+        assert round(boxes[0]["width"] / boxes[1]["width"]) == 3

@@ -38,6 +38,7 @@ class LoneLeader(ScriptedPartition):
             self.admission,
             lambda: self.disk_trouble,
             self.settle,
+            lambda _: None,
         )
 
     def settle(self):

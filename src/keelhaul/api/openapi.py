@@ -31,7 +31,7 @@ _MEANINGS = {
     415: "The body is compressed.",
     422: "A field is wrong (`invalid_request`), or the key came with another body (`key_reused`).",
     428: "`bound_required`: nothing was changed. Repeat the request with `through`.",
-    429: "`busy`: this tenant is over its share. Nothing was created.",
+    429: "`busy` or `quota_exceeded`: this tenant is over its share or quota. Nothing was created.",
     502: "The job failed. `code` is the job's.",
     503: "`busy` or `unavailable`. This request did nothing.",
     504: "`outcome_unknown`: repeat the request, with the same key if it has one.",

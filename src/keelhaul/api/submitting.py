@@ -41,6 +41,6 @@ async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:
         return (await submit_job(call, request, key, FIND_ONLY))[0]
     except Problem as problem:
         # Both say that no job has the key.
-        if problem.code in ("key_ended", "busy"):
+        if problem.code in ("key_ended", "busy", "quota_exceeded"):
             return None
         raise

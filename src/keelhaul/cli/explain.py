@@ -21,6 +21,7 @@ _ACTIVITIES: dict[Activity, str] = {
     "running": "running",
     "discarded": "in discarded attempts",
     "failed": "in failed attempts",
+    "judged": "being graded",
     "held": "waiting to try again for a better answer",
     "queued": "waiting for a slot",
     "client": "waiting for the client",

@@ -93,7 +93,7 @@ class WaitTimeout(_AboutJob):
 def error_for(status: int, problem: ProblemDetails, retry_after_s: float) -> ApiError:
     by_status: dict[int, type[ApiError]] = {401: Denied, 403: Denied, 404: NotFound}
     by_status |= dict.fromkeys((400, 409, 413, 415, 422), InvalidRequest)
-    kind = Busy if problem.code == "busy" else by_status.get(status, ApiError)
+    kind = Busy if problem.code in ("busy", "quota_exceeded") else by_status.get(status, ApiError)
     members = {"follows": problem.follows, "through": problem.through}
     given = {name: value for name, value in members.items() if value}
     return kind(status, problem.code, problem.detail, retry_after_s, given)

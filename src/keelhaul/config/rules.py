@@ -249,6 +249,8 @@ def _check_tenants(config: Config) -> None:
         _require_label(tenant.name, f"tenants[{index}].name")
         cause = f"must be from {1 / MAX_WEIGHT:f} to {MAX_WEIGHT}"
         _require(1 / MAX_WEIGHT <= tenant.weight <= MAX_WEIGHT, f"tenants[{index}].weight", cause)
+        holds = tenant.tokens_per_minute is None or tenant.tokens_per_minute >= 1
+        _require(holds, f"tenants[{index}].tokens_per_minute", "must be 1 or more")
         for place, name in enumerate(tenant.models or ()):
             cause = f'"{name}" is not a model; the models are {", ".join(names)}'
             _require(name in names, f"tenants[{index}].models[{place}]", cause)

@@ -42,8 +42,8 @@ from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
 from keelhaul.jobs.problem import OUTGROWN, Problem, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
-from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.spans import Timing
+from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
 from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.membership.waiting import Waiting

@@ -13,6 +13,7 @@ Activity = Literal[
     "running",
     "discarded",
     "failed",
+    "judged",
     "held",
     "queued",
     "client",
@@ -66,7 +67,7 @@ class Unsettled(msgspec.Struct, frozen=True, array_like=True):
 
 def flattened(spans: Iterable[Span], until_s: float) -> list[Span]:
     """In order and with no overlap, in whole milliseconds from 0 to `until_s`."""
-    edges = []
+    edges: list[tuple[float, int, tuple[int, int, str]]] = []
     for span in spans:
         from_s, to_s = (round(min(max(at, 0.0), until_s), 3) for at in (span.from_s, span.to_s))
         if from_s < to_s:

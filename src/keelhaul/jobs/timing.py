@@ -48,8 +48,12 @@ def _spans_of(step: int, result: StepResult) -> Iterator[Span]:
     for each in result.routing:
         activity = _OUTCOMES.get(each.outcome, "failed")
         yield Span(activity, each.started_s, each.ended_s, step, each.model)
+        yield Span("judged", each.ended_s, each.ended_s + each.judged_s, step, each.judge or None)
     if result.routing:
-        first, ended_s = result.routing[0], max(each.ended_s for each in result.routing)
+        first, ended_s = (
+            result.routing[0],
+            max(each.ended_s + each.judged_s for each in result.routing),
+        )
         yield Span("queued", first.started_s - first.queued_s, ended_s, step)
         yield Span("held", ended_s, ended_s + result.routing[-1].held_s, step)
 

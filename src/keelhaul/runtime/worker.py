@@ -7,7 +7,8 @@ workers take the partitions in turn, so their number is free. Workers beyond tha
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -50,10 +51,6 @@ from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
-from collections import Counter
-from functools import partial
-from collections.abc import Collection
-from keelhaul.telemetry.token_window import UsageNews
 from keelhaul.runtime.metering import Metering
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.server_ids import ServerIds
@@ -61,6 +58,7 @@ from keelhaul.runtime.uplink import Uplink
 from keelhaul.settings.copy import News
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.counters import Counters
+from keelhaul.telemetry.token_window import UsageNews
 from keelhaul.telemetry.vitals import VitalsRecorder
 
 _log = logging.getLogger(__name__)
@@ -160,6 +158,7 @@ class Worker:
                 disk,
                 self._counters,
                 settings=self._settings,
+                metering=self._metering,
                 executor=executor,
                 caller=caller,
                 cpu=self.cpu,

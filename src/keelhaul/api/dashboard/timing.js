@@ -6,6 +6,7 @@ const ACTIVITIES = {
   running: ["running", "var(--good)"],
   discarded: ["discarded attempts", "var(--c2)"],
   failed: ["failed attempts", "var(--bad)"],
+  judged: ["being graded", "var(--c1)"],
   held: ["waiting to try again for a better answer", "var(--c3)"],
   queued: ["waiting for a slot", "var(--warn)"],
   client: ["waiting for the client", "var(--c0)"],
