@@ -19,6 +19,7 @@ from keelhaul.jobs.problem import (
     not_found,
     not_leader,
     outcome_unknown,
+    outgrown,
     unavailable,
 )
 from keelhaul.jobs.request import JobRequest, StepRequest
@@ -172,3 +173,18 @@ async def test_a_refusal_by_the_copy_in_this_process_is_final():
     nodes, serve = Nodes("job"), AsyncMock(side_effect=[CUT_OFF, "job"])
     nodes.caller.own = "own", serve
     assert await nodes.ask(READ) == "unavailable"
+
+
+async def test_a_keyless_try_in_doubt_is_looked_for_after_partitions_are_added():
+    def old_home(request):
+        if len(old.asked) == 1:
+            return Interrupted()
+        way.generations = Generations((1, 2), 2)
+        return outgrown() if len(old.asked) == 2 else (old.asked[0][1].record.job_id, 1.0)
+
+    old, new = Nodes(old_home, leader=0), Nodes(FULL, leader=0)
+    way = SimpleNamespace(generations=Generations((1,), 1), caller=lambda n: (old, new)[n].caller)
+    async with RequestContext(5) as context:
+        request = JobRequest("Hello.", (StepRequest("Go."),))
+        job, created = await submission.submit(way, context, b"\0\0\0\1", request, keyed=False)
+    assert (job.id, created, new.asked) == (old.asked[0][1].record.job_id, True, [])

@@ -10,9 +10,10 @@ from types import SimpleNamespace
 
 from keelhaul.gateway import naming
 from keelhaul.jobs.problem import unavailable
-from keelhaul.jobs.records import generation_of_id
+from keelhaul.jobs.records import Accepted, generation_of_id
 from keelhaul.membership.generations import Generations
 from simulation import endings
+from simulation.checks import require
 from simulation.clients import LateWorkload
 from simulation.cluster import Cluster
 from simulation.promises import Promises
@@ -27,8 +28,6 @@ class GrowingWorkload(LateWorkload):
         self.partitions, self.storms = [cluster], []
         self.counts = self._random.choice([(2, 4), (2, 6), (3, 6)])
         self._kinds[self._submit] = 12
-        # What each process has heard, which is often less than its replica knows.
-        self._known = {}
         self._processes = {}
         self._hurry()
         cluster.tell_partitions = self._tell_partitions
@@ -46,7 +45,11 @@ class GrowingWorkload(LateWorkload):
         return worker
 
     def committed(self, shard, entry, cluster=None):
-        self._promises.committed((cluster or self._cluster, shard), entry)
+        cluster = cluster or self._cluster
+        if type(entry.record) is Accepted:
+            begun = cluster.checks.memberships[shard].generation
+            require(generation_of_id(entry.record.job_id) >= begun, "no job passes a fence")
+        self._promises.committed((cluster, shard), entry)
 
     def close(self):
         for each in self.partitions[1:]:
@@ -97,14 +100,8 @@ class GrowingWorkload(LateWorkload):
                 self.storms.append(Storm(self.partitions[-1]))
 
     def _way(self, front):
-        process = self._processes[front]
-        if process not in self._known or self._random.random() < 0.2:
-            self._hear(process)
-        return _Way(self, process)
-
-    def _hear(self, process):
-        self._found(process.replica.membership)
-        self._known[process] = Generations.of(1, process.replica.membership)
+        self._found(self._cluster.membership)
+        return _Way(self, self._processes[front])
 
     async def _on_a_job(self, call, wait_s):
         way = self._way(call.__self__)
@@ -123,12 +120,16 @@ class _Way:
 
     def __init__(self, workload, process):
         self._workload, self._process = workload, process
+        self._cluster = cluster = process.cluster
+        # A process may have heard much less than its node knows.
+        self._heard = cluster.random.choice([*cluster.history, *[cluster.membership] * 4])
 
     @property
     def generations(self):
-        if self._process.cluster.random.random() < 0.1:
-            self._workload._hear(self._process)
-        return self._workload._known[self._process]
+        if self._cluster.random.random() < 0.2:
+            self._heard = self._cluster.membership
+            self._workload._found(self._heard)
+        return Generations.of(1, self._heard)
 
     def caller(self, number):
         return SimpleNamespace(

@@ -274,6 +274,11 @@ def found_partitions(data: Path, saved: Identity, identity: Identity) -> None:
         files.make_private_folder(folder := worker_folder(data, partition))
         if (first := identity.current.to_found(partition, identity.disk_id)) is not None:
             _begin_log(folder, added_partitions_batch(identity.shards, first))
+        parent = worker_folder(data, partition % saved.generations.opened)
+        # Routing can be learned again, but jobs would miss their deadlines meanwhile.
+        with suppress(OSError, Damaged):
+            if (learned := files.read_checked(parent / "learned")) is not None:
+                files.write_atomically(folder / "learned", learned)
 
 
 def _begin_log(folder: Path, batch: bytes) -> None:

@@ -6,6 +6,7 @@ parent, which had its keys before. The parent's leader says how large that share
 """
 
 import asyncio
+import itertools
 import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -19,6 +20,8 @@ from keelhaul.membership.generations import Generations
 from keelhaul.peers.requests import SlotsWanted
 
 _ASK_S = 0.25
+# A follower deals no slots, and needs the share only in case it comes to lead.
+_FOLLOWERS_TURNS = 16
 # Each change has the slots dealt again, so the share moves in this many steps.
 _STEPS = 32
 
@@ -46,7 +49,7 @@ class SlotLoans:
         self._has_begun = known.partitions == known.opened
         is_new = self._number >= known.partitions
         self._leader.executors.partitions = known.opened if is_new else known.partitions
-        is_parent = self._number < self._parents
+        is_parent = self._number < self._parents and self._leader.shards
         self._lend(self.wanted() if is_parent else self._leader.executors.loan.share)
         if self._parents:
             self._is_due.set()
@@ -66,14 +69,18 @@ class SlotLoans:
         return self._wanted[1]
 
     async def run(self) -> None:
-        while await self._is_due.wait():
-            with suppress(Problem):
-                state = self._parents, self._has_begun
-                share = await self._ask(self._number % self._parents, SlotsWanted(), float)
-                self._lend(share)
-                if not share and state == (self._parents, True):
-                    self._is_due.clear()
+        for turn in itertools.count():
+            await self._is_due.wait()
+            if self._leader.shards or not turn % _FOLLOWERS_TURNS:
+                with suppress(Problem):
+                    await self._review()
             await asyncio.sleep(_ASK_S)
+
+    async def _review(self) -> None:
+        state = self._parents, self._has_begun
+        self._lend(share := await self._ask(self._number % self._parents, SlotsWanted(), float))
+        if not share and state == (self._parents, True):
+            self._is_due.clear()
 
     def _lend(self, share: float) -> None:
         executors = self._leader.executors
