@@ -23,6 +23,7 @@ from keelhaul.routing.interface import (
     Probe,
     Router,
     Send,
+    Task,
 )
 from keelhaul.sim.world import CHARS_PER_TOKEN, count_tokens
 from keelhaul.sim.world.prefill import block_keys
@@ -125,6 +126,9 @@ class Engine:
 
     # Jobs
 
+    def _arrival_of(self, task: Task) -> Arrival:
+        return self.arrivals[task.id]
+
     def _arrive(self, arrival: Arrival) -> None:
         router = self.routers[arrival.cell]
         if router.admit(self.now, arrival.task):
@@ -159,8 +163,11 @@ class Engine:
         arrival.drafts.clear()
         task.commit(commit.result)
         self._advance(arrival)
-        if len(task.results) < len(task.request.steps):
-            return
+        if len(task.results) == len(task.request.steps):
+            self._complete(arrival)
+
+    def _complete(self, arrival: Arrival) -> None:
+        task = arrival.task
         arrival.took_s = self.now - task.accepted_at
         late = arrival.took_s > (task.request.deadline_s or 0)
         self._end(arrival, Fate.LATE if late else Fate.HIT if arrival.lives else Fate.WRONG)
@@ -187,7 +194,7 @@ class Engine:
     # Requests
 
     def _send(self, attempt: Attempt) -> None:
-        server, arrival = self.servers[attempt.server], self.arrivals[attempt.task.id]
+        server, arrival = self.servers[attempt.server], self._arrival_of(attempt.task)
         current, model = len(arrival.task.results), server.model_index
         # An attempt at a step that is already committed names that step.
         named: int | None = getattr(attempt, "step_index", None)

@@ -80,8 +80,11 @@ class Released:
         return self._router.admit(now, self._twins[task])
 
     def advance(self, now: float, task: Task) -> None:
-        self._twins[task].results[:] = task.results
-        self._router.advance(now, self._twins[task])
+        twin = self._twins[task]
+        for result in task.results[len(twin.results) :]:
+            # Until 0.5.0 a task had only a list.
+            (twin.commit if hasattr(twin, "commit") else twin.results.append)(result)
+        self._router.advance(now, twin)
 
     def drop(self, now: float, task: Task) -> None:
         self._router.drop(now, self._twins[task])
