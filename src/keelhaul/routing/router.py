@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
+from itertools import islice
 
 import msgspec
 from msgspec.structs import astuple
@@ -40,7 +41,7 @@ from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.server_health import blame
-from keelhaul.routing.sessions import Sessions, with_earlier_calls
+from keelhaul.routing.sessions import RECALLED_STEPS, Sessions, with_earlier_calls
 from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics.forecast import Forecast
 
@@ -69,7 +70,7 @@ class PolicyRouter:
         self._skips = Skips()
         self._outlook = Outlook()
         self._sessions = Sessions(state.predictor)
-        self._conversations = Conversations()
+        self._conversations = Conversations(self.state)
         self._retries = Retries(state, self._dispatcher)
         self._watch = Watchdog(state, self._dispatcher, self._retries)
         # This is true until the router first hears from another that has slots.
@@ -157,7 +158,7 @@ class PolicyRouter:
             return
         if is_first and not (task.step or request.open):
             self._sessions.calls_left.observe(now, request)
-            self._conversations.observe(now, request)
+            self._conversations.observe(now, job)
         if not task.progress.is_chain:
             if is_first:
                 # It may have stood for the whole job until now.
@@ -415,13 +416,24 @@ class PolicyRouter:
         job.prefix = Prefix(job.task) if prompt_chars <= LONGEST_PROMPT_CHARS else None
 
     def _new_job(self, now: float, task: Task, *, is_whole: bool = False) -> RoutedJob:
-        if task.request.session is None:
-            job = self._job_of(task, self.state.predictor.forecast(task), is_whole=is_whole)
-            self._conversations.pace(now, job, self.state.backlog.run_s(job))
-            return job
-        job = self._job_of(task, self._sessions.forecast(now, task), is_whole=is_whole)
-        self._sessions.pace(now, job)
+        if task.request.session is not None:
+            job = self._job_of(task, self._sessions.forecast(now, task), is_whole=is_whole)
+            self._sessions.pace(now, job)
+        elif usual_tokens := self._conversations.usual_tokens(now, task.request):
+            job = self._job_of(task, self._conversations.forecast(task), is_whole=is_whole)
+            self._conversations.pace(job, usual_tokens)
+        else:
+            job = self._job_of(task, self._forecast(task), is_whole=is_whole)
         return job
+
+    def _forecast(self, task: Task) -> Forecast:
+        """A new branch, a new turn or a job that has moved here has shown its length already."""
+        forecast, lengths = self.state.predictor.forecast(task), self.state.predictor.lengths
+        for index, result in islice(reversed(task.progress.finished.items()), RECALLED_STEPS):
+            for model in self.state.models:
+                if model.name == result.model:
+                    lengths.recall(forecast, index, model, result.output_tokens)
+        return forecast
 
     def _job_of(self, task: Task, forecast: Forecast, *, is_whole: bool) -> RoutedJob:
         if task.progress.is_chain or task.step == NO_STEP:

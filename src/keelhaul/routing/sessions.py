@@ -4,7 +4,6 @@ The session is restated as one job: the steps of the earlier calls, which are ju
 their records, then the call's own, then those that are expected. Nothing is kept between calls.
 """
 
-import dataclasses
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -43,14 +42,13 @@ class Sessions:
         earlier = request.session.earlier[-RECALLED_STEPS:]
         kinds, shares = _later_steps(self._later_calls(now, task))
         forecast = self._predictor.forecast(_as_one_job(task, earlier, kinds))
-        results, first = [_result(step) for step in earlier], len(earlier)
+        results = [_result(step) for step in earlier]
         if (unlabelled := forecast.unlabelled) is not None:
             # Labels say nothing of lengths, so the two share those. They must be recalled once.
             unlabelled.size, unlabelled.wordiness = forecast.size.copy(), {}
         for each in filter(None, (forecast, forecast.unlabelled)):
             self._predictor.recall(each, results)
-            each.features = dataclasses.replace(each.features, steps=each.features.steps[first:])
-            each.bulks, each.consequences = each.bulks[first:], each.consequences[first:]
+        forecast.leave_out(len(earlier))
         if unlabelled is not None:
             unlabelled.size, unlabelled.wordiness = forecast.size, forecast.wordiness
         forecast.later = shares
@@ -117,15 +115,15 @@ def _as_one_job(task: Task, earlier: Sequence[EarlierStep], later: Sequence[str]
     request = task.request
     call = request.session
     assert call is not None
-    steps = [_step(step.kind, step.depth) for step in earlier]
-    steps += [_step(step.kind, call.depth) for step in request.steps]
-    steps += [_step(kind, depth) for depth, kind in enumerate(later, call.depth + 1)]
+    steps = [step_at(step.kind, step.depth) for step in earlier]
+    steps += [step_at(step.kind, call.depth) for step in request.steps]
+    steps += [step_at(kind, depth) for depth, kind in enumerate(later, call.depth + 1)]
     deadline_s = call.deadline_s if call.shares_deadline else request.deadline_s
     whole = replace(request, steps=tuple(steps), deadline_s=deadline_s, output_from=None)
     return Task(task.id, whole, task.accepted_at)
 
 
-def _step(kind: str, depth: int) -> StepRequest:
+def step_at(kind: str, depth: int) -> StepRequest:
     """Calls with no labels differ only in their depth, which stands in for an instruction."""
     return StepRequest(f"\0call {min(depth, DEEPEST)}", kind)
 

@@ -109,3 +109,14 @@ def test_two_jobs_items_do_not_mix_although_estimates_drift_as_they_fan_out(monk
     partition.run(3, answering=True)
     later = [attempt.task.id for attempt in partition.sent[20:]]
     assert len(later) == 40 and len(list(groupby(later))) <= 4
+
+
+def test_a_new_branch_is_predicted_from_the_lengths_of_its_jobs_earlier_steps():
+    scripted, predicted = ScriptedPool(), []
+    request = JobRequest("Why?", (StepRequest(), wide(2)))
+    for tokens in 10, 1000:
+        progress = JobProgress(request, [StepResult("Plan", "small", None, tokens, "stop", 1)])
+        task = Task(f"job_{tokens}", request, scripted.now, progress, progress.ready()[1])
+        scripted.router.advance(scripted.now, task)
+        predicted.append(scripted.router.state.backlog.jobs[task].step_tokens[0])
+    assert predicted[1] > 3 * predicted[0]

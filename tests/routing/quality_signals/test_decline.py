@@ -51,16 +51,19 @@ def test_other_changes_blame_no_model(chances, seed):
 
 
 def test_routers_pool_their_evidence_and_keep_it_over_a_restart():
-    busy, idle = QuizPool(), QuizPool()
-    busy.work(150)
-    assert idle.router.restore(busy.router.save())
-    busy.router.share(busy.now)
-    busy.chances["medium"] = 0.3
+    """A router stops gathering once it is convinced, which may be just too soon for another."""
+    sources, idle = [QuizPool(seed=seed) for seed in (1, 2)], QuizPool()
+    for busy in sources:
+        busy.work(150)
+        busy.router.share(busy.now)
+        busy.chances["medium"] = 0.3
+    assert idle.router.restore(sources[0].router.save())
     for _ in range(120):
-        busy.work(1)
         idle.run(1)
-        if shared := busy.router.share(busy.now):
-            idle.router.absorb(idle.now, shared)
+        for busy in sources:
+            busy.work(1)
+            if shared := busy.router.share(busy.now):
+                idle.router.absorb(idle.now, shared)
     assert idle.degraded() == ["medium"]
 
 

@@ -237,3 +237,16 @@ def test_hurried_steps_do_not_keep_a_slow_server_idle_beside_a_long_queue():
         pool.perform()
     pool.run(0.3)
     assert pool.load("only-3").running == 4
+
+
+def test_a_short_step_takes_no_slow_server_while_a_quick_one_has_a_slot():
+    pool = ScriptedPool(models(servers=2, slots=8, names=("only",)))
+    pool.servers["only-1"].tokens_per_s = 25
+    pool.length = lambda attempt: 400
+    for _ in range(16):
+        pool.submit(deadline_s=600)
+    pool.run(17)
+    for _ in range(4):
+        pool.submit(deadline_s=600)
+    pool.submit(step=StepRequest("Be brief.", max_tokens=20))
+    assert [attempt.server for attempt in pool.sent[-5:]] == ["only-0"] * 5

@@ -25,6 +25,10 @@ from keelhaul.routing.state import RouterState
 
 # Once a step has an output, no attempt is made after this many.
 MAX_ATTEMPTS_TO_IMPROVE = 8
+# Further attempts are given up while the job can still be on time. That leaves this long for a tick
+# and a commit, and this part of their usual time for the later steps.
+COMMITTING_S = 0.3
+HURRIED = 0.7
 # An accepted step waits this long for a model that was removed.
 REMOVED_MODEL_S = 300.0
 REROUTED_PER_TICK = 200
@@ -208,6 +212,8 @@ class Dispatcher:
         job = step.job
         later_s = (job.path_tokens - step.tokens) * self._state.backlog.token_s
         commit_by = job.last_chance_at - later_s
+        if job.has_deadline and now < (on_time_by := job.due_at - HURRIED * later_s):
+            commit_by = min(commit_by, on_time_by - min(COMMITTING_S, job.deadline_s / 10))
         may_improve = step.attempts < MAX_ATTEMPTS_TO_IMPROVE and self._may_repeat(step)
         if may_improve := may_improve and now < commit_by:
             self._improving[step] = commit_by
@@ -269,7 +275,8 @@ class Dispatcher:
                 return
             if hurried := [step for step in steps if step.is_too_hurried]:
                 # They cannot all have a quicker server soon, and hide this one from other steps.
-                hurried[-1].spare_s, hurried[-1].is_too_hurried = math.inf, False
+                step = max(reversed(hurried), key=lambda s: s.spare_s / model.waiting[s].seconds)
+                step.spare_s, step.is_too_hurried = math.inf, False
                 continue
             if not (shunning := [step for step in steps if step.history.is_choosy]):
                 return
@@ -503,8 +510,7 @@ class Dispatcher:
 
     def _may_repeat(self, step: Step) -> bool:
         """Whether more than one output may be made, for the sake of quality."""
-        task = step.job.task
-        return not (self.economizes or task.is_live or task.request.trial)
+        return not (self.economizes or step.job.keeps_first_output)
 
 
 def _lack_of_models(step: Step) -> str:

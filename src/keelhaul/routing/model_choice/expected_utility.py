@@ -36,10 +36,13 @@ class ExpectedUtility:
         unseen = lengths.variances.step * (0.3 if step.drafts else 1.0)
         variance = job.forecast.size.variance + unseen / (1 + 0.7 * later)
         self.time_cost = time_cost
+        # The variance of this step's log length.
+        self.length_variance = job.forecast.size.variance + unseen
+        self._variances = lengths.variances
         self._if_late = preferences.late_worth(job) * job.weight
         self._for_punctuality = job.weight - self._if_late
         # A log-logistic curve stands in for the log-normal, whose median lies below its mean.
-        self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE)
+        self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE + job.deadline_variance)
         if job.forecast.is_blind:
             self._steepness *= BLIND_STEEPNESS
         self._slack_s = max(job.due_at - now, NO_TIME_S) * math.exp(variance / 2)
@@ -58,6 +61,11 @@ class ExpectedUtility:
         """The worth of a right answer, if this step is predicted to take this many seconds."""
         odds_of_late: float = ((seconds + self.later_s) / self._slack_s) ** self._steepness
         return self._if_late + self._for_punctuality / (1 + odds_of_late)
+
+    def shared_length(self) -> float:
+        """The part of `length_variance` that all models' outputs are known to share."""
+        variance = min(self.length_variance, 2 * self._variances.seen)
+        return 1 - self._variances.unshared / variance if variance else 0.0
 
     def right(self, confidence: float) -> float:
         return self.if_wrong + self.stake * confidence

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from operator import itemgetter
 
 from keelhaul.routing.model_choice.expected_utility import LEAST_GAIN, ExpectedUtility
 from keelhaul.routing.model_choice.opinions import Opinions, SecondOpinions
@@ -22,8 +23,16 @@ TELLING_EVIDENCE = 0.6
 MOST_MENDED = 0.55
 # Second attempts are ranked as if about this part of the needless ones were made.
 FALSE_ALARMS = 0.3
-# The part of a job's spare time that one step may lose on a slow server.
+# The part of a job's spare time that one step may lose on a slow server. Such a server is taken
+# to add this many times the step's time.
 SLOW_SERVER_SHARE = 0.3
+USUAL_SLOWDOWN = 2.0
+# An output's length is a guide to another model's only if they share this part of its variance.
+LEAST_SHARED_LENGTH = 0.5
+# A step that is redone for being short has about this part of its predicted length. It is also
+# likelier to be right already, as wrong outputs are longer by about this logarithm.
+REDONE_LENGTH = 0.6
+WRONG_RUNS_LONG = 0.08
 
 
 class Planner(Pacing):
@@ -45,9 +54,10 @@ class Planner(Pacing):
         opinions = None
         if comparison is not None and comparison.is_trusted and is_normal and not step.attempts:
             opinions = SecondOpinions(comparison, choices, utility)
-        best, partner, step.harmless_doubt = _pick(step, choices, utility, opinions)
-        seconds = best.seconds + best.wait_s
-        step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - seconds - utility.later_s)
+        may_redo = step.job.forecast.is_blind and is_normal and self.prices.room > 0
+        may_redo = may_redo and utility.shared_length() > LEAST_SHARED_LENGTH
+        best, partner, step.harmless_doubt = _pick(step, choices, utility, opinions, may_redo)
+        seconds, step.spare_s = best.seconds + best.wait_s, _spare_s(now, step, best, utility)
         if is_normal:
             step.companions = self._opinions.companions(step, best, partner, choices)
         if is_normal and not step.options:
@@ -65,13 +75,16 @@ class Planner(Pacing):
             1 - draft.confidence < max(harmless_doubt, LEAST_DOUBT)
             or len(step.drafts) >= MAX_DRAFTS
             or (step.is_polled and draft.confidence > SETTLED and not _has_score(draft))
-            or not (step.is_polled or draft.evidence < TELLING_EVIDENCE or _has_score(draft))
+            or not (step.is_polled or _has_score(draft) or _tells_by_itself(draft))
         )
 
     def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
         draft, utility = self.best_draft(step), self._score(now, step, choices)
         confidence, model = draft.confidence, draft.run.choice.model
-        best, most = None, utility.right(confidence) * utility.if_right(0.0) + LEAST_GAIN
+        on_time = utility.if_right(0.0)
+        best, most = None, utility.right(confidence) * on_time + LEAST_GAIN
+        # A last step commits what it has at the deadline, so only the gain can come too late.
+        safe = utility.right(confidence) if step.job.has_deadline and not utility.later_s else 0.0
         by_votes = [0.0] * len(choices)
         if draft.vote is not None and step.is_compared:
             by_votes = self.state.predictor.voting.worths(step, choices)
@@ -90,9 +103,11 @@ class Planner(Pacing):
             if choice.model is model and step.comparison is not None and step.is_compared:
                 gain *= 1 - repetition(step.comparison, model.position)
             worth = utility.right(confidence + (by_vote if step.is_polled else max(gain, by_vote)))
-            worth = worth * utility.if_right(choice.seconds + choice.wait_s) - choice.cost
-            if worth > most:
+            worth = (worth - safe) * utility.if_right(choice.seconds + choice.wait_s)
+            if (worth := worth + safe * on_time - choice.cost) > most:
                 best, most = choice, worth
+        if best is not None:
+            step.spare_s = _spare_s(now, step, best, utility)
         return best
 
     def _note_slack(self, now: float, job: RoutedJob, choices: Sequence[Choice]) -> None:
@@ -127,7 +142,11 @@ class Planner(Pacing):
 
 
 def _pick(
-    step: Step, choices: Sequence[Choice], utility: ExpectedUtility, opinions: SecondOpinions | None
+    step: Step,
+    choices: Sequence[Choice],
+    utility: ExpectedUtility,
+    opinions: SecondOpinions | None,
+    may_redo: bool,
 ) -> tuple[Choice, Choice | None, float]:
     """The choice that is worth most, any second opinion to send with it, and its harmless doubt.
 
@@ -141,6 +160,8 @@ def _pick(
         hope = worth + MOST_MENDED * stake * if_right * (1 - chance)
         hopes.append((hope, choice.model.rank, worth, if_right, choice))
     best: tuple[Choice, Choice | None, float] = choices[0], None, step.harmless_doubt
+    if step.job.keeps_first_output:
+        return max(hopes, key=itemgetter(2, 1))[-1], None, 0.0
     most = -math.inf
     for hope, _, worth, if_right, choice in sorted(hopes, reverse=True):
         if hope <= most:
@@ -150,6 +171,8 @@ def _pick(
             gain, harmless_doubt = _second_chance(
                 choice, reading.separation, choices, utility, if_right
             )
+        elif may_redo and choice.model.config.side_requests:
+            gain, choice.redo_tokens = _chance_to_redo(choice, choices, utility, if_right)
         if choice.model.judge is not None and (gain := gain - choice.judging_cost) <= 0:
             gain, choice.judge = 0.0, None
         second = None
@@ -161,6 +184,14 @@ def _pick(
     return best
 
 
+def _spare_s(now: float, step: Step, choice: Choice, utility: ExpectedUtility) -> float:
+    """What the step may lose on a slow server: no more than the quick slot is worth to others."""
+    seconds = choice.seconds + choice.wait_s
+    haste = utility.haste(choice.confidence, seconds + USUAL_SLOWDOWN * choice.seconds)
+    slack_s = step.job.due_at - now - seconds - utility.later_s
+    return min(SLOW_SERVER_SHARE * slack_s, choice.price * choice.seconds / haste)
+
+
 def _may_be_adapted(step: Step, choices: Sequence[Choice]) -> bool:
     """Agreement is learned for each model with servers, and says nothing of its adapters."""
     return step.job.permits.has_adapters and any(asked_of(step, c.model).base for c in choices)
@@ -169,6 +200,34 @@ def _may_be_adapted(step: Step, choices: Sequence[Choice]) -> bool:
 def _has_score(draft: Draft) -> bool:
     reading = draft.run.choice.model.reading(draft.run.step.job.forecast)
     return draft.completion.quality_score is not None and reading.is_telling
+
+
+def _tells_by_itself(draft: Draft) -> bool:
+    is_short = draft.completion.output_tokens < draft.run.choice.redo_tokens
+    return is_short or draft.evidence < TELLING_EVIDENCE
+
+
+def _chance_to_redo(
+    first: Choice, choices: Sequence[Choice], utility: ExpectedUtility, if_right: float
+) -> tuple[float, float]:
+    """The worth of seeing how long the step is, and giving it to a stronger model if it is short.
+
+    Also gives the length below which that could pay.
+    """
+    shared, spread = utility.shared_length(), math.sqrt(utility.length_variance)
+    most = tokens = 0.0
+    stake = utility.stake * if_right * math.exp(-WRONG_RUNS_LONG / spread)
+    for second in choices:
+        if (gain := stake * (second.prospect.chance - first.prospect.chance)) <= LEAST_GAIN:
+            continue
+        seconds = REDONE_LENGTH * (first.seconds + second.seconds) + first.wait_s + second.wait_s
+        lateness = utility.right(second.prospect.chance) * (if_right - utility.if_right(seconds))
+        waiting = utility.time_cost * second.wait_s
+        gain, cost = gain - LEAST_GAIN - lateness - waiting, second.cost - waiting
+        if gain > 0:
+            tokens = max(tokens, first.tokens * (gain / cost) ** (1 / shared))
+            most = max(most, probability.worth_of_looking(gain, cost, shared * spread))
+    return most, tokens
 
 
 def _second_chance(

@@ -66,6 +66,8 @@ class RoutedJob:
     deadline_s: float = field(init=False)
     due_at: float = field(init=False)
     last_chance_at: float = field(init=False)
+    # If its deadline is a guess, the variance of that guess's logarithm.
+    deadline_variance: float = 0.0
     # What its success counts for.
     weight: float = 1.0
     # Whether it keeps its turn in an overload, however long it is.
@@ -97,6 +99,14 @@ class RoutedJob:
             # Its time has the usual price even with no deadline, or a long job would take hours.
             self.deadline_s = min(self.deadline_s, DEFAULT_DEADLINE_S)
         self.last_chance_at = self.task.accepted_at + TIMEOUT_MARGIN * timeout_s
+
+    @property
+    def has_deadline(self) -> bool:
+        return self.task.request.deadline_s is not None
+
+    @property
+    def keeps_first_output(self) -> bool:
+        return self.task.is_live or bool(self.task.request.trial)
 
 
 class Step(msgspec.Struct, eq=False):
@@ -216,6 +226,8 @@ class Choice(msgspec.Struct, eq=False):
     judge: ModelState | None = None
     judging_s: float = 0.0
     judging_cost: float = math.inf
+    # An output with no score that is shorter than this may be worth a stronger model's time.
+    redo_tokens: float = 0.0
 
     @property
     def confidence(self) -> float:

@@ -35,6 +35,10 @@ class Variances(msgspec.Struct):
     model: float = 0.03
     # How many jobs they rest on.
     jobs: int = 0
+    # The recent mean of squared errors, which rests on no guess, and the part that another model's
+    # output for the same step would not share.
+    seen: float = 0.0
+    unshared: float = 0.06
 
 
 class Lengths:
@@ -121,6 +125,7 @@ class Lengths:
         surprise = min(residual * residual / spread, 9.0) - 1
         variance *= 1 + STEP_RATE * surprise * variance / spread
         self.variances.step = max(variance, LEAST_VARIANCE)
+        self.variances.seen += STEP_RATE * (min(residual**2, MOST_VARIANCE) - self.variances.seen)
         _observe(forecast, position, residual, spread)
         return residual / spread
 
@@ -151,7 +156,9 @@ class Lengths:
             mean, shared, own = size.on(model.position)
             residual -= mean + weights[model.position]
             residual += size.on(other.position)[0] + weights[other.position]
-            spread = self.variances.step + shared + own
+            variances, unshared = self.variances, min(residual**2 / 2, MOST_VARIANCE)
+            variances.unshared += STEP_RATE * (unshared - variances.unshared)
+            spread = variances.step + shared + own
             _observe(forecast, model.position, bounded(residual, MOST_RESIDUAL), spread)
         return residual
 

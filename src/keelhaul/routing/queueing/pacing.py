@@ -95,7 +95,7 @@ class Pacing(Policy):
 
     def patience_s(self, job: RoutedJob, service_s: float) -> float:
         padded_s = (1 + PADDING * self.state.predictor.lengths.spread(job.forecast)) * service_s
-        if job.task.request.deadline_s is None:
+        if not job.has_deadline:
             allowed_s = job.last_chance_at - job.task.accepted_at
             spare_s = max(allowed_s - padded_s, LEAST_PATIENCE * allowed_s)
             return min(super().patience_s(job, service_s), spare_s)

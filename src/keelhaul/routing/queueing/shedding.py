@@ -111,7 +111,7 @@ class Shedding:
     def late_turn(self, now: float, job: RoutedJob, turn: float) -> float:
         """For a job that can no longer be on time, and would otherwise have `turn`."""
         if not job.is_spared:
-            job.is_spared = _has_no_deadline(job) or self._for_late.take(job)
+            job.is_spared = not job.has_deadline or self._for_late.take(job)
         if job.is_spared:
             return turn + self.delay_s(job)
         return max(turn, now) + self._late_delay_s * (_tokens(job) + LATE_JOBS * self.mean_tokens)
@@ -134,7 +134,7 @@ class Shedding:
         self._offers += self._offers < MEAN_OF_JOBS
         tokens = job.remaining_tokens
         self.mean_tokens += (tokens - self.mean_tokens) / self._offers
-        excess = _has_no_deadline(job) - self._share_without_deadline
+        excess = (not job.has_deadline) - self._share_without_deadline
         self._share_without_deadline += excess / self._offers
         self._urgency += (tokens / min(job.deadline_s, HORIZON_S) - self._urgency) / self._offers
 
@@ -144,7 +144,7 @@ class Shedding:
 
     def lets_in(self, job: RoutedJob) -> bool:
         tenants, tokens = self._backlog.tenants, job.remaining_tokens
-        if _has_no_deadline(job):
+        if not job.has_deadline:
             is_early = self._age_s < PROMISED_S
         else:
             is_early = self._age_s < _even_age_s(job.deadline_s)
@@ -197,10 +197,6 @@ def _tokens(job: RoutedJob) -> float:
     """The median of what is left and not the mean, since a job that proves long can wait."""
     median = job.remaining_tokens * math.exp(-job.forecast.size.variance / 2)
     return median / math.pow(max(job.forecast.sound, LEAST_SOUND), SOUND_POWER)
-
-
-def _has_no_deadline(job: RoutedJob) -> bool:
-    return job.task.request.deadline_s is None
 
 
 def _even_age_s(deadline_s: float) -> float:

@@ -88,7 +88,10 @@ def _costs(now: float, step: Step, choice: Choice, servers: list[Server]) -> dic
     worth_s = 0.0 if prefix is None else _worth_s(choice.model)
     for server in servers:
         # Even an empty server takes the step's own time, which load can about double.
-        cost_s = (choice.tokens + server.reserved_tokens / server.slots) * token_s
+        load = server.reserved_tokens / server.slots
+        # A slow one counts as full, so that it is a last resort even for a short step.
+        load = 1.0 if server.slowness > TOO_SLOW_FOR_HASTE else load / (load + choice.tokens)
+        cost_s = choice.tokens * token_s * (1 + load)
         if server.slowness > SPEED_TOLERANCE:
             cost_s *= server.slowness / SPEED_TOLERANCE
         if server.reading_until > now:

@@ -1,5 +1,7 @@
 """What is believed about one job."""
 
+import dataclasses
+
 import msgspec
 from msgspec.structs import replace
 
@@ -48,6 +50,13 @@ class Forecast(msgspec.Struct):
         copy = replace(self, size=size, ease=ease, wordiness=wordiness, noise=None)
         copy.unlabelled = self.unlabelled and self.unlabelled.copy()
         return copy
+
+    def leave_out(self, count: int) -> None:
+        """Forget its first steps, which were other calls'."""
+        self.features = dataclasses.replace(self.features, steps=self.features.steps[count:])
+        self.bulks, self.consequences = self.bulks[count:], self.consequences[count:]
+        if self.unlabelled is not None:
+            self.unlabelled.leave_out(count)
 
     def stakes(self, index: int, sound: float) -> tuple[float, float]:
         """What `sound` becomes if this step is wrong, and how much higher if it is right."""
