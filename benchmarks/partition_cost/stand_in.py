@@ -167,8 +167,8 @@ class Runner:
             self.call(random.choice(self.uplink._names), read, partial(self.check, job.key_hash))
 
     def check(self, key_hash, reply):
-        if reply.exception():
-            self.totals["failed"] += 1
+        if error := reply.exception():
+            self.totals["refused" if getattr(error, "code", "") == "busy" else "failed"] += 1
         else:
             is_right = self.jobs[key_hash[-1]].answer in bytes(reply.result())
             self.totals["right" if is_right else "wrong"] += 1
