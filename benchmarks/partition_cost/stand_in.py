@@ -1,7 +1,7 @@
 """Stands in for several runners, at a twentieth of their CPU. `run.py` starts it.
 
 It runs under the Python of the release that is measured, and speaks its peer protocol. Each job is
-submitted straight to the leader, run with outputs that were packed beforehand, awaited at a random
+submitted straight to the leader, run with outputs that were packed beforehand, awaited at some
 node, and checked. A line of running totals is printed whenever one is read.
 """
 
@@ -164,7 +164,12 @@ class Runner:
         self.totals["accepted"] += 1
         if random.random() < self.plan["reads"]:
             read = requests.Read(job.key_hash, job.job_id, job.tenant, 30.0)
-            self.call(random.choice(self.uplink._names), read, partial(self.check, job.key_hash))
+            self.call(self.reader(), read, partial(self.check, job.key_hash))
+
+    def reader(self):
+        """The node that this release's runners would ask. Up to 0.5.0, all took turns."""
+        choose = getattr(self.uplink.to_others, "_way_to_copy", None)
+        return choose(set())[0] if choose else random.choice(self.uplink._names)
 
     def check(self, key_hash, reply):
         if error := reply.exception():

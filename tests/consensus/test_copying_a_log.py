@@ -8,7 +8,7 @@ from simulation.script import Script
 from keelhaul.consensus.encoding import encode_in_pieces
 from keelhaul.consensus.limits import Limits
 from keelhaul.consensus.membership import Membership
-from keelhaul.consensus.messages import Append, Batch, DurableState, Message, Transfer
+from keelhaul.consensus.messages import Append, Batch, DurableState, Message, Transfer, pack_entries
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
@@ -34,9 +34,13 @@ def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
 
 def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
     shard = Shard(0, FIVE, Coverage(), Outbox())
-    shard.follow(100.0, Append(0, 3, 0, 0, [Entry(3, 0.0)], 1, 30.0, {}), confirmed_at=99.8)
+    shard.follow(
+        100.0, Append(0, 3, 0, 0, pack_entries([Entry(3, 0.0)]), 1, 30.0, {}), confirmed_at=99.8
+    )
     # The new leader's clock resumed from the last entry, 30 s behind the old one's.
-    shard.follow(101.0, Append(0, 4, 3, 1, [Entry(4, 0.0)], 2, 0.0, {}), confirmed_at=-math.inf)
+    shard.follow(
+        101.0, Append(0, 4, 3, 1, pack_entries([Entry(4, 0.0)]), 2, 0.0, {}), confirmed_at=-math.inf
+    )
     assert 110.0 - shard.current_at == pytest.approx(10.2)
 
 

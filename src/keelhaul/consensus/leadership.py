@@ -46,7 +46,7 @@ class Leadership:
             shard.term,
             shard.log.at(sent).term,
             sent,
-            shard.log.after(sent),
+            shard.pack_after(sent),
             shard.commit,
             shard.clock(now),
             self.read_index.confirmed if self.is_open else {},

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from keelhaul.consensus.messages import Extend, Message, Page, Transfer
+from keelhaul.consensus.messages import Extend, Message, PackedExtend, Page, Transfer
 from keelhaul.jobs.records import Entry
 
 
@@ -64,7 +64,7 @@ Event = Applied | Replaced | Gained | Lost | SendTo | ReadPage | StorePage
 @dataclass(slots=True)
 class Outbox:
     events: list[Event] = field(default_factory=list)
-    changes: list[Extend | Transfer] = field(default_factory=list)
+    changes: list[Extend | PackedExtend | Transfer] = field(default_factory=list)
     change_bytes: int = 0
     # A term, an incarnation or the end of recovery needs saving.
     state_changed: bool = False

@@ -51,7 +51,7 @@ class Checkpoints:
 
     def begin_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown, live = self._wal.segment_bytes, self.live_bytes
-        usual = min(_LEAST_GROWTH_BYTES + 8 * live, _MOST_GROWTH_BYTES)
+        usual = min(_LEAST_GROWTH_BYTES + 16 * live, _MOST_GROWTH_BYTES)
         is_large = grown > self._stagger * max(usual, 3 * live)
         # Jobs that end leave the log no smaller, and fill the archive.
         needless = grown + self._taken_live_bytes - live

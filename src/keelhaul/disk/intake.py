@@ -42,14 +42,21 @@ class Intake:
         if not isinstance(message, Heartbeat | Transfer):
             return message
         if not self.is_refusing:
-            if fits(*(offered := self._sizes(message))):
+            if self._plainly_fits(message) or fits(*(offered := self._sizes(message))):
                 return message
             self._refused, self._refused_until = offered, self._now() + _PAUSE_S
         return replace(message, appends=[]) if isinstance(message, Heartbeat) else None
 
+    def _plainly_fits(self, message: Heartbeat | Transfer) -> bool:
+        """Without a look at each entry. None counts for more than twice its encoding."""
+        if isinstance(message, Transfer):
+            return False
+        size = sum([len(append.packed) for append in message.appends if append.has_entries])
+        return not size or self._has_room(2 * size, 0, False)
+
     def _sizes(self, message: Heartbeat | Transfer) -> tuple[int, int]:
         if isinstance(message, Heartbeat):
-            return sum([_job_bytes(append.entries) for append in message.appends]), 0
+            return sum([_job_bytes(append.unpack()) for append in message.appends]), 0
         if (ledger := message.ledger) is None:
             return _job_bytes(message.entries), 0
         size = sum(map(_job_bytes, (message.entries, *ledger.live.values())))

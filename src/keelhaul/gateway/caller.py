@@ -180,11 +180,19 @@ class Caller:
     def _way_to_copy(self, tried: set[str]) -> tuple[str, Link] | None:
         """Picks the node with the fewest open requests, so that a paused one soon gets none."""
         now, links = self._now(), self._copies()
+        # The leader's CPU limits the partition, and many followers hardly notice its share.
+        spared = self._lead.leader if len(links) > 3 else None
 
-        def rank(node: str) -> tuple[bool, bool, int, float]:
+        def rank(node: str) -> tuple[bool, bool, bool, int, float]:
             is_shunned = now - self._failed_at.get(node, -math.inf) < _SHUNNED_S
             asked_at = self._asked_at.get(node, 0.0)
-            return is_shunned, node in self._unwell, self._outstanding[node], asked_at
+            return (
+                is_shunned,
+                node in self._unwell,
+                node == spared,
+                self._outstanding[node],
+                asked_at,
+            )
 
         open_nodes = [node for node, link in links.items() if not (link.closed or node in tried)]
         if (node := min(open_nodes, key=rank, default=None)) is None:
