@@ -50,6 +50,7 @@ class Leadership:
             shard.commit,
             shard.clock(now),
             self.read_index.confirmed if self.is_open else {},
+            shard.repacked_after(sent),
         )
 
     def acknowledged(self, node: int, durable: DurableState) -> None:
