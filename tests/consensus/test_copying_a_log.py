@@ -14,7 +14,7 @@ from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import LedgerImage
-from keelhaul.jobs.records import Accepted, Entry, Failed
+from keelhaul.jobs.records import Accepted, Entry, Failed, StepDone
 
 FIVE = Membership.founding("abcde")
 
@@ -30,6 +30,32 @@ def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
     cluster.cut([1], [4], both_ways=False)
     cluster.nodes[1].process.resume()
     assert cluster.within(2, lambda: cluster.nodes[1].up)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_repacked_job_reaches_its_row_but_no_log_and_goes_with_its_entry(is_replaced):
+    def ending(term):
+        return Entry(term, 0.0, Failed(b"k", "cancelled", str(term)), repacked_entries=1)
+
+    shard = Shard(0, FIVE, Coverage(), outbox := Outbox())
+    entries = [Entry(3, 0.0, Accepted(b"k", "job_1", "acme", 0.0, b"{}")), ending(3)]
+    shard.follow(0.0, Append(0, 3, 0, 0, pack_entries(entries), 1, 0.0, {}, {2: b"SMALL"}), 0.0)
+    if is_replaced:
+        shard.adopt(0.0, Transfer(0, 1, 3, 0.0, [ending(4)]), 0)
+    shard.commit_through(2)
+    assert (shard.ledger.newest_row[b"k"].records == b"SMALL") != is_replaced
+    assert b"SMALL" not in msgspec.msgpack.encode(outbox.changes) and not shard.repacked
+
+
+def test_a_checkpoint_holds_the_jobs_as_they_were_when_it_was_taken():
+    shard = Shard(0, FIVE, Coverage(), Outbox())
+    records = [Accepted(key, "job_1", "acme", 0.0, b"{}") for key in (b"a", b"b", b"c")]
+    records += [StepDone(b"a", 0, False, b"[]", "job_1"), Failed(b"b", "cancelled", "")]
+    shard.extend(0, [Entry(3, 0.0, record) for record in records])
+    shard.commit_through(2)
+    lazy, then = shard.checkpoint(0, is_lazy=True), shard.checkpoint(0)
+    shard.commit_through(5)
+    assert msgspec.msgpack.decode(encode_in_pieces(lazy), type=Message) == then
 
 
 def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
