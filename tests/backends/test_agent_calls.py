@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -11,7 +10,6 @@ from hypothesis import strategies as st
 from support.scripted_server import (
     DONE,
     END,
-    HANG,
     HEAD,
     ScriptedServer,
     delta,
@@ -22,8 +20,6 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.admission.load import LoadSignal
-from keelhaul.admission.turns import Turns
 from keelhaul.backends import batching, sweeps
 from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.reasoning import after_reasoning
@@ -287,7 +283,7 @@ async def test_a_watcher_gets_each_token_without_a_sweep(harness, monkeypatch, w
         attempt = harness.send(server.url)
         if not watches_from_start:
             await until(lambda: attempt.streamed_chars)
-        harness.client.watch(attempt, lambda *draft: seen.append(draft), Turns(LoadSignal()))
+        harness.client.watch(attempt, lambda *draft: seen.append(draft))
         await until(lambda: seen == [(0, "\nOne")])
         more.set()
         await until(lambda: seen == [(0, "\nOne"), (4, " two")])
@@ -341,17 +337,3 @@ async def test_an_attempt_that_outlasts_its_job_is_judged_as_its_own_step(harnes
         go.set()
         assert (await harness.outcome(attempt)).quality_score == 1
     assert scorer.requests[0].body["earlier_outputs"] == []
-
-
-async def test_a_watched_stream_gathers_text_until_its_turn(harness, monkeypatch):
-    monkeypatch.setattr(sweeps, "SWEEP_S", 3600)
-    seen, words, last = [], [f"{n} " for n in range(50)], asyncio.Event()
-    tokens = [item for word in words for item in (framed(delta(word)), 0.002)]
-    async with ScriptedServer([HEAD, *tokens, last, framed(delta("end")), HANG]) as server:
-        turns = SimpleNamespace(take=lambda now: 0.1)
-        harness.client.watch(harness.send(server.url), lambda _, text: seen.append(text), turns)
-        await until(lambda: "".join(seen) == "".join(words))
-        assert len(seen) < 25
-        await asyncio.sleep(0.3)  # Its turn finds nothing, and the next token is read at once.
-        last.set()
-        await until(lambda: seen[-1] == "end")

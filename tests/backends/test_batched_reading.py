@@ -19,7 +19,7 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import batching, stream, sweeps
+from keelhaul.backends import batching, relays, stream, sweeps
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.connection import Connection
 from keelhaul.routing.interface import Fault
@@ -186,3 +186,23 @@ async def test_the_next_connection_is_made_before_it_is_needed(harness, batched)
             assert (await harness.run(server.url)).text == text(3)
             await until(lambda requests=requests: server.accepted > requests)
         assert (len(server.requests), server.accepted) == (3, 4)
+
+
+@pytest.mark.parametrize("head", [CLOSING_HEAD, HEAD])
+async def test_watched_streams_gather_text_only_while_they_are_many(
+    harness, batched, monkeypatch, head
+):
+    monkeypatch.setattr(sweeps, "SWEEP_S", 3600)
+    monkeypatch.setattr(relays, "MOST_READ_AT_ONCE", 2)
+    seen, last = [[], [], []], asyncio.Event()
+    async with ScriptedServer([head, *tokens(100), last, framed(delta("end")), HANG]) as server:
+        attempts = [harness.send(server.url) for _ in seen]
+        for attempt, texts in zip(attempts, seen, strict=True):
+            harness.client.watch(attempt, lambda _, text, texts=texts: texts.append(text))
+        await until(lambda: all("".join(texts) == text(100) for texts in seen))
+        assert all(len(texts) < 50 for texts in seen)
+        for attempt in attempts[1:]:
+            harness.client.close(attempt)
+        await asyncio.sleep(3 * relays.GATHER_S)
+        last.set()
+        await until(lambda: seen[0][-1] == "end")

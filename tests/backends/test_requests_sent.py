@@ -15,8 +15,6 @@ from support.scripted_server import (
     usage,
 )
 
-from keelhaul.admission.load import LoadSignal
-from keelhaul.admission.turns import Turns
 from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.prompt import Prompt, step_messages
 from keelhaul.config.schema import Model
@@ -189,7 +187,7 @@ async def test_ollama_gets_a_developer_message_as_a_system_one(harness):
     answer, seen = streamed(named, finish(), usage(1, 20), DONE), []
     async with ScriptedServer(answer, answer, listing) as server:
         attempt = harness.send(server.url, chat([DEVELOPER, USER]))
-        harness.client.watch(attempt, lambda *draft: seen.append(draft), Turns(LoadSignal()))
+        harness.client.watch(attempt, lambda *draft: seen.append(draft))
         assert (await harness.outcome(attempt)).text == "Hi"
     assert server.requests[1].body["messages"] == [DEVELOPER | {"role": "system"}, USER]
     assert seen == [(0, "Hi")]

@@ -16,6 +16,7 @@ from keelhaul.leader.sizing import (
     default_partitions,
     default_workers,
     executors_wanted,
+    partitions_served,
     reweighed,
 )
 from keelhaul.leader.slots import assign, partition_slots
@@ -101,8 +102,8 @@ def test_partitions_divide_the_pool_and_a_draining_server_gets_no_slots():
 
 
 def test_workers_and_partitions_grow_with_the_pool():
-    assert default_workers(QUILLMARK, 12, 8) == 2
-    assert [default_workers(TEN_TIMES, 12, cores) for cores in (0, 2, 8)] == [1, 2, 8]
+    assert default_workers(QUILLMARK, 12, 8) == 3
+    assert [default_workers(TEN_TIMES, 12, cores) for cores in (0, 2, 24)] == [1, 2, 16]
     assert [default_partitions(models, None, 16) for models in (QUILLMARK, TEN_TIMES)] == [1, 8]
     assert default_partitions(pool((600, 8), (2, 4)), 8, 16) == 1
 
@@ -198,3 +199,59 @@ def test_a_holder_that_joins_while_a_model_is_failing_can_test_its_servers():
     assert all(shares)
     assert all(sum(share.get(url, 0) for share in shares) == 4 for url in capacity)
     assert assign([capacity], shares, down={"a", "b"}) == shares
+
+
+def test_a_large_pools_servers_have_one_partition_each_and_few_move_as_it_grows():
+    (model,), grown = pool((601, 32)), pool((602, 32))
+    parts = [partition_slots([model], n, 8)[0] for n in range(8)]
+    assert sum(map(Counter, parts), Counter()) == dict.fromkeys(model.servers, 32)
+    assert {sum(part.values()) for part in parts} == {601 * 4}
+    assert sum(map(len, parts)) < 601 + 8
+    assert moved(parts, [partition_slots(grown, n, 8)[0] for n in range(8)]) <= 4 * 32
+
+
+@pytest.mark.parametrize(("workers", "partitions"), list(product((1, 2, 5, 9, 16), (1, 2, 4, 8))))
+def test_the_workers_that_keep_no_partition_can_run_every_partitions_jobs(workers, partitions):
+    for is_runner in True, False:
+        served = [
+            partitions_served(Profile("m", worker, is_runner), workers, partitions)
+            for worker in range(workers)
+        ]
+        free = served if is_runner else served[partitions:] or served
+        counts = Counter(itertools.chain(*free))
+        assert len(counts) == partitions
+        assert max(counts.values()) - min(counts.values()) <= 1
+
+
+def holders_when_full(profiles, unfit=()):
+    executors = Executors(0, 2, lambda executor: None)
+    executors.configure(QUILLMARK)
+    executors.lead(0.0, 1)
+    for number, profile in enumerate(profiles):
+        executors.connected(-number)
+        status = Status(reaches_servers=profile not in unfit, utilization=20.0)
+        executors.attach(0.0, -number, Attach(1, profile, status, {}, [], False))
+    for now in 0.5, 1.0, 1.5:
+        executors.tick(now)
+        executors.review(now)
+    return {executor.profile for executor in executors.holders}
+
+
+def test_no_process_that_keeps_a_partition_runs_jobs_beside_a_spare_worker():
+    keepers, spares = ([Profile(f"n{n}", worker) for n in range(3)] for worker in (0, 2))
+    assert holders_when_full(keepers + spares) == set(spares)
+    assert holders_when_full(keepers + spares, unfit=spares) == set(keepers)
+
+
+def test_nodes_with_no_spare_worker_help_a_few_runners_but_not_many():
+    nodes = [Profile(f"n{n}", 0) for n in range(12)]
+    runners = [Profile(f"r{n}", 0, is_runner=True) for n in range(6)]
+    assert holders_when_full(nodes + runners) == set(runners)
+    assert holders_when_full(nodes + runners[:2]) == {*nodes[1:], *runners[:2]}
+
+
+def test_doubling_the_partitions_leaves_a_large_pools_servers_with_a_parent_and_its_heir():
+    models = pool((300, 8))
+    for parent in range(4):
+        halves = (Counter(partition_slots(models, n, 8)[0]) for n in (parent, parent + 4))
+        assert sum(halves, Counter()) == partition_slots(models, parent, 4)[0]

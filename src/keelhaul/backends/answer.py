@@ -95,6 +95,11 @@ class Answer:
     def has_text(self) -> bool:
         return bool(self._pieces)
 
+    @property
+    def has_reasoning(self) -> bool:
+        """In a field of its own, which shows that the server parses the model's text."""
+        return bool(self._reasoning)
+
     def read(self, buffer: bytearray, *, stop_loops: bool = False) -> None:
         """Consume the whole events in `buffer`. Raises AttemptError."""
         events = take_events(buffer)

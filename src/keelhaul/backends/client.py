@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from keelhaul.admission.turns import Turns
 from keelhaul.backends import llama_cpp, ollama
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
@@ -17,9 +16,11 @@ from keelhaul.backends.exchange import FetchError
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.formats import FormatChecker
 from keelhaul.backends.grading import grading_prompt
+from keelhaul.backends.intervals import Intervals
 from keelhaul.backends.listings import Listings
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool
 from keelhaul.backends.prompt import Prompt, chat_body, has_usual_system, step_messages
+from keelhaul.backends.relays import Relays
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.backends.sweeps import Sweeps
@@ -47,11 +48,13 @@ class ModelClient:
         self._on_finished = on_finished
         self._on_failed = on_failed
         self._streams: dict[Attempt, Stream] = {}
-        self._sweeps = Sweeps()
+        self._sweeps, self._relays, self._intervals = Sweeps(), Relays(), Intervals()
+        # Whether an attempt's text is likely to be wanted as it comes.
+        self.will_be_watched: Callable[[Attempt], bool] = lambda attempt: attempt.task.is_live
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
         self._configured: Callable[[], Iterable[Model]] | None = None
         # Those that wait for their server's list of models, each with any watcher.
-        self._unsent: dict[Attempt, tuple[Watcher, Turns] | None] = {}
+        self._unsent: dict[Attempt, Watcher | None] = {}
         # Only unusual ones. Each holds while its model's settings do.
         self._dialects: dict[_DialectKey, tuple[Model, Dialect]] = {}
         self._formats = FormatChecker()
@@ -84,26 +87,42 @@ class ModelClient:
     def _begin(self, attempt: Attempt, prompt: Prompt, model: Model) -> None:
         if attempt not in self._unsent:
             return
-        watching = self._unsent.pop(attempt)
+        watcher = self._unsent.pop(attempt)
         learned_for, dialect = self._dialects.get(_dialect_key(attempt, prompt), (None, USUAL))
         self._open(attempt, prompt, model, dialect if learned_for is model else USUAL)
-        if watching is not None:
-            self.watch(attempt, *watching)
+        if watcher is not None:
+            self.watch(attempt, watcher)
 
-    def watch(self, attempt: Attempt, watcher: Watcher, turns: Turns) -> None:
+    def watch(self, attempt: Attempt, watcher: Watcher) -> None:
         """Give the watcher the answer's text so far, at once, and the rest as it comes.
 
         It takes the place of any earlier watcher. A stream that nobody watches costs nothing more.
         """
         if (stream := self._streams.get(attempt)) is not None:
-            stream.watch(DraftStream(watcher, stream.model.reasoning_tag), turns)
+            self._relay(stream, DraftStream(watcher, stream.model.reasoning_tag))
         elif attempt in self._unsent:
-            self._unsent[attempt] = watcher, turns
+            self._unsent[attempt] = watcher
+
+    def _relay(self, stream: Stream, draft: DraftStream) -> None:
+        self._relays.add(stream)
+        stream.watch(draft)
 
     def _open(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> None:
         listed_id = self._listings.other_model(attempt.server, model)
+        interval = None
+        if not self.will_be_watched(attempt):
+            interval = self._intervals.choose(self._pool.loop.time(), prompt, model, attempt.server)
         stream = Stream(
-            self._pool, self._batching, attempt, prompt, model, dialect, self._on_outcome, listed_id
+            self._pool,
+            self._batching,
+            self._intervals,
+            attempt,
+            prompt,
+            model,
+            dialect,
+            self._on_outcome,
+            listed_id,
+            interval,
         )
         self._streams[attempt] = stream
         self._sweeps.add(stream)
@@ -111,6 +130,7 @@ class ModelClient:
     def close(self, attempt: Attempt) -> None:
         if (stream := self._streams.pop(attempt, None)) is not None:
             self._sweeps.remove(stream)
+            self._relays.discard(stream)
             stream.close()
         elif (judging := self._judging.pop(attempt, None)) is not None:
             judging.cancel()
@@ -135,6 +155,7 @@ class ModelClient:
         attempt, model = stream.attempt, stream.model
         del self._streams[attempt]
         self._sweeps.remove(stream)
+        self._relays.discard(stream)
         if isinstance(outcome, AttemptError):
             if outcome.wording and outcome.fault in (Fault.REJECTED, Fault.BROKEN):
                 sent = chat_body(stream.prompt, model, stream.dialect)
@@ -156,18 +177,30 @@ class ModelClient:
 
     def _resend(self, stream: Stream, error: AttemptError) -> bool:
         """If the server refused a choice of ours, the job must not pay for that."""
-        if stream.attempt.streamed_chars or not error.wording:
+        is_interval_at_fault = stream.interval is not None and self._blame_interval(stream, error)
+        if stream.attempt.streamed_chars or not (error.wording or is_interval_at_fault):
             return False
         prompt = stream.prompt
         roles = {message.role for message in prompt.request.messages or ()}
         roles |= {"system"} if prompt.step.system else set()
         roles |= {"assistant"} if any(result.tool_calls for result in prompt.earlier) else set()
-        dialect = stream.dialect.amended(error, roles)
+        dialect = stream.dialect if is_interval_at_fault else stream.dialect.amended(error, roles)
         if dialect is not None:
             self._open(stream.attempt, stream.prompt, stream.model, dialect)
-            if stream.draft is not None and stream.turns is not None:
-                self._streams[stream.attempt].watch(stream.draft, stream.turns)
+            if stream.draft is not None:
+                self._relay(self._streams[stream.attempt], stream.draft)
         return dialect is not None
+
+    def _blame_interval(self, stream: Stream, error: AttemptError) -> bool:
+        """Stops asking a server that may not take the field. True if that is worth a resend.
+
+        A refusal need not name the field. A 5xx that does not is left to the router's retries.
+        """
+        is_likely = error.fault is Fault.REJECTED or "stream_interval" in error.own_wording
+        if is_likely or (error.fault is Fault.BROKEN and not stream.attempt.streamed_chars):
+            now = self._pool.loop.time()
+            self._intervals.note_failure(now, stream.model.name, stream.attempt.server)
+        return is_likely
 
     def _remember_dialect(self, stream: Stream) -> None:
         key, dialect = _dialect_key(stream.attempt, stream.prompt), stream.dialect

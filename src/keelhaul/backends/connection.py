@@ -21,6 +21,15 @@ _LAST_DATA = struct.Struct("52xI")
 _FRAMING = "(?:transfer-encoding|content-length)"
 
 
+class _BorrowedSocket(socket.socket):
+    """The transport's own stand-in for its socket makes a new one for every option that is used."""
+
+    __slots__ = ()
+
+    def __del__(self) -> None:
+        self.detach()
+
+
 class Reader(Protocol):
     def on_body(self) -> None: ...
 
@@ -101,7 +110,8 @@ class Connection(asyncio.Protocol):
         if (self._keep_alive and not known_to_close) or self.is_batched or not self.is_open:
             return
         self._keep_alive = False
-        self._socket = self._transport.get_extra_info("socket")
+        own = self._transport.get_extra_info("socket")
+        self._socket = _BorrowedSocket(own.family, socket.SOCK_STREAM, 0, own.fileno())
         self._set_low_water(LOW_WATER_BYTES)
         self.is_batched = True
 
@@ -116,9 +126,12 @@ class Connection(asyncio.Protocol):
         # Once the transport closes, the number may already belong to another file.
         if self.is_batched and self.is_open:
             info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
-            self._fetch_held(max(now - _LAST_DATA.unpack(info)[0] / 1000, self.heard_at))
+            self.fetch_held(max(now - _LAST_DATA.unpack(info)[0] / 1000, self.heard_at))
 
-    def _fetch_held(self, came_at: float) -> None:
+    def fetch_held(self, came_at: float = 0.0) -> None:
+        """As `collect`, for a reader that comes too often to care when the bytes arrived."""
+        if not (self.is_batched and self.is_open):
+            return
         try:
             data = os.read(self._socket.fileno(), LOW_WATER_BYTES)
         except BlockingIOError:
@@ -193,9 +206,10 @@ class SecureConnection(Connection):
 
     __slots__ = ("_came_at",)
 
-    def _fetch_held(self, came_at: float) -> None:
-        self._came_at, self.is_collecting = came_at, True
-        self._set_low_water(1)
+    def fetch_held(self, came_at: float = 0.0) -> None:
+        if self.is_batched:
+            self._came_at, self.is_collecting = came_at, True
+            self._set_low_water(1)
 
     def data_received(self, data: bytes, came_at: float = 0.0) -> None:
         if not self.is_collecting:

@@ -29,10 +29,6 @@ class DraftStream:
         # Whether the latest closing tag's line has yet to end, which may show that it is quoted.
         self._is_in_closing_line = False
 
-    @property
-    def has_begun(self) -> bool:
-        return self._offset > 0
-
     def update(self, pieces: list[str], *, reasoned: bool) -> None:
         """`pieces` is all content so far. `reasoned` says that reasoning has a field of its own."""
         fresh = "".join(pieces[self._pieces_seen :])

@@ -66,11 +66,13 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
         return self.max_tokens == self.step.max_tokens
 
 
-def chat_body(prompt: Prompt, model: Model, dialect: Dialect) -> bytes:
+def chat_body(prompt: Prompt, model: Model, dialect: Dialect, interval: int | None = None) -> bytes:
     body = _body(prompt, model, step_messages(prompt, dialect), dialect)
     body[dialect.limit_name], body["stream"] = prompt.max_tokens, True
     if dialect.takes_stream_options:
         body["stream_options"] = _USAGE
+    if interval is not None:
+        body["stream_interval"] = interval
     if (model.quality == "logprobs" or prompt.is_for_judge) and dialect.takes_logprobs:
         # llama.cpp sends 20 alternatives a token if this is left out, and no logprobs if it is 0.
         body.update(logprobs=True, top_logprobs=1)

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from keelhaul.admission.turns import Turns
 from keelhaul.backends.answer import Answer
 from keelhaul.backends.batching import CLOSING_S, Batching
 from keelhaul.backends.connection import Connection
@@ -13,6 +12,7 @@ from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
+from keelhaul.backends.intervals import Intervals
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
 from keelhaul.config.schema import Model
@@ -34,28 +34,31 @@ class Stream(Exchange):
         "_batching",
         "_blanks",
         "_chars",
-        "_has_turn_coming",
+        "_gathers",
+        "_intervals",
         "_listed_id",
         "_on_outcome",
         "_sent_at",
         "attempt",
         "dialect",
         "draft",
+        "interval",
         "model",
         "prompt",
-        "turns",
     )
 
     def __init__(
         self,
         pool: ConnectionPool,
         batching: Batching,
+        intervals: Intervals,
         attempt: Attempt,
         prompt: Prompt,
         model: Model,
         dialect: Dialect,
         on_outcome: Callable[["Stream", Outcome], None],
         listed_id: str | None,
+        interval: int | None,
     ) -> None:
         """`listed_id` is the model that the server lists, if that is not the one asked for."""
         self._listed_id = listed_id
@@ -66,17 +69,20 @@ class Stream(Exchange):
         self.prompt = prompt
         self.model = model
         self.dialect = dialect
-        self._batching = batching
+        self.interval = interval
+        self._batching, self._intervals = batching, intervals
         self._answer = Answer(prompt, model, dialect)
         self.draft: DraftStream | None = None
-        self.turns: Turns | None = None
-        self._has_turn_coming = False
+        self._gathers = True
         self._on_outcome = on_outcome
         self._sent_at = pool.loop.time()
         chat = route("POST", model.address(attempt.server), "/chat/completions", model.api_key)
-        self._asks_to_close = batching.pays(model.name, attempt.server, secure=chat.origin.secure)
+        has_long_events = interval is not None and intervals.is_heeded(model.name, attempt.server)
+        self._asks_to_close = not has_long_events and batching.pays(
+            model.name, attempt.server, secure=chat.origin.secure
+        )
         request = chat.request(
-            chat_body(prompt, model, dialect),
+            chat_body(prompt, model, dialect, interval),
             closing=self._asks_to_close,
             traceparent=attempt.traceparent or prompt.request.traceparent,
         )
@@ -86,19 +92,35 @@ class Stream(Exchange):
     def fingerprint(self) -> object:
         return self._answer.fingerprint
 
-    def watch(self, draft: DraftStream, turns: Turns) -> None:
-        """From now on, read each token as it comes."""
-        self.draft, self.turns = draft, turns
+    def watch(self, draft: DraftStream) -> None:
+        self.draft = draft
         self._answer.show(draft)
         if self.attempt.streamed_chars:
             # Not now, since reading may end the attempt, which its watcher is not ready for.
-            self._pool.loop.call_soon(self._take_turn)
+            self._pool.loop.call_soon(self.catch_up)
+
+    def gather(self, on: bool) -> None:
+        """Whether text after the first waits for a sweep or for `catch_up`."""
+        self._gathers = on
+        if self.connection is not None and self.attempt.first_heard_at is not None:
+            if on:
+                self._read_lazily(self.connection)
+            else:
+                self.connection.stop_batching()
+
+    def catch_up(self) -> None:
+        if (connection := self.connection) is not None:
+            connection.fetch_held()
+            if connection.body and self.connection is connection:
+                self.on_body()
 
     def sweep(self, now: float) -> None:
         """Decode what has gathered, and end a request that gets no further."""
         if (connection := self.connection) is not None:
             chars = self._answer.chars
-            self._collect(connection, now)
+            connection.collect(now)
+            if connection.body and self.connection is connection:
+                self.on_body()
             if self._answer.chars > chars and not self._answer.done:
                 return
         connection, answer = self.connection, self._answer
@@ -120,6 +142,8 @@ class Stream(Exchange):
         if connection.status == 200:
             try:
                 self._answer.read(connection.body, stop_loops=self.attempt.stop_loops)
+                if self.interval is not None:
+                    self._require_no_reasoning()
             except AttemptError as error:
                 self._end(error)
             else:
@@ -147,14 +171,21 @@ class Stream(Exchange):
             self._answer.read_last(connection.body)
         else:
             self._answer.read(connection.body)
+        if self.interval is not None:
+            self._require_no_reasoning()
         self._note_progress(connection)
         if cause is not None and not self._answer.has_ended:
             raise AttemptError(Fault.DISCONNECTED, f"{cause} before the stream ended")
         completion = self._answer.completion()
-        self._observe_pace(connection)
+        self._observe_pace(connection, completion)
         if self._listed_id:
             return replace(completion, model_id=self._true_id(self._answer.model_id))
         return completion
+
+    def _require_no_reasoning(self) -> None:
+        if self._answer.has_reasoning:
+            cause = "the server parsed reasoning from long events, which can spoil an answer"
+            raise AttemptError(Fault.UNUSABLE, cause, "stream_interval", is_blameless=True)
 
     def on_left_open(self, connection: Connection) -> None:
         if self._asks_to_close:
@@ -179,12 +210,10 @@ class Stream(Exchange):
                 self._request = b""  # it can be megabytes, and will not be sent again
                 if self._asks_to_close:
                     self._pool.connect_ahead(self._origin)
-                if self.draft is None:
+                if self._gathers:
                     self._read_lazily(connection)
             if self.draft is not None:
                 self._answer.show(self.draft)
-                if self.draft.has_begun and self.turns is not None and self.connection is not None:
-                    self._await_turn(connection, self.turns)
 
     def _has_held_tokens(self, connection: Connection) -> bool:
         """A parser may hold a call back until it is whole, and send an empty chunk for each token.
@@ -205,29 +234,6 @@ class Stream(Exchange):
         is_echo = model_id in ("", self.model.model or self.model.name)
         return self._listed_id if is_echo and self._listed_id else model_id
 
-    def _await_turn(self, connection: Connection, turns: Turns) -> None:
-        """While many streams are watched, each gathers its text until it has a turn."""
-        if self._has_turn_coming:
-            return
-        if wait_s := turns.take(self._pool.loop.time()):
-            self._has_turn_coming = True
-            self._pool.loop.call_later(wait_s, self._take_turn)
-            self._read_lazily(connection)
-        else:
-            connection.stop_batching()
-
-    def _take_turn(self) -> None:
-        self._has_turn_coming = False
-        if (connection := self.connection) is not None:
-            self._collect(connection, self._pool.loop.time())
-            if not self._has_turn_coming and self.connection is not None:
-                connection.stop_batching()
-
-    def _collect(self, connection: Connection, now: float) -> None:
-        connection.collect(now)
-        if self.connection is connection and connection.body:
-            self.on_body()
-
     def _read_lazily(self, connection: Connection) -> None:
         """Only the first token needs an exact time."""
         connection.eager = False
@@ -235,17 +241,23 @@ class Stream(Exchange):
             closes = self._batching.closed_promptly(self.attempt.server)
             connection.batch(known_to_close=closes and not self._origin.secure)
 
-    def _observe_pace(self, connection: Connection) -> None:
-        attempt = self.attempt
+    def _observe_pace(self, connection: Connection, completion: Completion) -> None:
+        attempt, model, events = self.attempt, self.model.name, self._answer.chunk_count
         duration_s = (attempt.last_heard_at or 0.0) - (attempt.first_heard_at or 0.0)
-        self._batching.observe_pace(self.model.name, self._answer.chunk_count, duration_s)
-        if connection.is_batched:
+        now, server = connection.heard_at, attempt.server
+        self._intervals.observe(now, model, server, self.interval, completion, events, duration_s)
+        if self.interval is None:
+            self._batching.observe_pace(model, events, duration_s)
+        # A watched stream is read so often that a read may well come before its close is seen.
+        if connection.is_batched and self.draft is None:
             self._batching.observe_close(attempt.server, prompt=not connection.is_collecting)
 
     def _end(self, outcome: Outcome) -> None:
         # A watcher may have closed the attempt on seeing its last text.
         if self.is_open:
             self.close()
+            if self._answer.has_reasoning:
+                self._intervals.note_reasoning(self.model.name)
             if isinstance(outcome, AttemptError):
                 outcome.cut_text = self._answer.has_text
             self._on_outcome(self, outcome)

@@ -82,7 +82,8 @@ class Reach:
         return {url for url, since in lacked.items() if now - since > _LASTING_S}
 
     def lacked_models(self, now: float) -> int:
-        lasting = self.lasting(now)
+        if not (lasting := self.lasting(now)):
+            return 0
         return sum(
             len(lasting.intersection(urls)) > _MOST_LACKED * len(urls)
             for urls in self._pool.servers.values()

@@ -15,6 +15,11 @@ Request = Send | Close | FreeSlot | Probe | Follow
 _SPANS_KEPT = 32
 
 
+def will_be_watched(attempt: Attempt) -> bool:
+    branch = cast(Branch, attempt.task)
+    return not attempt.is_side and (branch.is_live or branch.run.audience is not None)
+
+
 class Requests:
     def __init__(self, running: Counter[str], random: Random) -> None:
         """`running` is kept up to date with the count of open requests to each server."""

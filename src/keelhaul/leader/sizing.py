@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from statistics import fmean
 
 from keelhaul.config.schema import Model
-from keelhaul.leader.protocol import Slots
+from keelhaul.leader.protocol import Profile, Slots
 
 # With fewer slots of a model than this, a router queues steps while its neighbours stand idle.
 _POOLING_SLOTS = 16
@@ -21,7 +21,7 @@ _MOST_UTILIZATION, _SAFE_UTILIZATION = 0.8, 0.7
 _UNEVEN, _LARGEST_STEP = 1.15, 1.5
 _LEAST_WEIGHT = 0.1
 _SERVERS_A_WORKER = 50
-_MOST_DEFAULT_WORKERS = 8
+_MOST_DEFAULT_WORKERS = 16
 # These keep a leader about a third busy.
 _SERVERS_A_PARTITION = 750
 # The count of executors falls only after a lull this long.
@@ -36,9 +36,25 @@ def default_partitions(models: Sequence[Model], workers: int | None, ports: int)
 
 
 def default_workers(models: Sequence[Model], machines: int, cores: int) -> int:
-    """Enough for a bare majority of the machines to carry the whole pool."""
+    """Enough for a bare majority of the machines to carry the whole pool.
+
+    Where there are several, their partitions get workers of their own beside those.
+    """
     needed = round(_servers(models) / (_SERVERS_A_WORKER * (machines // 2 + 1)))
+    if needed and machines > 1:
+        needed += default_partitions(models, None, _MOST_DEFAULT_WORKERS)
     return max(1, min(needed, cores, _MOST_DEFAULT_WORKERS))
+
+
+def partitions_served(profile: Profile, workers: int, partitions: int) -> range:
+    """Those for which a worker runs an executor.
+
+    The workers that keep no partition cover all of them, so that the others need run no job.
+    """
+    worker = profile.worker
+    if not profile.is_runner and worker >= partitions:
+        worker, workers = worker - partitions, workers - partitions
+    return range(worker % partitions, partitions, workers)
 
 
 def executors_wanted(pool: Sequence[Slots], demand: int, runners: int) -> int:

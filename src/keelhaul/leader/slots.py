@@ -18,6 +18,8 @@ from keelhaul.leader.protocol import Slots
 _SLACK = 0.1
 # A holder's slots of a model are spread over this many servers, so that it depends on no one.
 _LEAST_SERVERS = 3
+# With this many of a model's servers for each partition, one seldom loses all of its own.
+_SERVERS_TO_OWN = 32
 
 
 class Loan(NamedTuple):
@@ -30,24 +32,19 @@ class Loan(NamedTuple):
 def partition_slots(models: Sequence[Model], partition: int, partitions: int) -> list[Slots]:
     """For each model, the partition's slots. With too few to go round, partitions share some.
 
-    A job never leaves its partition, so each has slots on as many of the servers as it can.
+    A job never leaves its partition, so in a small pool each has slots on as many of the servers as
+    it can. A large pool's are dealt whole, since every holder of a server probes it and keeps
+    connections to it.
     """
     parts = []
     for model in models:
         # In hash order, so that neighbours in the file, which often fail together, land apart.
         serving = set(model.servers) - set(model.draining)
         urls = sorted(serving, key=lambda url: (zlib.crc32(url.encode()), url))
-        each, rest = divmod(model.slots, partitions)
         # A draining server has no slots, but somebody must still report on it.
         part = dict.fromkeys(model.draining[partition::partitions], 0)
-        part |= dict.fromkeys(urls if each else (), each)
-        # What does not divide evenly is dealt in runs, which a new server shifts only a little.
-        total = len(urls) * rest
-        start, end = total * partition // partitions, total * (partition + 1) // partitions
-        for place in range(start, max(end, start + 1) if urls and not each else end):
-            url = urls[place % len(urls)]
-            part[url] = part.get(url, 0) + 1
-        parts.append(part)
+        deal = _run_of_servers if len(urls) >= _SERVERS_TO_OWN * partitions else _part_of_each
+        parts.append(part | deal(urls, model.slots, partition, partitions))
     return parts
 
 
@@ -69,6 +66,31 @@ def slots_after_loan(
         for part, theirs in zip(parts, partition_slots(models, heir, partitions), strict=True):
             part |= {url: part.get(url, 0) + count for url, count in lent(theirs).items()}
     return parts
+
+
+def _run_of_servers(urls: list[str], slots: int, partition: int, partitions: int) -> Slots:
+    # In this order, doubling 2, 4 or 8 partitions splits each run between a parent and its heir.
+    order = sorted(range(partitions), key=lambda number: f"{number:016b}"[::-1])
+    start, end = _run(len(urls) * slots, order.index(partition), partitions)
+    return {
+        urls[place]: min(end, (place + 1) * slots) - max(start, place * slots)
+        for place in range(start // slots, (end - 1) // slots + 1)
+    }
+
+
+def _part_of_each(urls: list[str], slots: int, partition: int, partitions: int) -> Slots:
+    each, rest = divmod(slots, partitions)
+    part = dict.fromkeys(urls if each else (), each)
+    start, end = _run(len(urls) * rest, partition, partitions)
+    for place in range(start, max(end, start + 1) if urls and not each else end):
+        url = urls[place % len(urls)]
+        part[url] = part.get(url, 0) + 1
+    return part
+
+
+def _run(total: int, partition: int, partitions: int) -> tuple[int, int]:
+    """Slots are dealt in runs, which a new server shifts only a little."""
+    return total * partition // partitions, total * (partition + 1) // partitions
 
 
 def is_scarce(model: Model, partitions: int) -> bool:

@@ -48,9 +48,3 @@ def usage_by_group(groups: Iterable[int]) -> dict[int, Usage]:
                 total.resident_bytes += process.memory_info().rss
                 total.processes += 1
     return usage
-
-
-def usable_cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1

@@ -12,7 +12,6 @@ from typing import Any
 from msgspec.structs import replace
 
 from keelhaul.admission.load import LoadSignal
-from keelhaul.admission.turns import Turns
 from keelhaul.backends.client import ModelClient
 from keelhaul.backends.redaction import for_log
 from keelhaul.config.schema import Config, Model, with_adapters_filled_in
@@ -20,7 +19,7 @@ from keelhaul.eventloop.starts import Starts
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
-from keelhaul.executor.requests import Request
+from keelhaul.executor.requests import Request, will_be_watched
 from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.executor.usage import Usage
 from keelhaul.leader.drafts import Drafts
@@ -79,7 +78,7 @@ class ExecutorHost:
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
         self._client = create_client(self._finished, self._failed)
         self._client.check_models(lambda: self._models.values())
-        self._turns = Turns(load)
+        self._client.will_be_watched = will_be_watched
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._shared_slots = shared_slots
@@ -216,9 +215,7 @@ class ExecutorHost:
         elif isinstance(request, Follow) and request.attempt in self._held_back:
             self._held_back[request.attempt] = True
         elif isinstance(request, Follow):
-            self._client.watch(
-                request.attempt, partial(self._drafted, request.attempt), self._turns
-            )
+            self._client.watch(request.attempt, partial(self._drafted, request.attempt))
         else:
             self._spawn(self._probe(request))
 

@@ -26,6 +26,7 @@ from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.config.throwaway import THROWAWAY, is_throwaway
 from keelhaul.config.tls import api_context
 from keelhaul.config.watching import FileWatch
+from keelhaul.eventloop.cores import usable_cores
 from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.eventloop.sockets import bind
 from keelhaul.eventloop.threads import on_own_thread
@@ -328,7 +329,7 @@ def cores_for(config: Config, peer: str) -> int:
     host = split_address(peer)[0]
     sharing = len({peer} | {n.peer for n in config.nodes if split_address(n.peer)[0] == host})
     # A machine that runs several nodes is likely to run their clients and servers too.
-    return len(os.sched_getaffinity(0)) // sharing - (sharing > 1)
+    return usable_cores() // sharing - (sharing > 1)
 
 
 def _check_api_is_free(address: str) -> None:

@@ -33,6 +33,7 @@ from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.paced_calls import serve_own
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
+from keelhaul.leader.sizing import partitions_served
 from keelhaul.leader.slots import shares_slots
 from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, worker_folder
@@ -301,8 +302,8 @@ class Worker:
 
     def _add_partitions(self) -> None:
         profile, config, count = self._profile, self._config(), self.generations.opened
-        own = range(profile.worker, count, self._workers)
-        self.kept = range(0) if profile.is_runner else own
+        own = partitions_served(profile, self._workers, count)
+        self.kept = range(profile.worker, 0 if profile.is_runner else count, self._workers)
         if profile.worker == 0 and shares_slots(config.models, count):
             # Requests can take turns at a slot only within one process.
             own = range(count)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from keelhaul.local.usage import usable_cores
+from keelhaul.eventloop.cores import usable_cores
 from keelhaul.sim.load.display import figures, progress_line
 from keelhaul.sim.load.report import Report
 from keelhaul.sim.load.run import LoadRun

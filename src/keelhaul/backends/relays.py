@@ -1,0 +1,44 @@
+"""Reads the streams that somebody watches: each token at once while they are few, else together.
+
+A token that goes to its client by itself costs a wake-up, a read and a write. Reading all streams
+at one moment shares the wake-up, and lets each read and write carry several tokens.
+"""
+
+import asyncio
+
+from keelhaul.backends.stream import Stream
+from keelhaul.eventloop.ticks import until_tick_s
+
+# With the time that the work takes, text is then at most 50 ms late. A first token never waits.
+GATHER_S = 0.045
+MOST_READ_AT_ONCE = 16
+
+
+class Relays:
+    def __init__(self) -> None:
+        self._streams: dict[Stream, None] = {}
+        self._is_gathering = False
+
+    def add(self, stream: Stream) -> None:
+        self._streams[stream] = None
+        if not self._is_gathering and len(self._streams) > MOST_READ_AT_ONCE:
+            self._gather(True)
+            asyncio.get_running_loop().call_later(until_tick_s(GATHER_S), self._relay)
+        else:
+            stream.gather(self._is_gathering)
+
+    def discard(self, stream: Stream) -> None:
+        self._streams.pop(stream, None)
+
+    def _gather(self, on: bool) -> None:
+        self._is_gathering = on
+        for stream in self._streams:
+            stream.gather(on)
+
+    def _relay(self) -> None:
+        if len(self._streams) > MOST_READ_AT_ONCE // 2:
+            asyncio.get_running_loop().call_later(until_tick_s(GATHER_S), self._relay)
+        else:
+            self._gather(False)
+        for stream in list(self._streams):
+            stream.catch_up()

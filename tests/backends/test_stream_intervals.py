@@ -1,0 +1,114 @@
+"""Servers are asked for longer events only where that cannot change or cost an answer."""
+
+import pytest
+from support.scripted_server import (
+    DONE,
+    END,
+    HEAD,
+    ScriptedServer,
+    delta,
+    finish,
+    framed,
+    reply,
+    streamed,
+    usage,
+)
+
+from keelhaul.backends.intervals import ASK_AGAIN_S, Intervals
+from keelhaul.backends.prompt import Prompt
+from keelhaul.config.schema import Model
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Completion, Fault, Task
+
+WORDS = [f"{n} " for n in range(48)]
+TEXT = "".join(WORDS)
+TOOLS = ({"type": "function", "function": {"name": "now"}},)
+
+
+def by_token(*first, counted=True):
+    events = [*first, *map(delta, WORDS)]
+    ending = finish() + usage(len(WORDS), 5) * counted + DONE
+    return [HEAD, *(item for e in events for item in (framed(e), 0.001)), framed(ending) + END]
+
+
+def unless_asked(script):
+    return lambda request: script if "stream_interval" in request.body else by_token()
+
+
+def task(live=False, **fields):
+    return Task("job_1", JobRequest("Question", (StepRequest("Go.", **fields),), live=live), 0.0)
+
+
+def asked(server):
+    return ["stream_interval" in request.body for request in server.requests]
+
+
+async def test_a_server_that_heeds_the_field_keeps_its_connection(harness):
+    rest = framed(delta(TEXT[1:]) + finish() + usage(48, 5) + DONE) + END
+    async with ScriptedServer(unless_asked([HEAD, framed(delta(TEXT[0])), 0.1, rest])) as server:
+        for _ in range(3):
+            assert (await harness.run(server.url)).text == TEXT
+    assert asked(server) == [False, True, True]
+    assert [each.headers.get("connection") for each in server.requests] == [None, "close", None]
+
+
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        (by_token(), [False, True, False]),
+        (reply(400), [False, True, False, False]),
+        (reply(422, {"detail": "Extra inputs are not permitted"}), [False, True, False, False]),
+        (reply(500, {"error": "bad keyword stream_interval"}), [False, True, False, False]),
+        (
+            streamed(delta("so. " + TEXT, reasoning="I think"), finish(), usage(52, 5), DONE),
+            [False, True, False, False],
+        ),
+    ],
+    ids=["ignores", "refuses silently", "refuses", "crashes", "leaks reasoning"],
+)
+async def test_any_other_server_gives_every_answer_and_is_asked_once(harness, script, expected):
+    async with ScriptedServer(unless_asked(script)) as server:
+        for _ in range(3):
+            assert (await harness.run(server.url)).text == TEXT
+    assert asked(server) == expected
+
+
+async def test_an_unexplained_500_is_left_to_the_routers_retry_which_does_not_ask(harness):
+    async with ScriptedServer(unless_asked(reply(500, {"error": "Oops"}))) as server:
+        outcomes = [await harness.run(server.url) for _ in range(3)]
+    assert (outcomes[1][0], outcomes[2].text) == (Fault.BROKEN, TEXT)
+    assert asked(server) == [False, True, False]
+
+
+@pytest.mark.parametrize(
+    ("script", "second", "settings"),
+    [
+        (by_token(), task(tools=TOOLS), {}),
+        (by_token(), task(live=True), {}),
+        (by_token(), task(sampling={"reasoning_effort": "low"}), {}),
+        (by_token(), task(), {"reasoning_tag": "think"}),
+        (by_token(delta(reasoning="Hm.")), task(), {}),
+        (by_token(counted=False), task(), {}),
+    ],
+    ids=["tools", "live", "effort", "tag", "has reasoned", "counts no tokens"],
+)
+async def test_it_is_not_asked_where_long_events_could_do_harm(harness, script, second, settings):
+    async with ScriptedServer(script) as server:
+        await harness.run(server.url)
+        await harness.run(server.url, second, **settings)
+    assert asked(server) == [False, False]
+
+
+def test_the_interval_falls_at_once_with_a_servers_pace_and_rises_slowly():
+    intervals, model, prompt, chosen = Intervals(), Model("m", ()), Prompt("", task().inputs, 9), []
+    for seconds in 3, 10, 3, 100:
+        intervals.observe(0, "m", "url", None, Completion("", "stop", 300, 5), 300, seconds)
+        chosen.append(intervals.choose(0, prompt, model, "url"))
+    assert chosen == [40, 12, 13, None]
+
+
+def test_a_server_that_refused_is_asked_again_much_later():
+    intervals, model, prompt = Intervals(), Model("m", ()), Prompt("", task().inputs, 9)
+    intervals.observe(0, "m", "url", None, Completion("", "stop", 300, 5), 300, 3)
+    intervals.note_failure(0, "m", "url")
+    assert [intervals.choose(at, prompt, model, "url") for at in (60, ASK_AGAIN_S)] == [None, 40]
