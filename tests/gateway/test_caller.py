@@ -131,6 +131,16 @@ async def test_a_later_try_has_a_new_id_and_finds_the_job_that_an_earlier_one_cr
     assert (job.id, created, len(set(ids))) == (ids[0], True, 2)
 
 
+async def test_a_call_outlasts_the_loss_of_every_link():
+    def lose_all(request):
+        asyncio.get_running_loop().call_soon(nodes.links.clear)
+        asyncio.get_running_loop().call_later(0.05, nodes.links.update, Nodes("job").links)
+        return Interrupted()
+
+    nodes = Nodes(lose_all)
+    assert await nodes.ask(READ) == "job"
+
+
 async def test_a_wait_that_moves_keeps_its_end():
     nodes = Nodes(Interrupted(), "job")
     await nodes.ask(Read(b"slot", "job_1", None, wait_s=30))

@@ -100,6 +100,7 @@ class Caller:
         is_for_leader = isinstance(request, ForLeader)
         wait_s = request.wait_s if isinstance(request, requests.Read) else 0.0
         refusal: Problem | None = None
+        failed_at = began_at
         while True:
             if is_for_leader:
                 way = self._way_to_leader(tried)
@@ -108,8 +109,11 @@ class Caller:
             if way is None:
                 if once:
                     raise not_leader()
+                if not (refusal or self._copies()):
+                    # A process that was paused loses all its links, and soon has new ones.
+                    tried.clear()
                 is_stranded = self.own is None and self._copies().keys() <= tried
-                if is_stranded and (tried or self._now() - began_at > _CONNECTING_S):
+                if is_stranded and (tried or self._now() - failed_at > _CONNECTING_S):
                     raise refusal or unavailable(self._absent)
                 await asyncio.sleep(RETRY_S)
                 continue
@@ -136,7 +140,7 @@ class Caller:
                 if once or not (has_moved or (is_the_nodes_own and has_other_ways)):
                     raise
                 refusal = refusal if has_moved else problem.with_traceback(None)
-            self._failed_at[node] = self._now()
+            self._failed_at[node] = failed_at = self._now()
             if has_moved:
                 await asyncio.sleep(RETRY_S)
             elif asked_at + _SHUNNED_S < self._now() < began_at + wait_s:
