@@ -38,7 +38,7 @@ simulate: install
 
 install: $(INSTALLED)
 
-$(INSTALLED): pyproject.toml uv.lock | $(UV)
+$(INSTALLED): pyproject.toml uv.lock src/keelhaul/backends/_runs.c | $(UV)
 	UV_PROJECT_ENVIRONMENT=$(VENV) $(UV) sync --frozen --inexact
 	touch $@
 

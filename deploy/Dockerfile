@@ -1,8 +1,8 @@
 # From the top of a clone: docker build -f deploy/Dockerfile -t REGISTRY/keelhaul:VERSION .
-FROM python:3.13-slim AS build
+FROM python:3.13 AS build
 RUN pip install --no-cache-dir uv
 WORKDIR /source
-COPY pyproject.toml uv.lock README.md LICENSE ./
+COPY pyproject.toml uv.lock hatch_build.py README.md LICENSE ./
 COPY src src
 RUN UV_PROJECT_ENVIRONMENT=/opt/keelhaul uv sync --frozen --no-dev --no-editable --extra tracing --compile-bytecode
 

@@ -4,7 +4,7 @@ import math
 
 from msgspec import UNSET
 
-from keelhaul.backends import checks
+from keelhaul.backends import checks, runs
 from keelhaul.backends.chunks import (
     CallFragment,
     Chunk,
@@ -41,6 +41,8 @@ _CALL_ENDINGS = ("tool_calls", "tool_call", "function_call", "tool_use")
 _OWN_ENDINGS = ("eos_token", "end_turn")
 # The text is searched for a loop each time it has grown by this factor, so the cost is linear.
 _LOOP_CHECK_GROWTH = 1.5
+# Enough for a stream's opening, its reasoning and its content. Some have no two events alike.
+_ENVELOPE_TRIES = 6
 
 
 class Answer:
@@ -60,6 +62,10 @@ class Answer:
         self._dialect = dialect
         self.model_id = ""
         self._pieces: list[str] = []
+        # How many more events had text than there are pieces of content and of reasoning.
+        self._joined_events = 0
+        self._envelope: runs.Envelope | None = None
+        self._envelope_tries = _ENVELOPE_TRIES if runs.IS_NATIVE else 0
         # The pieces joined, once the stream has ended.
         self._content = ""
         self._reasoning: list[str] = []
@@ -102,6 +108,30 @@ class Answer:
 
     def read(self, buffer: bytearray, *, stop_loops: bool = False) -> None:
         """Consume the whole events in `buffer`. Raises AttemptError."""
+        has_run = self._envelope and not self.done and self._read_run(self._envelope, buffer)
+        if buffer:
+            self._read_events(buffer, learns=not has_run)
+        # Once the model has ended the text, the check at its end decides.
+        if stop_loops and self._loop_check_at <= self.chars != self._chars_at_first_finish:
+            self._stop_if_looping()
+
+    def _read_run(self, envelope: runs.Envelope, buffer: bytearray) -> bool:
+        text, count = envelope.take_run(buffer)
+        if not count:
+            return False
+        if envelope.is_reasoning:
+            self._reasoning.append(text)
+            self._reasoning_chars += len(text)
+        else:
+            self._pieces.append(text)
+        self.chars += len(text)
+        self.chunk_count += count
+        self._joined_events += count - 1
+        if self.chars > MAX_OUTPUT_BYTES:
+            self._check_size(self.chars - self._reasoning_chars)
+        return True
+
+    def _read_events(self, buffer: bytearray, *, learns: bool) -> None:
         events = take_events(buffer)
         if len(buffer) > MAX_EVENT_BYTES:
             raise AttemptError(Fault.UNUSABLE, f"one event passed {MAX_EVENT_BYTES >> 20} MiB")
@@ -113,10 +143,11 @@ class Answer:
             self._read_names(chunks)
             if self.fingerprint == OLLAMA_FINGERPRINT and self._dialect.takes_developer:
                 self._refuse_developer()
+        chars = self.chars
         self._add(chunks)
-        # Once the model has ended the text, the check at its end decides.
-        if stop_loops and self._loop_check_at <= self.chars != self._chars_at_first_finish:
-            self._stop_if_looping()
+        if learns and self._envelope_tries and self.chars > chars and not self.done:
+            self._envelope_tries -= 1
+            self._envelope = runs.Envelope.of_last(events) or self._envelope
 
     def read_last(self, buffer: bytearray) -> None:
         """As `read`, at the end of the stream, where the last event may lack its blank line."""
@@ -243,7 +274,7 @@ class Answer:
         if self._ending == "length" and prompt_tokens:
             counted = _with_thoughts(usage, prompt_tokens, counted, self._prompt.max_tokens)
         self._require_prompt_in_view(prompt_tokens, counted)
-        pieces = len(self._pieces) + len(self._reasoning)
+        pieces = len(self._pieces) + len(self._reasoning) + self._joined_events
         is_cut = self._ending == "length" or self._count_shows_cut(counted, prompt_tokens, pieces)
         if self._announces_calls and self._calls is None and not is_cut:
             raise AttemptError(Fault.UNUSABLE, "the server announced a tool call and sent none")

@@ -33,6 +33,10 @@ class DraftStream:
         """`pieces` is all content so far. `reasoned` says that reasoning has a field of its own."""
         fresh = "".join(pieces[self._pieces_seen :])
         self._pieces_seen = len(pieces)
+        if (offset := self._offset) and fresh and not self._held and fresh.isascii():
+            self._offset = offset + len(fresh)
+            self._watcher(offset, fresh)
+            return
         self._held += fresh
         text = self._held if self._offset else self._first_text(fresh, reasoned=reasoned)
         if not text:
