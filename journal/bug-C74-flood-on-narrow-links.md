@@ -1,4 +1,4 @@
-# C74: a flood on narrow links stops the cluster for as long as it lasts (open)
+# C74: a flood on narrow links stops the cluster for as long as it lasts
 
 **Found by** the last tester of the core (a model).
 
@@ -21,4 +21,8 @@ The first burst is enough to lose the leader, so only a window that is always on
 100 callers, all of which are accepted without it. It would pace every burst of large jobs on a fast network too, and cannot tell a distant
 leader from a queue. We left it out, as there was no time to test those cases. A connection of their own for heartbeats would change the peer protocol.
 
-**Test.** `test_a_flood_that_fills_every_link_moves_nothing` in `tests/consensus/test_slow_machines.py` is expected to fail with 300 callers.
+**Fix.** The window belongs at the leader, which sees all the text and knows how much of it was committed (`gateway/text_window.py`). It holds what got through in the last second,
+and at least 1 MiB. On a fast or merely distant network it so doubles with each commit. A job waits 2 s for room and then gets `busy`, unless it is a repeat. Jobs of under 4 KiB packed never wait.
+The least size is large enough that a leader whose own links are narrow still lags, and gives way. Appends are not counted.
+
+**Test.** `test_a_flood_that_fills_every_link_moves_nothing` in `tests/consensus/test_slow_machines.py`, with 300 callers.

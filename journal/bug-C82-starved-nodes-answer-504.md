@@ -12,10 +12,21 @@ of several loops, and those that passed 1 s took 1.4 to 1.8 s on average. The sl
 9 s after they have been sent to the leader. It was first thought to follow from a planned stop, but the 504s also
 come with no fault.
 
-**Fix.** None.
+**Partial fix.** Most of the 504s came from the intake's window. Its first round was timed during the flood, so starvation passed for distance, and the window grew to 1,024.
 
-**Test.** `test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly` in `tests/operations/test_floods.py` is expected
-to fail, and did in both runs.
+| change, each on top of the last | replies of 504 among 7,200 |
+| --- | --- |
+| A submit that was never sent gets 503 when its time ends | 1,837 |
+| Commits in calm times show the distance, and a process whose turns pass 0.1 s has only 16 submits out | 52, 37 |
+| It sends only those with 30 turns' time left | 0, 214 |
+| A late process also counts as starved once a submit is 1 s old | 0, 0, 0, 0, 17 |
+| Not kept: it accepts no connections meanwhile (`bug-C82-pausing-the-listener.patch`) | 0, 0, 0, 3, 17, 62 |
+
+The price is fewer jobs accepted by such a process: 124 in the last run that counted them, against 290 in the first. The slowest submits that we traced had been sent as the
+starvation began, when no signal showed it yet.
+
+**Test.** `test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly` in `tests/operations/test_floods.py` may
+fail.
 
 **Tried.** Letting one refusal for CPU speak, at the door, for all of a tenant's kinds of job gave 139 in one run.
 That was too little evidence, so it was left out. No earlier build was run as a control.
