@@ -25,12 +25,12 @@ NEXT_RELEASE = [
     ("jobs/records.py", "may_be_wide: bool =", "may_be_wide: bool | int ="),
     (
         "consensus/replica.py",
-        "        self._elections.led[shard].propose(",
+        "        leadership.propose(",
         f"""
         if hasattr(record, "may_be_wide") and self.shards[shard].committed_protocol > {NEWEST}:
             from msgspec.structs import replace
             record = replace(record, may_be_wide=int(record.may_be_wide))
-        self._elections.led[shard].propose(""",
+        leadership.propose(""",
     ),
 ]
 
