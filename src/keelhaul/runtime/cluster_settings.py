@@ -72,6 +72,7 @@ class ClusterSettings:
         self._cluster = b""
         self._sources: Sources | None = None
         self._refusal: Refusal | None = None
+        self._failing_since = math.inf
         self._stale_since: float | None = time.monotonic()
         self._heard = asyncio.Event()
         self._changing = asyncio.Lock()
@@ -241,8 +242,12 @@ class ClusterSettings:
         held, asked_at = self.documents, time.monotonic()
         try:
             self._take(news := await ask(ReadDocuments(known(held))), held, asked_at)
-            refusal = news.refusal
+            refusal, self._failing_since = news.refusal, math.inf
         except Problem:
+            # After a pause the first question fails, though the nodes are back in reach at once.
+            self._failing_since = min(self._failing_since, time.monotonic())
+            if asked_at < self._failing_since:
+                return
             refusal = self.starting(), None
         if is_usual:
             self._note_refusal(refusal)

@@ -1,0 +1,49 @@
+"""When a process gives up on confirming its keys."""
+
+import asyncio
+
+import pytest
+
+from keelhaul.config.schema import Config, Model
+from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.jobs.records import Document
+from keelhaul.leader.protocol import Profile
+from keelhaul.runtime.cluster_settings import ClusterSettings
+from keelhaul.settings.changes import first_settings
+from keelhaul.settings.copy import News
+from keelhaul.settings.schema import SETTINGS, pack
+from keelhaul.settings.secrets import declared
+
+FILE = Config((), (Model("small", ("http://127.0.0.1:1/v1",)),))
+BODY = pack(first_settings(b"id", b"salt", declared(FILE, b"salt")))
+
+
+class Nodes:
+    def __init__(self, failures):
+        self.failures = failures
+
+    def news_at_hand(self, known):
+        return None
+
+    async def ask_first_partition(self, request):
+        if self.failures:
+            self.failures -= 1
+            raise unavailable("No node is in reach.")
+        return News({SETTINGS: Document(SETTINGS, 1, 1, BODY)}, 0.0)
+
+
+async def confirmed(failures):
+    profile = Profile("runner", 0, is_runner=True)
+    settings = ClusterSettings(FILE, profile, is_exposed=False, on_change=lambda: None)
+    following = asyncio.create_task(settings.follow(b"id", Nodes(failures)))
+    try:
+        await settings.confirm()
+    finally:
+        following.cancel()
+    return settings.is_current
+
+
+async def test_one_failed_question_refuses_no_request_and_two_do():
+    assert await confirmed(failures=1)
+    with pytest.raises(Problem):
+        await confirmed(failures=2)
