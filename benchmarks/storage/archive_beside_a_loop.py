@@ -2,7 +2,7 @@
 
     python archive_beside_a_loop.py FOLDER JOBS_PER_S [SECONDS]
 
-The real `Archiver` stores and expires 4 KB jobs of 12 shards, while the loop spins and notes each
+The real `Archiver` stores and expires 4 KB jobs, while the loop spins and notes each
 time that it was kept waiting. Give it two quiet cores.
 """
 
@@ -19,7 +19,7 @@ from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import Archive
 
-SHARDS = 12
+SHARDS = 1
 HELD_ROWS = 150_000
 TEXT = os.urandom(4000)
 NOTICED_S = 0.000_05
@@ -43,7 +43,7 @@ class Replica:
         row = Row(
             index,
             key_hash,
-            index,
+            index / 500,
             TEXT,
             f"job_{key_hash.hex()}",
             f"t{key_hash[1] % 8}",
@@ -65,8 +65,10 @@ async def measure(archive, jobs_per_s, seconds):
         for _ in range(2000):
             replica.end_job()
         archive.store(replica.unarchived())
+        # 0.5.0 has nothing to tidy here.
+        getattr(archive, "tidy", bool)()
         replica.rows = [[] for _ in range(SHARDS)]
-    sys.setswitchinterval(0.001)
+    sys.setswitchinterval(0.0002)
     archiver = Archiver(archive, replica, pump=list, ask_peers=None)
     running, waits = asyncio.create_task(archiver.run()), []
     began, others_s = time.perf_counter(), time.process_time() - time.thread_time()
@@ -74,7 +76,7 @@ async def measure(archive, jobs_per_s, seconds):
         while replica.ended < HELD_ROWS + (last - began) * jobs_per_s:
             replica.end_job()
         # An owner moves the expiry on every 30 s.
-        replica.ledger.expired_through_s = (last - began + 15) // 30 * 30 * jobs_per_s
+        replica.ledger.expired_through_s = (last - began + 15) // 30 * 30 * jobs_per_s / 500
         last = time.perf_counter()
         for _ in range(20_000):
             if (now := time.perf_counter()) - last > NOTICED_S:

@@ -71,7 +71,7 @@ class Node:
         self.archive.tidy()
 
     def step_until_refused(self):
-        # SQLite reports a read that the disk refuses as corruption.
+        # A read that the disk refuses counts as damage.
         with suppress(OSError, Damaged):
             while True:
                 self.step()

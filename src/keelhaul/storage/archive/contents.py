@@ -50,6 +50,7 @@ class Contents:
         self.gone, self.expired = manifest.gone, manifest.expired
         # Rises just before deleted rows are hidden.
         self.hidings = 0
+        self.is_closed = False
         self.file_names = os.listdir(self.folder.path) if self.folder.path.is_dir() else []
         known = {info.name: info for info in manifest.sealed}
         names = {name.partition(".")[0] for name in self.file_names}
@@ -105,6 +106,14 @@ class Contents:
 
     def forget_directory(self, cause: Exception) -> None:
         _log.warning("the archive's directory is made again", extra={"cause": str(cause)})
+        self._drop_directory()
+
+    def close(self) -> None:
+        self.is_closed = True
+        self._drop_directory()
+        self.folder.sealed_index.cache_clear()
+
+    def _drop_directory(self) -> None:
         for segment in self.view.segments:
             segment.info = replace(segment.info, is_listed=False)
         self.publish(runs=())

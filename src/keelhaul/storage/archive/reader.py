@@ -250,7 +250,7 @@ class Reader:
         return despite_removals(read)
 
     def close(self) -> None:
-        self._contents.folder.sealed_index.cache_clear()
+        self._contents.close()
 
     def _newest(self, key_hashes: Collection[bytes]) -> dict[bytes, Version]:
         while True:

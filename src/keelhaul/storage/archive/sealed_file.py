@@ -5,7 +5,7 @@ import os
 import struct
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -64,7 +64,8 @@ def drafting(path: Path, give_way: Callable[[], None]) -> Iterator[Draft]:
             yield Draft(descriptor, give_way)
         draft.replace(path)
     finally:
-        draft.unlink(missing_ok=True)
+        with suppress(OSError):
+            draft.unlink()
     files.sync(path.parent)
 
 

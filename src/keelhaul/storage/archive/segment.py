@@ -246,6 +246,8 @@ class Segment:
         try:
             if not start:
                 self._create("journal", "rows")
+            # The entry of a failed write must not outlast the text that it describes.
+            text.cut(self.path("journal"), self._journal_bytes)
             text.append(self.path("rows"), start, parts, give_way)
             text.append(self.path("journal"), self._journal_bytes, [noted], give_way)
         except OSError:

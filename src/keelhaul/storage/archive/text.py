@@ -195,3 +195,4 @@ def size_of(path: Path) -> int:
 def cut(path: Path, size: int) -> None:
     if size_of(path) > size:
         os.truncate(path, size)
+        files.sync(path)

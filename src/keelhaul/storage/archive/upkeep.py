@@ -96,6 +96,7 @@ class Upkeep:
         return shutil.disk_usage(self._contents.derived).free > size + _SPARE_BYTES
 
     def close(self) -> None:
+        self._derived = None
         if self._deriving is not None:
             self._deriving.close()
 
