@@ -55,6 +55,7 @@ class Info(msgspec.Struct, frozen=True, array_like=True, gc=False):
     first_created_at: float = math.inf
     last_created_at: float = -math.inf
     has_losses: bool = False
+    has_deletions: bool = False
     # Whether it may hold jobs of disk format 1.
     is_early: bool = False
     # Rows that were erased, but that its sealed index still lists.
@@ -349,6 +350,7 @@ class Segment:
             first_created_at=min([info.first_created_at, *created]),
             last_created_at=max([info.last_created_at, *created]),
             has_losses=info.has_losses or any(row.is_lost for row in rows),
+            has_deletions=info.has_deletions or any(row.is_deletion for row in rows),
             to_erase=(*info.to_erase, *((at.start, at.length) for at in replaced)),
         )
         dropped = [*self._dropped, *(at.row for at in replaced)]

@@ -126,11 +126,14 @@ class Conversion:
                 self._writer.add(RowRange(shard, [], end, end, held.term))
         self._contents.save()
         # A start must never find only a part of it.
-        folder = self.catalog.folder.rename(self.catalog.folder.with_suffix(".done"))
+        self.catalog.folder.rename(self.catalog.folder.with_suffix(".done"))
+
+    def remove(self) -> None:
+        """For when it has finished, and no new read can come to it."""
         self.catalog.close()
         with suppress(OSError):
-            files.sync(folder.parent)
-            shutil.rmtree(folder)
+            files.sync(self.catalog.folder.parent)
+            shutil.rmtree(self.catalog.folder.with_suffix(".done"))
         _log.info("converted the archive")
 
     def _read(self, shard: int, places: list[Place]) -> tuple[list[Row], bool]:

@@ -285,6 +285,7 @@ class Converting(Archive):
         if not conversion.file_sizes and not conversion.left():
             conversion.finish()
             self._conversion = None
+            conversion.remove()
         return False
 
 
