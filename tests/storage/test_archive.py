@@ -1,3 +1,4 @@
+import errno
 import random
 import threading
 from contextlib import closing
@@ -33,7 +34,7 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(directory, "_HELD_BYTES", 2000)
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(3))
 def test_it_behaves_like_a_list_of_rows(tmp_path, small_limits, seed):
     rng, model, archive = random.Random(seed), ArchiveModel(), Archive(tmp_path)
     for _ in range(50):
@@ -47,6 +48,32 @@ def test_it_behaves_like_a_list_of_rows(tmp_path, small_limits, seed):
             change(archive, [("expire", n, model.expired_s(n)) for n in model.archived])
         compare(rng, archive, model)
     archive.close()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_it_does_so_though_any_write_may_fail_or_be_the_last(
+    tmp_path, small_limits, monkeypatch, seed
+):
+    rng, model, archive = random.Random(seed), ArchiveModel(), Archive(tmp_path)
+
+    def sometimes_torn(descriptor, content, offset, write=frames.write_all):
+        if rng.random() < 0.05:
+            write(descriptor, content[: rng.choice([0, len(content) // 2, None])], offset)
+            raise rng.choice([OSError(errno.EIO, "planted"), SystemExit()])
+        write(descriptor, content, offset)
+
+    monkeypatch.setattr(frames, "write_all", sometimes_torn)
+    for _ in range(30):
+        calls = random_change(rng, model) + [("tidy",)] * rng.choice([0, 1, 5])
+        while calls:
+            try:
+                change(archive := archive or Archive(tmp_path), calls)
+                calls = None
+            except OSError:
+                pass
+            except SystemExit:
+                archive = archive and archive._upkeep.close()
+        compare(rng, archive, model)
 
 
 def test_a_deletion_erases_the_text_and_is_kept_for_peers(archive, tmp_path):

@@ -1,6 +1,7 @@
 """Real nodes whose folders are damaged, backed up and restored."""
 
 import json
+from pathlib import Path
 
 from support.disk_faults import flip_bit
 from support.local_cluster import eventually, running_cluster
@@ -51,7 +52,8 @@ def test_nodes_that_each_have_other_rows_damaged_mend_them_from_each_other(tmp_p
         def all_mended():
             # For a while a node answers from memory, and does not meet the damage.
             assert all(read(url, job_id) == jobs[job_id] for url in cluster.urls for job_id in jobs)
-            return [path.read_bytes() for path in paths] == intact
+            # Batches with no rows may have followed.
+            return all(map(bytes.startswith, map(Path.read_bytes, paths), intact))
 
         eventually(all_mended, timeout_s=60)
         assert not list(cluster.data.rglob("*.damaged-*"))

@@ -17,7 +17,7 @@ NUMBER_MASK = (1 << 20) - 1
 _PAGE_ENTRIES = 509
 _PAGE_BYTES = frames.HEADER.size + 8 * _PAGE_ENTRIES
 # A run is merged with the one before it, unless that is this many times as large.
-_RATIO = 4
+_RATIO = 8
 _PAGES_A_STEP = 256
 # A smaller run is kept in memory.
 _HELD_BYTES = 4 << 20

@@ -1,6 +1,7 @@
 """An SQLite database in a sealed file of compressed pages, which are read as queries need them."""
 
 from collections.abc import Callable, Iterator
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -16,13 +17,14 @@ _CACHED_PAGES = 32
 _decode_footer = msgspec.msgpack.Decoder(tuple[bytes, list[int]]).decode
 
 
-def write_image(path: Path, content: bytes, note: bytes, give_way: Callable[[], None]) -> None:
-    compressor, bounds, view = zstandard.ZstdCompressor(1), [0], memoryview(content)
-    pages = [view[at : at + PAGE_BYTES] for at in range(0, len(content), PAGE_BYTES)]
+def write_image(
+    path: Path, pages: Iterator[bytes], note: bytes, give_way: Callable[[], None]
+) -> None:
+    compressor, bounds = zstandard.ZstdCompressor(1), [0]
     with drafting(path, give_way) as draft:
-        for first in range(0, len(pages), _PAGES_A_STEP):
+        while step := list(islice(pages, _PAGES_A_STEP)):
             # Many in one call, since each call has to get the GIL back.
-            blocks = compressor.multi_compress_to_buffer(pages[first : first + _PAGES_A_STEP])  # type: ignore[arg-type]
+            blocks = compressor.multi_compress_to_buffer(step)  # type: ignore[arg-type]
             for number in range(len(blocks)):
                 draft.add(blocks[number].tobytes())
                 bounds.append(draft.size)
@@ -43,8 +45,8 @@ class Image:
         connection.execute(f"PRAGMA temp_store = MEMORY; PRAGMA cache_size = {_CACHED_PAGES}")
         return connection
 
-    def content(self) -> bytes:
-        return b"".join([self._decompress(block) for step in self.steps() for block in step])
+    def pages(self) -> Iterator[bytes]:
+        return (self._decompress(block) for step in self.steps() for block in step)
 
     def steps(self) -> Iterator[list[memoryview]]:
         """All its blocks, as the disk has them."""

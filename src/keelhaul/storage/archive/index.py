@@ -5,7 +5,8 @@ Most reads return one row of JSON, because each row that SQLite hands over takes
 
 import hashlib
 import threading
-from collections.abc import Iterable, Sequence
+import uuid
+from collections.abc import Iterable, Iterator, Sequence
 from enum import IntEnum
 from functools import cache, lru_cache
 from itertools import product
@@ -143,50 +144,12 @@ class Index:
         self.lock = threading.RLock()
         self._connection = connection
 
-    @classmethod
-    def in_memory(cls, content: bytes = b"") -> "Index":
-        index = cls(apsw.Connection(":memory:"))
-        if content:
-            index._connection.deserialize("main", content)
-        else:
-            index.query(_SCHEMA)
-        index.query("PRAGMA temp_store = MEMORY; PRAGMA secure_delete = ON")
-        index.query("PRAGMA journal_mode = OFF")
-        return index
-
     def query(self, sql: str, *values: Any) -> list[Any]:
         with self.lock:
             return self._connection.execute(sql, values).fetchall()
 
-    def add(self, values: Sequence[Any], tally: bytes) -> None:
-        """Takes the rows' descriptions, end to end."""
-        tags: list[Any] = []
-        for at in range(0, len(values), COLUMNS):
-            if keys := values[at + _TAGS_COLUMN]:
-                for start in range(0, len(keys), _TAG_BYTES):
-                    key = keys[start : start + _TAG_BYTES]
-                    tags += (key, values[at + _CREATED_COLUMN], values[at])
-        self._insert("rows", COLUMNS, values)
-        self._insert("tags", 3, tags)
-        if tally:
-            self.query("INSERT INTO sums VALUES (?)", tally)
-
-    def drop(self, rows: Iterable[int]) -> None:
-        if rows := list(rows):
-            sql = "DELETE FROM rows WHERE id IN (SELECT value FROM json_each(?))"
-            self.query(sql, as_json(rows))
-
     def tallies(self) -> list[bytes]:
         return [tally for (tally,) in self.query("SELECT tally FROM sums")]
-
-    def compacted(self, tally: bytes) -> bytes:
-        """The whole database, with `tally` in place of those that it adds up."""
-        with self.lock:
-            self.query("DELETE FROM sums; INSERT INTO sums VALUES (?)", tally)
-            return self._connection.serialize("main")
-
-    def drop_idle_tags(self) -> None:
-        self.query("DELETE FROM tags WHERE id NOT IN (SELECT id FROM rows)")
 
     def terms(self) -> np.ndarray:
         """All that the directory must lead here."""
@@ -210,6 +173,51 @@ class Index:
         }
         named = np.array([filter_term(*each) for each in filters], "<u8")
         return np.concatenate([np.frombuffer((keys or b"") + (tags or b""), "<u8"), named])
+
+
+class MemoryIndex(Index):
+    """One thread changes it. It is copied a part at a time, since a copy holds the GIL."""
+
+    def __init__(self, pages: Iterable[bytes] = ()) -> None:
+        # SQLite shares such a file among all that open its name.
+        name, flags = f"/{uuid.uuid4()}", apsw.SQLITE_OPEN_READWRITE | apsw.SQLITE_OPEN_CREATE
+        self._file, count = apsw.VFSFile("memdb", name, [flags, 0]), 0
+        for count, page in enumerate(pages, 1):
+            self._file.xWrite(page, (count - 1) * PAGE_BYTES)
+        super().__init__(apsw.Connection(name, flags=flags, vfs="memdb"))
+        if not count:
+            self.query(_SCHEMA)
+        self.query(
+            "PRAGMA temp_store = MEMORY; PRAGMA secure_delete = ON; PRAGMA journal_mode = OFF"
+        )
+
+    def add(self, values: Sequence[Any], tally: bytes) -> None:
+        """Takes the rows' descriptions, end to end."""
+        tags: list[Any] = []
+        for at in range(0, len(values), COLUMNS):
+            if keys := values[at + _TAGS_COLUMN]:
+                for start in range(0, len(keys), _TAG_BYTES):
+                    key = keys[start : start + _TAG_BYTES]
+                    tags += (key, values[at + _CREATED_COLUMN], values[at])
+        self._insert("rows", COLUMNS, values)
+        self._insert("tags", 3, tags)
+        if tally:
+            self.query("INSERT INTO sums VALUES (?)", tally)
+
+    def drop(self, rows: Iterable[int]) -> None:
+        if rows := list(rows):
+            sql = "DELETE FROM rows WHERE id IN (SELECT value FROM json_each(?))"
+            self.query(sql, as_json(rows))
+
+    def drop_idle_tags(self) -> None:
+        self.query("DELETE FROM tags WHERE id NOT IN (SELECT id FROM rows)")
+
+    def replace_tallies(self, tally: bytes) -> None:
+        self.query("DELETE FROM sums; INSERT INTO sums VALUES (?)", tally)
+
+    def pages(self) -> Iterator[bytes]:
+        for offset in range(0, self._file.xFileSize(), PAGE_BYTES):
+            yield self._file.xRead(PAGE_BYTES, offset)
 
     def _insert(self, table: str, width: int, values: Sequence[Any]) -> None:
         """In few statements, of few sizes. They are padded with nulls, which the table refuses."""

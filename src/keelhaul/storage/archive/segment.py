@@ -22,7 +22,7 @@ from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import frames, index, tally, text
 from keelhaul.storage.archive.image import Image, write_image
-from keelhaul.storage.archive.index import Address, Index, Loss
+from keelhaul.storage.archive.index import Address, Index, Loss, MemoryIndex
 from keelhaul.storage.archive.text import Ending, Extent
 from keelhaul.storage.errors import Damaged
 
@@ -111,7 +111,7 @@ class Segment:
     """One thread changes it at a time. Any may read meanwhile."""
 
     # The index, while it is open.
-    memory: Index | None = None
+    memory: MemoryIndex | None = None
     # All its key hashes, if they are at hand.
     keys: set[bytes] | None = None
     _journal_bytes = _weight = 0
@@ -126,7 +126,7 @@ class Segment:
     @classmethod
     def new(cls, folder: SegmentFolder, info: Info) -> "Segment":
         segment = cls(folder, info)
-        segment.memory, segment.keys = Index.in_memory(), set()
+        segment.memory, segment.keys = MemoryIndex(), set()
         return segment
 
     @classmethod
@@ -137,7 +137,7 @@ class Segment:
         if segment.path("index").exists():
             try:
                 image = Image(segment.path("index"))
-                segment.memory, segment.keys = Index.in_memory(image.content()), None
+                segment.memory, segment.keys = MemoryIndex(image.pages()), None
                 segment.info = _with_image(msgspec.msgpack.decode(image.note, type=Info), image)
                 is_described = True
             except Damaged:
@@ -287,7 +287,7 @@ class Segment:
     def reopen(self) -> None:
         if self.memory is None:
             with self.index():
-                memory = Index.in_memory(self.image().content())
+                memory = MemoryIndex(self.image().pages())
             memory.drop(self.info.erased)
             self._create("journal")
             self.memory, self._dropped, self._has_dropped = memory, list(self.info.erased), True
@@ -299,9 +299,9 @@ class Segment:
         text.cut(self.path("rows"), self.info.end)
         if self._has_dropped:
             self.memory.drop_idle_tags()
-        content = self.memory.compacted(tally.merged(self.memory.tallies()))
+        self.memory.replace_tallies(tally.merged(self.memory.tallies()))
         note = msgspec.msgpack.encode(replace(self.info, is_listed=False))
-        write_image(self.path("index"), content, note, self._folder.give_way)
+        write_image(self.path("index"), self.memory.pages(), note, self._folder.give_way)
         self.info = _with_image(self.info, Image(self.path("index")))
         self.memory, self._journal_bytes = None, 0
 

@@ -122,23 +122,11 @@ def read_extents(path: Path, extents: Sequence[Extent]) -> Iterator[memoryview |
             runs.append([])
         runs[-1].append(extent)
 
-    def read_run(run: list[Extent]) -> Iterator[memoryview | str]:
-        first = run[0][0]
-        try:
-            content = memoryview(os.pread(descriptor, sum(run[-1]) - first, first))
-        except OSError as error:
-            if not is_unreadable(error):
-                raise
-            for extent in run:
-                yield from read_run([extent]) if run[1:] else [f"cannot be read at byte {first}"]
-        else:
-            yield from [content[start - first : start - first + length] for start, length in run]
-
     if runs:
         try:
             with files.opened(path, os.O_RDONLY) as descriptor:
                 for run in runs:
-                    yield from read_run(run)
+                    yield from _read_run(descriptor, run)
         except FileNotFoundError:
             yield "is missing"
 
@@ -196,3 +184,18 @@ def cut(path: Path, size: int) -> None:
     if size_of(path) > size:
         os.truncate(path, size)
         files.sync(path)
+
+
+def _read_run(descriptor: int, run: list[Extent]) -> Iterator[memoryview | str]:
+    first = run[0][0]
+    try:
+        content = memoryview(os.pread(descriptor, sum(run[-1]) - first, first))
+    except OSError as error:
+        if not is_unreadable(error):
+            raise
+        for extent in run:
+            yield from (
+                _read_run(descriptor, [extent]) if run[1:] else [f"cannot be read at byte {first}"]
+            )
+    else:
+        yield from [content[start - first : start - first + length] for start, length in run]
