@@ -1,4 +1,5 @@
 import errno
+from contextlib import closing
 from random import Random
 from unittest.mock import patch
 
@@ -184,3 +185,17 @@ def test_an_expiry_of_tagged_jobs_frees_their_files_on_a_full_disk(archive, tmp_
     with patch.object(files, "write_atomically", write_if_there_is_room):
         archive.tidy()
     assert not list(tmp_path.glob("segments/*"))
+
+
+def test_a_tick_that_has_partly_expired_counts_no_verdict_without_its_job(tmp_path):
+    jobs = [replace(job_row(0, index), facts=Facts("", 1, True, {})) for index in (1, 2, 3)]
+    verdict = Row(4, slot_of("verdict"), 0.4, facts=Verdict(True, jobs[0].ended_s))
+    with closing(Archive(tmp_path)) as archive:
+        for row in *jobs, verdict:
+            archive.store([RowRange(0, [row], row.index)])
+            archive.expire(0, 0.2)
+            archive.seal()
+    with closing(Archive(tmp_path)) as archive:
+        sums = archive.sums(0, 0, "trial", None).by_name[""]
+        assert (sums["ended"], sums["labelled"]) == (3, 1)
+        assert not archive.sums(0, 1, "trial", None).by_name

@@ -13,9 +13,10 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.jobs.aggregates import TICK_S
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.storage import files
-from keelhaul.storage.archive import frames
+from keelhaul.storage.archive import frames, tally
 from keelhaul.storage.archive.directory import NUMBER_MASK, Run
 from keelhaul.storage.archive.segment import Info, Segment, SegmentFolder, info_of
 from keelhaul.storage.archive.view import View
@@ -36,6 +37,9 @@ class _Manifest(msgspec.Struct):
     # By shard: the index through which its rows have expired.
     expired: dict[int, int] = {}
     last_number: int = 0
+    # By shard: the last row of those segments, and their sums for its tick. Reports count whole
+    # ticks, and a later segment may hold a verdict on one of those jobs.
+    gone_sums: dict[int, tuple[int, bytes]] = {}
 
 
 class Contents:
@@ -48,6 +52,7 @@ class Contents:
         self._saved = self._read_manifest()
         manifest = msgspec.msgpack.decode(self._saved or b"\x80", type=_Manifest)
         self.gone, self.expired = manifest.gone, manifest.expired
+        self.gone_sums = manifest.gone_sums
         # Rises just before deleted rows are hidden.
         self.hidings = 0
         self.is_closed = False
@@ -92,6 +97,9 @@ class Contents:
 
     def retire(self, segments: set[Segment]) -> None:
         """Their ranges stay covered."""
+        for shard, own in self.view.by_shard.items():
+            if own := [each for each in own if each in segments and each.info.last_index]:
+                self._keep_last_sums(shard, own)
         for info in sorted((each.info for each in segments), key=lambda info: info.after):
             gone = self.gone.get(info.shard, Coverage())
             self.gone[info.shard] = gone.plus(info.after, info.through, info.term)
@@ -121,11 +129,22 @@ class Contents:
     def save(self) -> None:
         sealed = [each.info for each in self.view.segments if each.memory is None]
         runs = [run.file.path.name for run in self.view.runs]
-        manifest = _Manifest(sealed, runs, self.gone, self.expired, self._last_number)
+        manifest = _Manifest(
+            sealed, runs, self.gone, self.expired, self._last_number, self.gone_sums
+        )
         if (content := msgspec.msgpack.encode(manifest)) != self._saved:
             self.folder.give_way()
             files.write_atomically(self._path, content)
             self._saved = content
+
+    def _keep_last_sums(self, shard: int, segments: list[Segment]) -> None:
+        last, (row, before) = segments[-1].info, self.gone_sums.get(shard, (0, b""))
+        tick, tallies = int(last.last_ended_s // TICK_S), [before]
+        for segment in segments:
+            with suppress(Damaged):
+                if segment.info.last_ended_s >= tick * TICK_S:
+                    tallies += segment.tallies()[1]
+        self.gone_sums[shard] = max(row, last.last_index), tally.merged(tallies, first_tick=tick)
 
     def _read_manifest(self) -> bytes | None:
         # A read error may pass.

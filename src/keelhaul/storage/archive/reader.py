@@ -192,9 +192,12 @@ class Reader:
         def read() -> ShardSums:
             # Sums from before this may be gone, though the caller has yet to hear of that expiry.
             first = max(first_tick, int(self._expired_s.get(shard, 0) // TICK_S))
-            through, tallies = self._contents.held(shard).through, list[bytes]()
-            if segments := self._contents.view.after(shard, 0):
-                last_through, tallies = segments.pop().tallies()
+            through, view = self._contents.held(shard).through, self._contents.view
+            last_gone, *tallies = self._contents.gone_sums.get(shard, (0, b""))
+            segments = [s for s in view.after(shard, 0) if not 0 < s.info.last_index <= last_gone]
+            if segments:
+                last_through, newest = segments.pop().tallies()
+                tallies += newest
                 through = max(through, last_through)
                 tallies += rollups.tallies(self._contents.derived, segments, first)
             return ShardSums(through, tally.totals(tallies, first, by, tenant))

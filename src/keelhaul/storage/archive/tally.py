@@ -1,7 +1,7 @@
 """Sums for reports, as columns of cells, so that thousands of tenants add up outside Python."""
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import Any
 
 import msgspec
@@ -48,15 +48,20 @@ def tally_of(groups: Mapping[Group, Sums]) -> bytes:
     return _encode(list(names), list(measures), *columns)
 
 
-def merged(tallies: Iterable[bytes], last_tick: int = 1 << 31) -> bytes:
+def merged(tallies: Iterable[bytes], last_tick: int = 1 << 31, first_tick: int = 0) -> bytes:
     """Later ticks count as `last_tick`, which changes no total that begins no later."""
     parts = [_decode(tally) for tally in tallies if tally]
     if not parts:
         return b""
     last = min(last_tick, max(part.last_tick for part in parts))
-    first = min(last, *(part.first_tick for part in parts))
-    groups, measures, ticks, *rest = _add_up(parts, lambda names: names, first, last)
-    return _encode(groups, measures, ticks + first, *rest)
+    first = max(first_tick, min(last, *(part.first_tick for part in parts)))
+    if first > last:
+        return b""
+    names, measures, ticks, groups, *rest = _add_up(parts, lambda names: names, first, last)
+    # Names that are left with no cell would otherwise pile up.
+    is_used = np.bincount(groups, minlength=len(names)) > 0
+    groups = (np.cumsum(is_used) - 1)[groups]
+    return _encode(list(compress(names, is_used)), measures, ticks + first, groups, *rest)
 
 
 def totals(
@@ -112,7 +117,7 @@ def _add_up(
 
 
 def _encode(groups: list[_Names], measures: list[str], *columns: Sequence[float] | Any) -> bytes:
-    if not groups:
+    if not len(columns[0]):
         return b""
     places, amounts = np.array(columns[:3], "<i4"), np.array(columns[3], "<f8")
     cells = zstandard.compress(places.tobytes() + amounts.tobytes(), 1)
