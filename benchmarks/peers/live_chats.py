@@ -31,8 +31,8 @@ WARMUP_S = 8
 
 
 @contextmanager
-def keelhaul(command, nodes, pinned, spec, folder):
-    layout = lay_out(nodes, spec.models(), cluster=Cluster(workers=1))
+def keelhaul(command, nodes, pinned, model, folder):
+    layout = lay_out(nodes, [model], cluster=Cluster(workers=1))
     config = write_config(folder / "keelhaul.toml", layout)
     with LocalCluster(config, folder / "data", command=[*pinned, *command]) as cluster:
         cluster.start()
@@ -41,12 +41,12 @@ def keelhaul(command, nodes, pinned, spec, folder):
 
 
 @contextmanager
-def router(python, pinned, spec, folder):
+def router(python, pinned, model, folder):
     port, metrics_port = free_ports(2)
     options = f"--host 127.0.0.1 --port {port} --prometheus-host 127.0.0.1"
     options += f" --prometheus-port {metrics_port} --policy round_robin --log-level error"
     options += " --history-backend none --worker-urls"
-    servers, url = [each.removesuffix("/v1") for each in spec.urls()], f"http://127.0.0.1:{port}"
+    servers, url = [each.removesuffix("/v1") for each in model.servers], f"http://127.0.0.1:{port}"
     command = [*pinned, python, "-m", "sglang_router.launch_router", *options.split(), *servers]
     child = Child(command, log=folder / "router.log")
 
@@ -78,6 +78,7 @@ def measure(urls, groups, rate, seconds, seed):
         raise SystemExit(f"Wrong answers, or none: {report.examples} {report.causes}")
     return (
         f"{1000 * used_s / chats:.1f} ms a chat, {chats} chats, {report.total.busy} busy, "
+        f"median {report.warm.job_s.p50:.1f} s, "
         f"longest pause p50 {1000 * report.warm.longest_pause_s.p50:.0f} ms"
     )
 
@@ -86,6 +87,7 @@ def main():
     parser = argparse.ArgumentParser()
     parser.add_argument("python")
     parser.add_argument("--old")
+    parser.add_argument("--model", choices=["small", "medium", "large"], default="small")
     parser.add_argument("--nodes", type=int, nargs="+", default=[1])
     parser.add_argument("--rate", type=float, default=40)
     parser.add_argument("--seconds", type=float, default=20)
@@ -97,13 +99,14 @@ def main():
     first, *others = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
     # With this many slots no chat waits for one, whichever server it is sent to.
-    spec = PoolSpec.sized(30, servers_per_process=15, tokens_per_chunk=1, slots=64)
+    spec = PoolSpec.sized(counts=(20, 20, 20), servers_per_process=20, tokens_per_chunk=1, slots=64)
+    (model,) = [each for each in spec.models() if each.name == options.model]
     with LocalPool(spec):
         for seed in range(options.repeats):
             for name, start in systems.items():
                 with (
                     tempfile.TemporaryDirectory() as folder,
-                    start(["taskset", "-c", str(first)], spec, Path(folder)) as (urls, groups),
+                    start(["taskset", "-c", str(first)], model, Path(folder)) as (urls, groups),
                 ):
                     figures = measure(urls, groups, options.rate, options.seconds, seed)
                 print(f"{name}: {figures}", flush=True)
