@@ -39,10 +39,9 @@ class DraftSender:
         draft, run = self._followed.get(attempt), branch.run
         if draft is None or run.audience is None or draft.step != branch.step:
             return
-        if branch is not run.spotlight:
-            return
-        if branch.streaming is not attempt and branch.is_live:
-            if branch.streaming is not None:
+        if branch.streaming is not attempt:
+            if branch is not run.spotlight or (branch.is_live and branch.streaming is not None):
                 return
-            branch.streaming = attempt
+            if branch.is_live:
+                branch.streaming = attempt
         run.audience.add(draft, offset, text)
