@@ -84,7 +84,10 @@ def fuzz(join, rounds):
         counts.append((result := join(*arguments))[1])
         return result
 
-    with mock.patch.object(runs, "join", counting):
+    with (
+        mock.patch.object(runs, "join", counting),
+        mock.patch("keelhaul.backends.answer.ENVELOPE_FROM_EVENTS", 0),
+    ):
         for _ in range(rounds):
             reads = random_reads(rng)
             assert read(reads, is_native=True) == read(reads, is_native=False), reads
