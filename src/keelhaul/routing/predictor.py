@@ -11,10 +11,10 @@ from keelhaul.routing.interface import Completion, Task
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.work import Draft, Run
-from keelhaul.routing.prediction import timing
+from keelhaul.routing.prediction import stakes, timing
+from keelhaul.routing.prediction.corrections import Corrections, Observation, SavedWeights, Weights
 from keelhaul.routing.prediction.lengths import Lengths, Variances
 from keelhaul.routing.prediction.quality import Quality, Traits
-from keelhaul.routing.prediction.stakes import Stakes
 from keelhaul.routing.quality_signals.agreement import Agreement
 from keelhaul.routing.quality_signals.calibration import Calibration
 from keelhaul.routing.quality_signals.decline import Declines, Histories
@@ -68,12 +68,10 @@ class Predictor:
         self._calibration = Calibration(self._table, regression)
         self._declines = Declines(models, regression)
         self.groups = ScoreGroups(models)
-        self._stakes = Stakes(self._table, regression)
+        self.corrections = Corrections()
         self.judge = Judge(self.quality, self.groups, self._calibration)
         self.voting = Voting(self.agreement, self.quality, self._calibration, self._declines)
-        self._labels = Labels(
-            self.lengths, self.quality, self.judge, self.voting, self._calibration, self._stakes
-        )
+        self._labels = Labels(self._table, self.lengths, self.quality, self.judge, self.voting)
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = self._turn = 0
         self._is_blind = False
@@ -84,25 +82,24 @@ class Predictor:
     def position(self, model: str) -> int:
         return self._table.position(MODELS, model)
 
-    def forecast(self, task: Task, *, has_labels: bool = False) -> Forecast:
-        features = self._reader.read(task.request)
-        has_labels = has_labels or self.quality.regression.has_evidence(features.owner)
+    def forecast(self, task: Task, weights: Weights | None = None) -> Forecast:
+        features, tenant = self._reader.read(task.request), task.request.tenant or DEFAULT_TENANT
+        weights = weights or self.corrections.tenants.get(tenant)
         size, ease = self.lengths.size(features), self.quality.ease(features)
-        key = features.steps, features.owner if has_labels else None
-        if (shape := self._shapes.get(key)) is None:
-            bulks = self.lengths.bulks(features)
-            consequences = self._stakes.predict(features, bulks, has_labels=has_labels)
+        if (shape := self._shapes.get(key := (features.steps, weights))) is None:
+            consequences = stakes.predict(bulks := self.lengths.bulks(features))
+            if weights is not None:
+                consequences = stakes.corrected(consequences, self._labels.kinds(features), weights)
             shape = self._shapes[key] = bulks, consequences
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
         noise = self.quality.split_noise(ease)
-        tenant = task.request.tenant or DEFAULT_TENANT
         forecast = Forecast(features, size, ease, noise, *shape, topics, tenant)
         forecast.is_blind = self._is_blind
-        if has_labels:
+        if weights is not None:
             forecast.unlabelled = msgspec.structs.replace(forecast, ease=ease.copy())
-            forecast.own_topics = self.quality.own_topics(features, self._models)
+            self._labels.correct(forecast, weights, self._models)
             forecast.readings = {
-                model.position: self._calibration.own_reading(model, forecast)
+                model.position: self._calibration.own_reading(model, tenant, weights)
                 for model in self._models
             }
         return forecast
@@ -141,11 +138,12 @@ class Predictor:
     def feedback(self, task: Task, correct: bool) -> None:
         if not self._labels.is_telling(task.request.tenant, correct):
             return
-        forecast = self.forecast(task, has_labels=True)
-        models = {model.name: model for model in self._models}
-        self._labels.learn(forecast, task.results, models, correct)
-        self._shapes.clear()
-        self.quality.conclude_apart(forecast, self._models)
+        weights = self.corrections.tenants.get(task.request.tenant or DEFAULT_TENANT) or Weights()
+        forecast, models = self.forecast(task, weights), {m.name: m for m in self._models}
+        self.corrections.learn(
+            self._labels.observe(forecast, weights, task.results, models, correct)
+        )
+        self._shapes.pop((forecast.features.steps, weights))
 
     def tick(self, now: float) -> None:
         self._ticks += 1

@@ -8,6 +8,7 @@ has a variance of 1, split between the job, the step and the attempt, and betwee
 import math
 from collections.abc import Iterable
 from math import sqrt
+from operator import mul
 from typing import NamedTuple
 
 import msgspec
@@ -34,6 +35,8 @@ SIZE_SLOPE = -0.15
 BULK_SLOPE = -0.18
 # Steps whose log lengths vary less than this within a job are taken to be one task, repeated.
 REPEATED_VARIANCE = 0.05
+# The corrections that multiply `Prospect.features`.
+GAINS = "learned model", "learned job", "this job", "size"
 
 
 class Bounds(NamedTuple):
@@ -82,7 +85,6 @@ def ordered_margin(rank: int, models: int) -> float:
 class Quality:
     def __init__(self, table: Table, reader: FeatureReader) -> None:
         self.regression = Regression(MARGIN_PRIOR, table)
-        self._reader = reader
         self._pairs = reader.pairs
         self.traits = Traits()
         self.bounds = USUAL_BOUNDS
@@ -97,26 +99,14 @@ class Quality:
         total = 1 + job + random_effect
         return Effect(self.regression.job_mean(features.words), job / total, random_effect / total)
 
-    def own_topics(self, features: Features, models: Iterable[ModelState]) -> dict[int, float]:
-        by_model = self._owned_models(features, models)
-        sums = self.regression.topics(features.words, [features.owner, *by_model.values()])
-        return {model: sums[features.owner] + sums[owned] for model, owned in by_model.items()}
-
-    def _owned_models(self, features: Features, models: Iterable[ModelState]) -> dict[int, int]:
-        return {m.position: self._reader.owned_model(features.owner, m.position) for m in models}
-
-    def _owned(self, features: Features, index: int, model: ModelState) -> tuple[int, ...]:
-        kind = features.steps[index][1]
-        return self._reader.owned(features.owner, kind, features.workflow, model.position)
-
     def noise(self, forecast: Forecast) -> Effect:
         """Of a new step, as far as another attempt would share it."""
         return Effect(0.0, *forecast.step_noise[:2])
 
-    def split_noise(self, ease: Effect) -> tuple[float, float, float]:
+    def split_noise(self, ease: Effect, correction: float = 0.0) -> tuple[float, float, float]:
         """A step's variance: what all models share, what one repeats, and what is new each time."""
         variance = 1 - ease.prior_variance - ease.own_variance
-        lasting = self.traits.lasting_noise.value
+        lasting = min(max(self.traits.lasting_noise.value + correction, 0.1), 0.98)
         shared = min(SHARED_NOISE, lasting)
         return variance * shared, variance * (lasting - shared), variance * (1 - lasting)
 
@@ -130,14 +120,12 @@ class Quality:
         by_length = SIZE_SLOPE * forecast.size.mean + BULK_SLOPE * forecast.bulks[index]
         step_mean = offset = by_length - ease.prior_mean
         step_shared, step_own, fresh = forecast.step_noise
+        features: tuple[float, ...] = ()
         for model in models:
             position = model.position
             by_kind, by_workflow = self._pairs(kind, workflow, position)
             learned = base + weights[position] + weights[by_kind] + weights[by_workflow]
             learned += topics.get(position, 0.0)
-            if forecast.own_topics is not None:
-                learned += forecast.own_topics.get(position, 0.0)
-                learned += sum([weights[at] for at in self._owned(forecast.features, index, model)])
             job_mean, job_shared, job_own = ease.on(position)
             if noise is not None:
                 step_mean, step_shared, step_own = noise.on(position)
@@ -146,6 +134,10 @@ class Quality:
             total = shared + job_own + step_own + fresh
             deviation = sqrt(total)
             margin = (model.margin + learned + job_mean + step_mean) / deviation
+            if (own := forecast.own) is not None:
+                added = own.by_model.get(position, 0.0) + own.by_kind[kind]
+                features = learned - base, base, job_mean - ease.prior_mean, forecast.size.mean
+                margin += (added + sum(map(mul, own.gains, features))) / deviation
             if forecast.is_blind:
                 margin -= BLIND_DOUBT / deviation
             if abs(margin) > MOST_MARGIN:
@@ -157,6 +149,7 @@ class Quality:
                 deviation,
                 sqrt(shared / total),
                 1 - fresh / total,
+                features,
             )
         return prospects
 
@@ -165,17 +158,6 @@ class Quality:
         labels = forecast.features.steps[index]
         pairs = self._pairs(labels[1], forecast.features.workflow, model.position)
         self.regression.learn((*labels, model.position, *pairs), 1.0, lesson)
-
-    def learn_apart(
-        self, forecast: Forecast, index: int, model: ModelState, lesson: Lesson
-    ) -> None:
-        """As `learn`, from a tenant's own word, which must not change how others are routed."""
-        self.regression.learn(self._owned(forecast.features, index, model), 1.0, lesson)
-
-    def conclude_apart(self, forecast: Forecast, models: Iterable[ModelState]) -> None:
-        features = forecast.features
-        by_model = self._owned_models(features, models)
-        self.regression.conclude_apart(features.words, forecast.ease, features.owner, by_model)
 
     def learn_spreads(self, ease: Effect, model: ModelState, lesson: Lesson) -> None:
         """Learns how much jobs differ, from how well their earlier steps predict later ones."""

@@ -2,10 +2,8 @@
 
 The shape of the scores' histogram gives both if it has two modes, and verdicts correct them.
 
-A verdict is evidence about an output that does not come from its own score or length: other models'
-answers to the same step, or a label on its job. Each correction is the sum of a weight for all
-models and one for the model. A tenant that gives labels has further corrections of its own, and the
-verdicts on its jobs teach only those.
+A verdict is what other models' answers to the same step say of an output. Each correction is the
+sum of a weight for all models and one for the model. A tenant's labels correct its readings further.
 """
 
 from functools import lru_cache
@@ -13,9 +11,11 @@ from typing import NamedTuple
 
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Signals
+from keelhaul.routing.prediction.corrections import Weights
 from keelhaul.routing.statistics.effects import Lesson
 from keelhaul.routing.statistics.features import CACHED
 from keelhaul.routing.statistics.forecast import Forecast
+from keelhaul.routing.statistics.probability import probit
 from keelhaul.routing.statistics.regression import Regression
 from keelhaul.routing.statistics.score_scale import Reading, Scale
 from keelhaul.routing.statistics.weight_table import CORRECTIONS, Table
@@ -76,32 +76,18 @@ class Calibration:
             separation = JUDGE_SEPARATION
         separation += SEPARATION_UNIT * self._sum(positions.separation)
         scale.free_separation = separation
-        scale.read_as(*self._in_range(model, scale, separation, 0.0))
+        margin = scale.expected_margin + self._sum(positions.margin)
+        margin += trust(separation) * (estimate.margin - scale.expected_margin)
+        scale.read_as(margin, _in_range(separation))
 
-    def own_reading(self, model: ModelState, forecast: Forecast) -> Reading:
-        owner, scale = forecast.features.owner, model.scale_of(forecast.tenant)
-        own = self._positions(model.position, owner)
-        separation = self._separation(model, scale, owner)
+    def own_reading(self, model: ModelState, tenant: str, weights: Weights) -> Reading:
+        scale = model.scale_of(tenant)
+        usual = weights.usual_chances.get(self._table.keys.item(model.position))
         return scale.other_reading(
-            *self._in_range(model, scale, separation, self._sum(own.margin)),
-            min(scale.length_slope + LENGTH_UNIT * self._sum(own.length), 0.0),
+            scale.margin if usual is None else probit(usual),
+            _in_range(_separation(scale) + weights.get("separation")),
+            min(scale.length_slope + weights.get("length"), 0.0),
         )
-
-    def _separation(self, model: ModelState, scale: Scale, owner: int | None) -> float:
-        separation = TRUSTED if scale.free_separation is None else scale.free_separation
-        if owner is None:
-            return separation
-        own = self._positions(model.position, owner)
-        return separation + SEPARATION_UNIT * self._sum(own.separation)
-
-    def _in_range(
-        self, model: ModelState, scale: Scale, separation: float, offset: float
-    ) -> tuple[float, float]:
-        """The margin, which `offset` adds to, and the separation to read its scores with."""
-        margin = scale.expected_margin + self._sum(self._positions(model.position).margin) + offset
-        if scale.estimate is not None:
-            margin += trust(separation) * (scale.estimate.margin - scale.expected_margin)
-        return margin, min(max(separation, LEAST_SEPARATION), MOST_SEPARATION)
 
     def anchor(self, model: ModelState, tenant: str, learned: float, weight: int) -> None:
         """Weak scores say so little of a model's level that any bias would carry it away."""
@@ -113,26 +99,18 @@ class Calibration:
             self._regression.observe((position,), residual, 1 / (ANCHORING * distrust * weight))
 
     def learn(
-        self,
-        forecast: Forecast,
-        model: ModelState,
-        signals: Signals,
-        lesson: Lesson,
-        *,
-        of_output: bool,
+        self, forecast: Forecast, model: ModelState, signals: Signals, lesson: Lesson
     ) -> None:
-        """`lesson` is for the log-odds that the output is right.
-
-        A verdict that is not `of_output` alone, but of its whole job, is too faint to tell how the
-        models' separations differ.
-        """
-        owner = None if forecast.own_topics is None else forecast.features.owner
-        positions, learn = self._positions(model.position, owner), self._regression.learn
+        """`lesson` is for the log-odds that the output is right."""
+        if forecast.own is not None:
+            # Its tenant's labels had a hand in the verdict.
+            return
+        positions, learn = self._positions(model.position), self._regression.learn
         if signals.rank is not None:
             # A correction that has reached its limit stops learning in that direction.
-            separation = self._separation(model, model.scale_of(forecast.tenant), owner)
+            separation = _separation(model.scale_of(forecast.tenant))
             if separation < MOST_SEPARATION if lesson[0] * signals.rank > 0 else separation > 0:
-                learn(positions.separation[: 1 + of_output], SEPARATION_UNIT * signals.rank, lesson)
+                learn(positions.separation, SEPARATION_UNIT * signals.rank, lesson)
             margin = self._sum(positions.margin)
             if abs(margin) < MOST_MARGIN or margin * lesson[0] < 0:
                 learn(positions.margin, _LOG_ODDS_A_MARGIN, lesson)
@@ -144,14 +122,19 @@ class Calibration:
         weights = self._regression.weights
         return float(weights[positions[0]] + weights[positions[1]])
 
-    def _locate(self, model: int, owner: int | None = None) -> _Positions:
-        derived, whose = self._table.derived, () if owner is None else (owner,)
+    def _locate(self, model: int) -> _Positions:
+        derived, names = self._table.derived, _Positions._fields
         return _Positions(
-            *[
-                (derived(CORRECTIONS, name, *whose), derived(CORRECTIONS, name, *whose, model))
-                for name in _Positions._fields
-            ]
+            *[(derived(CORRECTIONS, n), derived(CORRECTIONS, n, model)) for n in names]
         )
+
+
+def _separation(scale: Scale) -> float:
+    return TRUSTED if scale.free_separation is None else scale.free_separation
+
+
+def _in_range(separation: float) -> float:
+    return min(max(separation, LEAST_SEPARATION), MOST_SEPARATION)
 
 
 def trust(separation: float) -> float:

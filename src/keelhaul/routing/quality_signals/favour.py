@@ -16,18 +16,18 @@ MOST_PAIRS = 10_000
 class Favour:
     def __init__(self) -> None:
         # By a tenant's position and a model's: the mean rank of its scores, and their number.
-        self._ranks: dict[tuple[int, int], tuple[float, int]] = {}
+        self._ranks: dict[tuple[str, int], tuple[float, int]] = {}
 
-    def note(self, owner: int, model: ModelState, rank: float) -> None:
-        mean, count = self._ranks.pop((owner, model.position), (0.0, DOUBT))
+    def note(self, tenant: str, model: ModelState, rank: float) -> None:
+        mean, count = self._ranks.pop((tenant, model.position), (0.0, DOUBT))
         count += count < MEMORY
         if len(self._ranks) >= MOST_PAIRS:
             del self._ranks[next(iter(self._ranks))]
-        self._ranks[owner, model.position] = mean + (rank - mean) / count, count
+        self._ranks[tenant, model.position] = mean + (rank - mean) / count, count
 
     def bias(self, forecast: Forecast, model: ModelState) -> float:
         """In standard deviations of a score's noise."""
-        mean = self._ranks.get((forecast.features.owner, model.position), (0.0, 0))[0]
+        mean = self._ranks.get((forecast.tenant, model.position), (0.0, 0))[0]
         return (
             mean
             if model.config.quality == "logprobs"

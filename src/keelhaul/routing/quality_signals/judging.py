@@ -111,7 +111,7 @@ class Judge:
 
     def _note_rank(self, draft: Draft, forecast: Forecast, rank: float, weight: int) -> None:
         model = draft.run.choice.model
-        self._favour.note(forecast.features.owner, model, rank)
+        self._favour.note(forecast.tenant, model, rank)
         if weight:
             self._calibration.anchor(model, forecast.tenant, draft.prospect.learned, weight)
 
@@ -164,9 +164,12 @@ class Judge:
 
     def recall_loser(
         self, forecast: Forecast, index: int, model: ModelState, score: float | None
-    ) -> None:
+    ) -> tuple[Prospect, float]:
+        """Its prospect and its evidence."""
         prospect = self._quality.prospects(forecast, index, [model])[model]
-        self._lose(forecast, model, prospect, self.recall(forecast, model, prospect, score, 0.0)[1])
+        evidence = self.recall(forecast, model, prospect, score, 0.0)[1]
+        self._lose(forecast, model, prospect, evidence)
+        return prospect, evidence
 
     def _lose(
         self, forecast: Forecast, model: ModelState, prospect: Prospect, evidence: float

@@ -7,23 +7,31 @@ a label that comes late, or many that come at once, cannot correct the same erro
 A tenant may say anything, so its labels teach weights that only its own jobs use.
 """
 
+import itertools
+import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
+
+import numpy as np
 
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Signals
+from keelhaul.routing.prediction import stakes
+from keelhaul.routing.prediction.corrections import MAX_NAMES, Name, Observation, Weights
 from keelhaul.routing.prediction.lengths import Lengths
-from keelhaul.routing.prediction.quality import Quality
-from keelhaul.routing.prediction.stakes import Stakes
+from keelhaul.routing.prediction.quality import GAINS, Quality, ordered_margin
 from keelhaul.routing.quality_signals import judging
-from keelhaul.routing.quality_signals.calibration import Calibration
+from keelhaul.routing.quality_signals.calibration import LEAST_SEPARATION, MOST_SEPARATION
 from keelhaul.routing.quality_signals.judging import Judge
 from keelhaul.routing.quality_signals.voting import Voting
 from keelhaul.routing.statistics import probability
 from keelhaul.routing.statistics.effects import Lesson
-from keelhaul.routing.statistics.forecast import Forecast
+from keelhaul.routing.statistics.features import Features
+from keelhaul.routing.statistics.forecast import Forecast, OwnMargins
 from keelhaul.routing.statistics.probability import Prospect
+from keelhaul.routing.statistics.weight_table import Table
 
 # Labels are wrong at times too.
 LABEL_NOISE = 0.005
@@ -31,6 +39,9 @@ LABEL_NOISE = 0.005
 # has labelled a success.
 LONGEST_STREAK = {False: 15, True: 200}
 MAX_TENANTS = 10_000
+USUAL_LOG_ODDS, MOST_SHIFT = 1.0, 4.0
+# A sharper score also clears the many outputs of middling rank.
+RANK_SLOPE, RANK_LEVEL = 1.3, 0.9
 
 
 class _Judged(NamedTuple):
@@ -41,24 +52,19 @@ class _Judged(NamedTuple):
     confidence: float
     # The job's chance of being sound before the step.
     sound: float
+    # The step's other outputs, each with its evidence.
+    losers: list[tuple[ModelState, Prospect, float]]
 
 
 class Labels:
     def __init__(
-        self,
-        lengths: Lengths,
-        quality: Quality,
-        judge: Judge,
-        voting: Voting,
-        calibration: Calibration,
-        stakes: Stakes,
+        self, table: Table, lengths: Lengths, quality: Quality, judge: Judge, voting: Voting
     ) -> None:
+        self._key = table.keys.item
         self._lengths = lengths
         self._quality = quality
         self._judge = judge
         self._voting = voting
-        self._calibration = calibration
-        self._stakes = stakes
         # By tenant: its latest label, and how many like it have come in a row.
         self._streaks: dict[str | None, tuple[bool, int]] = {}
 
@@ -71,42 +77,81 @@ class Labels:
         self._streaks[tenant] = correct, count
         return count <= LONGEST_STREAK[correct]
 
-    def learn(
+    def correct(self, forecast: Forecast, weights: Weights, models: Sequence[ModelState]) -> None:
+        """Apply what its tenant's labels have taught to a new forecast."""
+        get, features = weights.get, forecast.features
+        keys = [self._key(model.position) for model in models]
+        by_words, level, order = weights.by_words(features.text, keys), get("level"), get("order")
+        forecast.own = OwnMargins(
+            {
+                model.position: level + order * _place(model) + get("model", key) + words
+                for model, key, words in zip(models, keys, by_words, strict=True)
+            },
+            {kind: get("kind", self._key(kind)) for _, kind, _ in features.steps},
+            tuple(map(get, GAINS)),
+            math.exp(probability.bounded(get("retried"), MOST_SHIFT)),
+        )
+        forecast.step_noise = self._quality.split_noise(forecast.ease, get("lasting noise"))
+
+    def kinds(self, features: Features) -> list[int]:
+        return [self._key(kind) for _, kind, _ in features.steps]
+
+    def observe(
         self,
         forecast: Forecast,
+        weights: Weights,
         results: Sequence[StepResult],
         models: Mapping[str, ModelState],
         correct: bool,
-    ) -> None:
-        steps = self.recall(forecast, results, models)
-        chance = LABEL_NOISE + (1 - 2 * LABEL_NOISE) * forecast.sound
-        error, variance = correct - chance, chance * (1 - chance)
-
-        def lesson(slope: float) -> Lesson:
-            """The lesson for a quantity that raises the job's chance by `slope` a unit."""
-            return error * slope / variance, slope * slope / variance
-
+    ) -> Observation:
+        steps, kinds = self.recall(forecast, results, models), self.kinds(forecast.features)
+        sound = LABEL_NOISE + (1 - 2 * LABEL_NOISE) * forecast.sound
+        surety = math.log(sound / (1 - sound)) - USUAL_LOG_ODDS
+        shift = weights.get("outcome") + weights.get("steepness") * surety
+        chance = probability.judged(sound, math.exp(probability.bounded(shift, MOST_SHIFT)))
+        # Each slope is that of the job's log-odds.
+        slopes = defaultdict[Name, float](float, {("outcome", 0): 1.0, ("steepness", 0): surety})
+        word_slopes = defaultdict[int, float](float)
         # How much of a change in the job's soundness after a step lasts to its end.
-        lasting = 1.0
-        for index, model, prospect, signals, confidence, sound in reversed(steps):
-            harm, repair = chances = forecast.consequences[index]
-            self._stakes.learn(
-                forecast.features.owner,
-                forecast.features.steps[index][1],
-                index == len(forecast.consequences) - 1,
-                chances,
-                (
-                    lesson(-lasting * sound * (1 - confidence)),
-                    lesson(lasting * (1 - sound) * confidence),
-                ),
-            )
-            stake = lasting * forecast.stakes(index, sound)[1]
-            in_log_odds = lesson(stake * confidence * (1 - confidence))
-            self._calibration.learn(forecast, model, signals, in_log_odds, of_output=False)
-            in_margin = judging.in_margin(in_log_odds, prospect.chance, prospect)
-            self._quality.learn_apart(forecast, index, model, in_margin)
-            forecast.ease.learn(model.position, in_margin)
-            lasting *= 1 - harm * (1 - confidence) - repair * confidence
+        lasting = 1 / (sound * (1 - sound))
+        for step in reversed(steps):
+            index, model, right = step.step, self._key(step.model.position), step.confidence
+            harm, repair = forecast.consequences[index]
+            for key in stakes.keys(kinds, index):
+                slopes["harm", key] -= lasting * step.sound * (1 - right) * harm * (1 - harm)
+                slopes["repair", key] += lasting * (1 - step.sound) * right * repair * (1 - repair)
+            by_log_odds = lasting * forecast.stakes(index, step.sound)[1] * right * (1 - right)
+            if LEAST_SEPARATION < step.model.reading(forecast).separation < MOST_SEPARATION or (
+                (correct - chance) * (step.signals.rank or 0.0) * weights.get("separation") < 0
+            ):
+                slopes["separation", 0] += by_log_odds * _by_separation(step)
+            slopes["length", 0] += by_log_odds * step.signals.overrun
+            slopes["retried", 0] += by_log_odds * bool(step.losers)
+            slope = judging.in_margin((by_log_odds, 0), step.prospect.chance, step.prospect)[0]
+            word_slopes[model] += slope
+            for name in ("level", 0), ("model", model), ("kind", kinds[index]):
+                slopes[name] += slope
+            slopes["order", 0] += slope * _place(step.model)
+            for sort, feature in zip(GAINS, step.prospect.features, strict=True):
+                slopes[sort, 0] += slope * feature
+            for other, prospect, evidence in step.losers:
+                if other is step.model:
+                    noise = probability.surprise(prospect, evidence) / prospect.deviation
+                    slopes["lasting noise", 0] += slope * noise * sum(forecast.step_noise)
+            lasting *= 1 - harm * (1 - right) - repair * right
+        outputs = [(s.model, s.prospect) for s in steps] + [o[:2] for s in steps for o in s.losers]
+        noise = 1 / (chance * (1 - chance))
+        seen = Observation(
+            forecast.tenant,
+            dict(itertools.islice(slopes.items(), MAX_NAMES)),
+            forecast.features.text.astype(np.uint16).tobytes(),
+            dict(word_slopes),
+            (correct - chance) * noise,
+            noise,
+            [(self._key(model.position), prospect.chance) for model, prospect in outputs],
+        )
+        seen.value += weights.predict(seen)
+        return seen
 
     def recall(
         self, forecast: Forecast, results: Sequence[StepResult], models: Mapping[str, ModelState]
@@ -128,10 +173,11 @@ class Labels:
             if decision.model in models and decision.outcome in ("committed", "outscored")
         ]
         is_polled = any(d.answer for _, d in drafts if d.outcome == "committed")
-        if not is_polled:
-            for other, decision in drafts:
-                if decision.outcome == "outscored":
-                    self._judge.recall_loser(forecast, index, other, decision.quality_score)
+        losers = [
+            (other, *self._judge.recall_loser(forecast, index, other, decision.quality_score))
+            for other, decision in drafts
+            if decision.outcome == "outscored" and not is_polled
+        ]
         prospect = self._quality.prospects(forecast, index, [model])[model]
         overrun = self._lengths.recall(forecast, index, model, result.output_tokens)
         signals, evidence = self._judge.recall(
@@ -140,6 +186,17 @@ class Labels:
         confidence = probability.judged(prospect.chance, evidence)
         if is_polled:
             confidence = self._voting.recall(forecast, index, drafts, evidence) or confidence
+        if losers and forecast.own is not None:
+            confidence = probability.judged(confidence, forecast.own.odds_if_retried)
         judging.absorb(model, prospect, evidence, forecast.ease)
         forecast.advance(index, confidence)
-        return _Judged(index, model, prospect, signals, confidence, sound)
+        return _Judged(index, model, prospect, signals, confidence, sound, losers)
+
+
+def _place(model: ModelState) -> float:
+    return model.ordered_margin - ordered_margin(0, 1)
+
+
+def _by_separation(step: _Judged) -> float:
+    """About how much the output's log-odds rise with the separation that its score is read with."""
+    return 0.0 if step.signals.rank is None else RANK_SLOPE * step.signals.rank + RANK_LEVEL

@@ -168,7 +168,7 @@ class Voting:
                 model, own = draft.run.choice.model, probability.chance(margin / PARTS)
                 model.compared, verdict = True, (chances[group] - own, REVEALED * own * (1 - own))
                 forecast = step.job.forecast
-                self._calibration.learn(forecast, model, draft.signals, verdict, of_output=True)
+                self._calibration.learn(forecast, model, draft.signals, verdict)
             # An answer that was asked for out of doubt is no fair sample of the other's model.
             if drafts[0].run.started_at == drafts[1].run.started_at:
                 self._teach(step, comparison, drafts[:fresh], votes)

@@ -36,8 +36,8 @@ class Features:
     workflow: int
     # For each step: the overall weight, its kind, and its place in this workflow.
     steps: tuple[tuple[int, int, int], ...]
-    # The root of the weights that only this tenant's jobs use, which its labels teach.
-    owner: int
+    # The words alone, whose positions are the same in every process.
+    text: Positions
     # How loose its deadline is, and the weights for that: one for all tenants and one for its own.
     leeway: float
     by_leeway: tuple[int, int]
@@ -50,10 +50,8 @@ class FeatureReader:
         self._groups = lru_cache(CACHED)(self._locate_groups)
         self._step = lru_cache(CACHED)(self._locate_step)
         self.pairs = lru_cache(CACHED)(self._locate_pairs)
-        self._owner = lru_cache(CACHED)(self._locate_owner)
-        self.owned = lru_cache(CACHED)(self._locate_owned)
-        self.owned_model = lru_cache(CACHED)(self._locate_owned_model)
-        caches = self._groups, self._step, self.pairs, self._owner, self.owned, self.owned_model
+        self._by_leeway = lru_cache(CACHED)(self._locate_leeway)
+        caches = self._groups, self._step, self.pairs, self._by_leeway
         table.on_eviction += [cache.cache_clear for cache in caches]
 
     def read(self, request: JobRequest) -> Features:
@@ -71,28 +69,13 @@ class FeatureReader:
             self._step(request.workflow, step.kind, step.instruction[:INSTRUCTION_CHARS])
             for step in request.steps
         ]
-        owner, by_leeway = self._owner(request.tenant)
-        positions, leeway = np.concatenate((positions, groups)), self._leeways.read(request)
-        return Features(positions, groups[0], tuple(steps), owner, leeway, by_leeway)
+        leeway, by_leeway = self._leeways.read(request), self._by_leeway(request.tenant)
+        with_labels = np.concatenate((positions, groups))
+        return Features(with_labels, groups[0], tuple(steps), positions, leeway, by_leeway)
 
-    def _locate_owner(self, tenant: str | None) -> tuple[int, tuple[int, int]]:
+    def _locate_leeway(self, tenant: str | None) -> tuple[int, int]:
         position = self._table.position
-        by_leeway = position(KINDS, None, "leeway"), position(GROUPS, "leeway", tenant)
-        return position(GROUPS, "owner", tenant), by_leeway
-
-    def _locate_owned_model(self, owner: int, model: int) -> int:
-        return self._table.derived(MODELS, "owned", owner, model)
-
-    def _locate_owned(self, owner: int, kind: int, workflow: int, model: int) -> tuple[int, ...]:
-        """A tenant's own counterparts of the weights of a step and its model."""
-        derived = self._table.derived
-        return (
-            owner,
-            self.owned_model(owner, model),
-            derived(KINDS, "owned", owner, kind),
-            derived(PAIRS, "owned kind", owner, kind, model),
-            derived(PAIRS, "owned workflow", owner, workflow, model),
-        )
+        return position(KINDS, None, "leeway"), position(GROUPS, "leeway", tenant)
 
     def _locate_groups(
         self, workflow: str | None, tenant: str | None, size: int, deadline: int

@@ -10,6 +10,18 @@ from keelhaul.routing.statistics.features import Features
 from keelhaul.routing.statistics.score_scale import Reading
 
 
+class OwnMargins(msgspec.Struct):
+    """What its tenant's labels add to a job's margins."""
+
+    # By their positions. A model's includes what the job's words say.
+    by_model: dict[int, float]
+    by_kind: dict[int, float]
+    # For each unit of `Prospect.features`.
+    gains: tuple[float, ...]
+    # For a recorded output that beat others.
+    odds_if_retried: float
+
+
 class Forecast(msgspec.Struct):
     features: Features
     # How much longer its steps are than the usual (a logarithm), and how much easier (a margin).
@@ -25,8 +37,8 @@ class Forecast(msgspec.Struct):
     # By model: how much better than usual it does on jobs with these words, as a margin.
     topics: dict[int, float]
     tenant: str
-    # By model: what its tenant's labels say of jobs with these words. None if it has given none.
-    own_topics: dict[int, float] | None = None
+    # None if its tenant has given no labels.
+    own: OwnMargins | None = None
     # By model: how those labels say that its outputs should be read.
     readings: dict[int, Reading] = {}
     # What would be believed without those labels. Only that teaches what tenants share.

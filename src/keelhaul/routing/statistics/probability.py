@@ -23,6 +23,8 @@ class Prospect(msgspec.Struct, gc=False):
     # by the product of theirs. And its correlation with another attempt on the same model.
     shared: float
     lasting: float
+    # The parts of the margin that its tenant's labels may scale.
+    features: tuple[float, ...] = ()
 
 
 def chance(margin: float) -> float:

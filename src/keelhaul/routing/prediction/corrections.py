@@ -1,0 +1,207 @@
+"""What each tenant's labels have taught: corrections to what the router believes without them.
+
+Hard jobs go to strong models, so a label alone cannot say whether the job or the model was at
+fault. The few named weights therefore have a Kalman filter with a full covariance, which shares
+the blame out. Words are too many for that, and each has a variance of its own.
+
+No weight is common to two tenants. Routers exchange observations and not weights, so any may be
+lost or late.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from keelhaul.routing.statistics.weight_table import Positions
+
+# What a weight corrects, and the key of its model or kind of step, or 0.
+Name = tuple[str, int]
+
+# The prior's standard deviation for each sort of weight.
+SPREADS = {
+    # A step's margin, and how it rises with a model's place in the order and with the job's length.
+    "level": 0.4,
+    "model": 0.12,
+    "kind": 0.15,
+    "order": 0.25,
+    "size": 0.12,
+    # How far to believe what scores have taught: of models, of steps and words, and of this job.
+    "learned model": 0.6,
+    "learned job": 0.4,
+    "this job": 0.7,
+    "lasting noise": 0.3,
+    # How an output's score and length are read.
+    "separation": 0.6,
+    "length": 0.07,
+    # Log-odds.
+    "harm": 1.0,
+    "repair": 1.0,
+    # These steer nothing. They take the blame that would wrongly fall on the others.
+    "retried": 0.4,
+    "outcome": 0.5,
+    "steepness": 0.2,
+}
+WORD_VARIANCE, TOPIC_VARIANCE = 0.002, 0.0004
+WORD_WEIGHTS = 4093
+# Each label adds this part of the prior's variance, so that the weights follow a change.
+DRIFT = 2e-5
+MAX_NAMES = 96
+MAX_TENANTS = 64
+# When that many are kept, a new tenant takes the place only of one that has given none of this
+# many labels.
+IDLE_LABELS = 20_000
+MAX_SHARED = 100
+USUAL_RATE = 0.01
+
+
+class Observation(msgspec.Struct, array_like=True):
+    """One label, as a noisy measure of a sum of weights times their slopes."""
+
+    tenant: str
+    slopes: dict[Name, float]
+    words: bytes
+    # Of the words' weights for each model, by its key. Those for all models have their sum.
+    word_slopes: dict[int, float]
+    value: float
+    noise: float
+    # The model's key and the predicted chance of each of the job's outputs.
+    chances: list[tuple[int, float]]
+
+
+class SavedWeights(msgspec.Struct):
+    """By name, so that another release can read it."""
+
+    means: dict[Name, float]
+    covariance: bytes
+    words: bytes
+    usual_chances: dict[int, float]
+
+
+class Weights:
+    def __init__(self) -> None:
+        # The one that was used longest ago comes first.
+        self._places: dict[Name, int] = {}
+        self._means = np.zeros(0)
+        self._plain_means: list[float] = []
+        self._covariance = np.zeros((0, 0))
+        # Means and variances, of which the first half are for all models.
+        self._words = np.zeros((2, 2 * WORD_WEIGHTS), np.float32)
+        self._words[1] = np.repeat((WORD_VARIANCE, TOPIC_VARIANCE), WORD_WEIGHTS)
+        # By a model's key: how often its outputs are thought to be right.
+        self.usual_chances: dict[int, float] = {}
+        self.taught_at = 0
+
+    def get(self, sort: str, key: int = 0) -> float:
+        place = self._places.get((sort, key))
+        return 0.0 if place is None else self._plain_means[place]
+
+    def by_words(self, words: Positions, models: Sequence[int]) -> list[float]:
+        """The margin that the words add on each model."""
+        common, *own = self._words[0].take(_rows(words, models)).sum(axis=1).tolist()
+        return [common + each for each in own]
+
+    def predict(self, seen: Observation) -> float:
+        by_words = self.by_words(_words_of(seen), list(seen.word_slopes))
+        named = sum([slope * self.get(*name) for name, slope in seen.slopes.items()])
+        return named + float(np.dot(by_words, list(seen.word_slopes.values())))
+
+    def observe(self, seen: Observation) -> None:
+        places = [self._place(name) for name in seen.slopes]
+        error, slopes = seen.value - self.predict(seen), np.array(list(seen.slopes.values()))
+        reach = slopes @ self._covariance.take(places, axis=0)
+        rows = _rows(_words_of(seen), list(seen.word_slopes))
+        by_row = np.array([sum(seen.word_slopes.values()), *seen.word_slopes.values()])[:, None]
+        word_reach = self._words[1].take(rows) * by_row
+        spread = seen.noise + reach.take(places) @ slopes + (word_reach * by_row).sum()
+        self._means += reach * (error / spread)
+        self._plain_means = self._means.tolist()
+        self._covariance -= np.outer(reach, reach) / spread
+        self._covariance[places, places] += [DRIFT * SPREADS[sort] ** 2 for sort, _ in seen.slopes]
+        self._words[0][rows] += word_reach * (error / spread)
+        self._words[1][rows] += DRIFT * TOPIC_VARIANCE - word_reach**2 / spread
+        for model, chance in seen.chances:
+            usual = self.usual_chances.get(model, chance)
+            self.usual_chances[model] = usual + USUAL_RATE * (chance - usual)
+
+    def _place(self, name: Name) -> int:
+        if (place := self._places.pop(name, None)) is None:
+            if (place := len(self._places)) < MAX_NAMES:
+                self._means = np.append(self._means, 0.0)
+                self._covariance = np.pad(self._covariance, (0, 1))
+            else:
+                place = self._places.pop(next(iter(self._places)))
+                self._means[place] = self._covariance[place] = self._covariance[:, place] = 0.0
+            self._covariance[place, place] = SPREADS[name[0]] ** 2
+            self._plain_means = self._means.tolist()
+        self._places[name] = place
+        return place
+
+    def save(self) -> SavedWeights:
+        order = list(self._places.values())
+        return SavedWeights(
+            {name: self.get(*name) for name in self._places},
+            self._covariance[np.ix_(order, order)].tobytes(),
+            self._words.astype(np.float16).tobytes(),
+            self.usual_chances,
+        )
+
+    def restore(self, saved: SavedWeights) -> None:
+        self._places = {name: place for place, name in enumerate(saved.means)}
+        self._plain_means = list(saved.means.values())
+        self._means = np.array(self._plain_means)
+        self._covariance = np.frombuffer(saved.covariance).reshape(2 * self._means.shape).copy()
+        self._words[:] = np.frombuffer(saved.words, np.float16).reshape(self._words.shape)
+        self.usual_chances = saved.usual_chances
+
+
+class Corrections:
+    def __init__(self) -> None:
+        # The one that was taught longest ago comes first.
+        self.tenants: dict[str, Weights] = {}
+        self._unshared: list[Observation] = []
+        self._labels = 0
+
+    def learn(self, seen: Observation) -> None:
+        self.absorb([seen])
+        if len(self._unshared) < MAX_SHARED:
+            self._unshared.append(seen)
+
+    def share(self) -> list[Observation]:
+        unshared, self._unshared = self._unshared, []
+        return unshared
+
+    def absorb(self, observations: Sequence[Observation]) -> None:
+        for seen in observations:
+            self._labels += 1
+            if seen.tenant not in self.tenants and len(self.tenants) >= MAX_TENANTS:
+                idlest = next(iter(self.tenants))
+                if self._labels - self.tenants[idlest].taught_at < IDLE_LABELS:
+                    continue
+                del self.tenants[idlest]
+            if len(seen.slopes) <= MAX_NAMES and all(sort in SPREADS for sort, _ in seen.slopes):
+                weights = self.tenants[seen.tenant] = (
+                    self.tenants.pop(seen.tenant, None) or Weights()
+                )
+                weights.taught_at = self._labels
+                weights.observe(seen)
+
+    def save(self) -> dict[str, SavedWeights]:
+        return {tenant: weights.save() for tenant, weights in self.tenants.items()}
+
+    def restore(self, saved: dict[str, SavedWeights]) -> None:
+        for tenant, each in saved.items():
+            (weights := Weights()).restore(each)
+            self.tenants[tenant] = weights
+
+
+def _words_of(seen: Observation) -> Positions:
+    return np.frombuffer(seen.words, np.uint16).astype(np.intp)
+
+
+def _rows(words: Positions, models: Sequence[int]) -> Positions:
+    """Where the words' weights are: for all models, and then for each."""
+    offsets = np.array([0, *[key % WORD_WEIGHTS for key in models]])[:, None]
+    rows: Positions = (offsets + words) % WORD_WEIGHTS
+    rows[1:] += WORD_WEIGHTS
+    return rows
