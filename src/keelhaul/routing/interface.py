@@ -386,6 +386,9 @@ class Router(Protocol):
     def share(self, now: float) -> bytes | None:
         """What was learned since the last call, for other routers. Called about once a second."""
 
+    def share_labels(self) -> bytes | None:
+        """What `feedback` taught since the last call, for every partition's routers to `absorb`."""
+
     def absorb(self, now: float, shared: bytes) -> None:
         """Take in another router's `share`. Some are lost. Routers with no slots get them too."""
 

@@ -12,7 +12,7 @@ from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.work import Draft, Run
 from keelhaul.routing.prediction import stakes, timing
-from keelhaul.routing.prediction.corrections import Corrections, Observation, SavedWeights, Weights
+from keelhaul.routing.prediction.corrections import Corrections, SavedWeights, Weights
 from keelhaul.routing.prediction.lengths import Lengths, Variances
 from keelhaul.routing.prediction.quality import Quality, Traits
 from keelhaul.routing.quality_signals.agreement import Agreement
@@ -44,7 +44,13 @@ class _Shared(msgspec.Struct, array_like=True):
     apart: dict[str, GroupNews] = {}
 
 
-class _Saved(msgspec.Struct):
+class _SavedLabels(msgspec.Struct, kw_only=True):
+    """Labels take hours to gather, so this part is read whatever the format of the rest."""
+
+    corrections: dict[str, SavedWeights] = {}
+
+
+class _Saved(_SavedLabels):
     format: int
     lengths: SavedRegression
     quality: SavedRegression
@@ -147,6 +153,7 @@ class Predictor:
 
     def tick(self, now: float) -> None:
         self._ticks += 1
+        self.corrections.tick(now)
         is_scored = any(m.scored or (m.scale.total and m.judge is None) for m in self._models)
         self._is_blind = not is_scored and any(model.speed.samples for model in self._models)
         self._table.make_room([model.position for model in self._models])
@@ -211,10 +218,12 @@ class Predictor:
             self.lengths.variances,
             self._declines.save(),
             self.groups.save(),
+            corrections=self.corrections.save(),
         )
         return msgspec.msgpack.encode(saved)
 
     def restore(self, data: bytes) -> None:
+        self.corrections.restore(msgspec.msgpack.decode(data, type=_SavedLabels).corrections)
         saved = msgspec.msgpack.decode(data, type=_Saved)
         if saved.format != FORMAT:
             raise ValueError(f"What was learned is in format {saved.format}, not {FORMAT}.")

@@ -35,6 +35,7 @@ from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.work import RoutedJob, Run, Step
+from keelhaul.routing.prediction.corrections import Observation
 from keelhaul.routing.prediction.outlook import Ahead, Outlook
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
@@ -49,7 +50,7 @@ from keelhaul.routing.statistics.forecast import Forecast
 FOLLOWED_WITHOUT_CACHES = 0.03
 
 
-class _Shared(msgspec.Struct, array_like=True):
+class _Shared(msgspec.Struct, array_like=True, tag=0):
     learned: bytes | None
     levels: Levels
     speeds: dict[str, Speed]
@@ -57,7 +58,12 @@ class _Shared(msgspec.Struct, array_like=True):
     resting: rests.RestNews = {}
 
 
-_decode_shared = msgspec.msgpack.Decoder(_Shared).decode
+class _Labelled(msgspec.Struct, array_like=True, tag=1):
+    teller: int
+    observations: list[Observation]
+
+
+_decode_shared = msgspec.msgpack.Decoder(_Shared | _Labelled).decode
 
 
 class PolicyRouter:
@@ -75,6 +81,7 @@ class PolicyRouter:
         self._watch = Watchdog(state, self._dispatcher, self._retries)
         # This is true until the router first hears from another that has slots.
         self._is_new = True
+        self._seed = seed
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         before = [(model, model.config) for model in self.state.models]
@@ -336,10 +343,18 @@ class PolicyRouter:
             _Shared(learned, levels, speeds, self.policy.overload_age_s(), resting)
         )
 
+    def share_labels(self) -> bytes | None:
+        observations = self.state.predictor.corrections.share()
+        return msgspec.msgpack.encode(_Labelled(self._seed, observations)) if observations else None
+
     def absorb(self, now: float, shared: bytes) -> None:
         # A message that cannot be read is ignored, since each router also learns by itself.
         with contextlib.suppress(ValueError):
-            learned, levels, speeds, overload, resting = astuple(_decode_shared(shared))
+            if isinstance(news := _decode_shared(shared), _Labelled):
+                if news.teller != self._seed:
+                    self.state.predictor.corrections.absorb(news.observations)
+                return
+            learned, levels, speeds, overload, resting = astuple(news)
             self.state.rests.hear(now, resting)
             if learned is None:
                 return

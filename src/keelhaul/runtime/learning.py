@@ -1,16 +1,36 @@
-"""Keeps what a router has learned on disk."""
+"""Keeps what a router has learned on disk, and tells every partition what labels taught it."""
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
+from contextlib import suppress
 
 import msgspec
 
 from keelhaul.executor.executor import Executor
+from keelhaul.jobs.problem import Problem
+from keelhaul.peers.requests import Teach
 from keelhaul.routing.model_ids import IdTable
 
 _log = logging.getLogger(__name__)
 _SAVED_S = 30.0
+_TAUGHT_S = 3.0
+
+
+async def share_labels(
+    executor: Executor,
+    partitions: Collection[int],
+    ask: Callable[[int, Teach, type[None]], Awaitable[None]],
+) -> None:
+    async def teach(partition: int, learned: bytes) -> None:
+        with suppress(Problem, TimeoutError):
+            async with asyncio.timeout(_TAUGHT_S):
+                await ask(partition, Teach(learned), type(None))
+
+    while True:
+        await asyncio.sleep(_TAUGHT_S)
+        if learned := executor.router.share_labels():
+            await asyncio.gather(*(teach(partition, learned) for partition in partitions))
 
 
 class _Saved(msgspec.Struct):

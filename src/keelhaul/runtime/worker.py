@@ -51,6 +51,7 @@ from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
 from keelhaul.runtime.executor_host import ExecutorHost
+from keelhaul.runtime.learning import share_labels
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.metering import Metering
 from keelhaul.runtime.partition import Partition
@@ -139,6 +140,9 @@ class Worker:
                     tasks.create_task(keep(number))
                 if number in self.executors:
                     tasks.create_task(self.executors[number].run())
+                    tasks.create_task(
+                        share_labels(self.executors[number].core, self.uplinks, self.ask)
+                    )
                 tasks.create_task(uplink.mesh.dial())
                 if self._profile.is_runner:
                     tasks.create_task(uplink.to_others.keep_probing())

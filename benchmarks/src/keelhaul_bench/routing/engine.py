@@ -313,7 +313,9 @@ class Engine:
 
     def _share(self) -> None:
         for teller in self.routers:
-            if shared := teller.share(self.now):
+            # Earlier releases shared labels with the rest.
+            labels = getattr(teller, "share_labels", bytes)()
+            for shared in filter(None, (teller.share(self.now), labels)):
                 for router in self.routers:
                     if router is not teller:
                         router.absorb(self.now, shared)

@@ -138,6 +138,8 @@ class Grading:
         run, judge = held.run, held.choice.model
         if held.request is not None:
             judge.reputation.note_request(gave_grade=False)
+            if now >= held.until:
+                judge.reputation.note_time((now - held.request.started_at) / held.choice.seconds)
         run.judge, run.judged_s = judge.name, now - held.ended_at
         grade = held.grade if judge.reputation.is_trusted(step.job.tenant) else None
         self._take(now, run, replace(held.output, quality_score=grade), held.ended_at)

@@ -8,6 +8,8 @@ No weight is common to two tenants. Routers exchange observations and not weight
 lost or late.
 """
 
+import math
+from collections import defaultdict, deque
 from collections.abc import Sequence
 
 import msgspec
@@ -27,9 +29,9 @@ SPREADS = {
     "order": 0.25,
     "size": 0.12,
     # How far to believe what scores have taught: of models, of steps and words, and of this job.
-    "learned model": 0.6,
-    "learned job": 0.4,
-    "this job": 0.7,
+    "learned model": 0.45,
+    "learned job": 0.3,
+    "this job": 0.5,
     "lasting noise": 0.3,
     # How an output's score and length are read.
     "separation": 0.6,
@@ -39,19 +41,23 @@ SPREADS = {
     "repair": 1.0,
     # These steer nothing. They take the blame that would wrongly fall on the others.
     "retried": 0.4,
-    "outcome": 0.5,
-    "steepness": 0.2,
+    "outcome": 0.3,
 }
 WORD_VARIANCE, TOPIC_VARIANCE = 0.002, 0.0004
 WORD_WEIGHTS = 4093
-# Each label adds this part of the prior's variance, so that the weights follow a change.
-DRIFT = 2e-5
+# Each label moves the weights this far back toward the prior, so that they follow a change.
+DRIFT = 1e-5
+MOST_SPREADS = 2.5
 MAX_NAMES = 96
 MAX_TENANTS = 64
 # When that many are kept, a new tenant takes the place only of one that has given none of this
 # many labels.
 IDLE_LABELS = 20_000
-MAX_SHARED = 100
+# Every router works through each label that is shared. So a tenant's first ones all are, but later
+# only a few a second.
+FIRST_SHARED, SHARED_A_SECOND = 10_000.0, 10.0
+MAX_SHARED = 200
+HEARD_A_SECOND, MAX_HEARD = 600, 5000
 USUAL_RATE = 0.01
 
 
@@ -83,6 +89,7 @@ class Weights:
         # The one that was used longest ago comes first.
         self._places: dict[Name, int] = {}
         self._means = np.zeros(0)
+        self._spreads = np.zeros(0)
         self._plain_means: list[float] = []
         self._covariance = np.zeros((0, 0))
         # Means and variances, of which the first half are for all models.
@@ -91,6 +98,8 @@ class Weights:
         # By a model's key: how often its outputs are thought to be right.
         self.usual_chances: dict[int, float] = {}
         self.taught_at = 0
+        # How many more of its labels may be shared.
+        self.credit = FIRST_SHARED
 
     def get(self, sort: str, key: int = 0) -> float:
         place = self._places.get((sort, key))
@@ -114,10 +123,12 @@ class Weights:
         by_row = np.array([sum(seen.word_slopes.values()), *seen.word_slopes.values()])[:, None]
         word_reach = self._words[1].take(rows) * by_row
         spread = seen.noise + reach.take(places) @ slopes + (word_reach * by_row).sum()
-        self._means += reach * (error / spread)
+        most = MOST_SPREADS * self._spreads
+        self._means = ((1 - DRIFT) * self._means + reach * (error / spread)).clip(-most, most)
         self._plain_means = self._means.tolist()
         self._covariance -= np.outer(reach, reach) / spread
-        self._covariance[places, places] += [DRIFT * SPREADS[sort] ** 2 for sort, _ in seen.slopes]
+        self._covariance *= 1 - 2 * DRIFT
+        self._covariance.flat[:: len(most) + 1] += 2 * DRIFT * self._spreads**2
         self._words[0][rows] += word_reach * (error / spread)
         self._words[1][rows] += DRIFT * TOPIC_VARIANCE - word_reach**2 / spread
         for model, chance in seen.chances:
@@ -128,10 +139,12 @@ class Weights:
         if (place := self._places.pop(name, None)) is None:
             if (place := len(self._places)) < MAX_NAMES:
                 self._means = np.append(self._means, 0.0)
+                self._spreads = np.append(self._spreads, 0.0)
                 self._covariance = np.pad(self._covariance, (0, 1))
             else:
                 place = self._places.pop(next(iter(self._places)))
                 self._means[place] = self._covariance[place] = self._covariance[:, place] = 0.0
+            self._spreads[place] = SPREADS[name[0]]
             self._covariance[place, place] = SPREADS[name[0]] ** 2
             self._plain_means = self._means.tolist()
         self._places[name] = place
@@ -150,6 +163,7 @@ class Weights:
         self._places = {name: place for place, name in enumerate(saved.means)}
         self._plain_means = list(saved.means.values())
         self._means = np.array(self._plain_means)
+        self._spreads = np.array([SPREADS.get(sort, 0.0) for sort, _ in saved.means])
         self._covariance = np.frombuffer(saved.covariance).reshape(2 * self._means.shape).copy()
         self._words[:] = np.frombuffer(saved.words, np.float16).reshape(self._words.shape)
         self.usual_chances = saved.usual_chances
@@ -159,32 +173,45 @@ class Corrections:
     def __init__(self) -> None:
         # The one that was taught longest ago comes first.
         self.tenants: dict[str, Weights] = {}
-        self._unshared: list[Observation] = []
+        self._unshared = defaultdict[str, list[Observation]](list)
+        self._heard = deque[Observation](maxlen=MAX_HEARD)
         self._labels = 0
+        self._ticked_at = -math.inf
 
     def learn(self, seen: Observation) -> None:
-        self.absorb([seen])
-        if len(self._unshared) < MAX_SHARED:
-            self._unshared.append(seen)
+        weights = self._observe(seen)
+        if weights and weights.credit and len(self._unshared[seen.tenant]) < MAX_SHARED:
+            self._unshared[seen.tenant].append(seen)
 
     def share(self) -> list[Observation]:
-        unshared, self._unshared = self._unshared, []
+        unshared = [seen for of_tenant in self._unshared.values() for seen in of_tenant]
+        self._unshared.clear()
         return unshared
 
     def absorb(self, observations: Sequence[Observation]) -> None:
-        for seen in observations:
-            self._labels += 1
-            if seen.tenant not in self.tenants and len(self.tenants) >= MAX_TENANTS:
-                idlest = next(iter(self.tenants))
-                if self._labels - self.tenants[idlest].taught_at < IDLE_LABELS:
-                    continue
-                del self.tenants[idlest]
-            if len(seen.slopes) <= MAX_NAMES and all(sort in SPREADS for sort, _ in seen.slopes):
-                weights = self.tenants[seen.tenant] = (
-                    self.tenants.pop(seen.tenant, None) or Weights()
-                )
-                weights.taught_at = self._labels
-                weights.observe(seen)
+        self._heard += observations
+
+    def tick(self, now: float) -> None:
+        elapsed_s, self._ticked_at = min(now - self._ticked_at, 1.0), now
+        for _ in range(min(round(HEARD_A_SECOND * elapsed_s), len(self._heard))):
+            self._observe(self._heard.popleft())
+        for weights in self.tenants.values():
+            weights.credit = min(weights.credit + SHARED_A_SECOND * elapsed_s, FIRST_SHARED)
+
+    def _observe(self, seen: Observation) -> Weights | None:
+        self._labels += 1
+        if seen.tenant not in self.tenants and len(self.tenants) >= MAX_TENANTS:
+            idlest = next(iter(self.tenants))
+            if self._labels - self.tenants[idlest].taught_at < IDLE_LABELS:
+                return None
+            del self.tenants[idlest]
+        known = self.tenants.pop(seen.tenant, None)
+        weights = self.tenants[seen.tenant] = known or Weights()
+        weights.taught_at, weights.credit = self._labels, max(weights.credit - 1, 0.0)
+        # Another release may have more sorts.
+        seen.slopes = {name: slope for name, slope in seen.slopes.items() if name[0] in SPREADS}
+        weights.observe(seen)
+        return weights
 
     def save(self) -> dict[str, SavedWeights]:
         return {tenant: weights.save() for tenant, weights in self.tenants.items()}

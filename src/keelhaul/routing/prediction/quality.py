@@ -136,7 +136,8 @@ class Quality:
             margin = (model.margin + learned + job_mean + step_mean) / deviation
             if (own := forecast.own) is not None:
                 added = own.by_model.get(position, 0.0) + own.by_kind[kind]
-                features = learned - base, base, job_mean - ease.prior_mean, forecast.size.mean
+                of_job = base - weights[overall]
+                features = learned - of_job, of_job, job_mean - ease.prior_mean, forecast.size.mean
                 margin += (added + sum(map(mul, own.gains, features))) / deviation
             if forecast.is_blind:
                 margin -= BLIND_DOUBT / deviation

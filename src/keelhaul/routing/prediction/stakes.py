@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from keelhaul.routing.prediction.corrections import Weights
-from keelhaul.routing.statistics.probability import bounded, judged
+from keelhaul.routing.statistics.probability import judged
 
 # Until labels say otherwise: the chances of harm and of repair.
 HARM = 0.78
@@ -13,7 +13,6 @@ REPAIR = 0.1
 BULK_HARM = 0.3
 # Labels move the odds, which a certainty would not allow.
 SUREST_HARM = 0.92
-MOST_LOG_ODDS = 5.0
 # The keys of the weights for every step, and for a job's last.
 ANY, LAST = 0, 1
 
@@ -28,7 +27,7 @@ def corrected(
 ) -> list[tuple[float, float]]:
     def moved(chance: float, sort: str, index: int) -> float:
         log_odds = sum([weights.get(sort, key) for key in keys(kinds, index)])
-        return judged(chance, math.exp(bounded(log_odds, MOST_LOG_ODDS)))
+        return judged(chance, math.exp(log_odds))
 
     return [
         (moved(min(harm, SUREST_HARM), "harm", index), moved(repair, "repair", index))

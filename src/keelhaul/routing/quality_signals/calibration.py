@@ -3,7 +3,7 @@
 The shape of the scores' histogram gives both if it has two modes, and verdicts correct them.
 
 A verdict is what other models' answers to the same step say of an output. Each correction is the
-sum of a weight for all models and one for the model. A tenant's labels correct its readings further.
+sum of a weight for all models and one for the model. A tenant's labels add to that.
 """
 
 from functools import lru_cache

@@ -27,7 +27,6 @@ from keelhaul.routing.quality_signals.calibration import LEAST_SEPARATION, MOST_
 from keelhaul.routing.quality_signals.judging import Judge
 from keelhaul.routing.quality_signals.voting import Voting
 from keelhaul.routing.statistics import probability
-from keelhaul.routing.statistics.effects import Lesson
 from keelhaul.routing.statistics.features import Features
 from keelhaul.routing.statistics.forecast import Forecast, OwnMargins
 from keelhaul.routing.statistics.probability import Prospect
@@ -39,7 +38,6 @@ LABEL_NOISE = 0.005
 # has labelled a success.
 LONGEST_STREAK = {False: 15, True: 200}
 MAX_TENANTS = 10_000
-USUAL_LOG_ODDS, MOST_SHIFT = 1.0, 4.0
 # A sharper score also clears the many outputs of middling rank.
 RANK_SLOPE, RANK_LEVEL = 1.3, 0.9
 
@@ -89,7 +87,7 @@ class Labels:
             },
             {kind: get("kind", self._key(kind)) for _, kind, _ in features.steps},
             tuple(map(get, GAINS)),
-            math.exp(probability.bounded(get("retried"), MOST_SHIFT)),
+            math.exp(get("retried")),
         )
         forecast.step_noise = self._quality.split_noise(forecast.ease, get("lasting noise"))
 
@@ -106,11 +104,9 @@ class Labels:
     ) -> Observation:
         steps, kinds = self.recall(forecast, results, models), self.kinds(forecast.features)
         sound = LABEL_NOISE + (1 - 2 * LABEL_NOISE) * forecast.sound
-        surety = math.log(sound / (1 - sound)) - USUAL_LOG_ODDS
-        shift = weights.get("outcome") + weights.get("steepness") * surety
-        chance = probability.judged(sound, math.exp(probability.bounded(shift, MOST_SHIFT)))
+        chance = probability.judged(sound, math.exp(weights.get("outcome")))
         # Each slope is that of the job's log-odds.
-        slopes = defaultdict[Name, float](float, {("outcome", 0): 1.0, ("steepness", 0): surety})
+        slopes = defaultdict[Name, float](float, {("outcome", 0): 1.0})
         word_slopes = defaultdict[int, float](float)
         # How much of a change in the job's soundness after a step lasts to its end.
         lasting = 1 / (sound * (1 - sound))

@@ -12,7 +12,6 @@ from keelhaul.routing.statistics.weight_table import (
     DETAILS,
     GROUPS,
     KINDS,
-    MODELS,
     OVERALL,
     PAIRS,
     WORDS,

@@ -5,7 +5,7 @@ follows what its steps show, and teaches those weights when the job ends.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -101,9 +101,6 @@ class Regression:
         """What the weight stands for has changed, so let it move quickly again."""
         self.precisions[position] = min(self.precisions[position], precision)
 
-    def has_evidence(self, position: int) -> bool:
-        return bool(self.precisions[position] > self._prior[position])
-
     def conclude(
         self,
         positions: Positions,
@@ -128,23 +125,6 @@ class Regression:
         else:
             positions = positions[None]
         self._credit(positions, rows)
-
-    def conclude_apart(
-        self, words: Positions, effect: Effect, owner: int, by_model: Mapping[int, int]
-    ) -> None:
-        """As `conclude`, for an effect that was just predicted, but with one owner's weights only.
-
-        Those are the `topics` of `owner` for the shared part, and of `by_model` for each model's.
-        """
-        if not effect.own:
-            return
-        parts = [(owner, effect.mean - effect.prior_mean, effect.variance, effect.prior_variance)]
-        for model, (mean, variance) in zip(effect.own, effect.own_parts(), strict=True):
-            parts.append((by_model[model], mean, variance, effect.own_variance))
-        owners = [part[0] for part in parts]
-        predicted = self.topics(words, owners)
-        rows = [(part[0], predicted[part[0]], *part[1:]) for part in parts]
-        self._credit(self._table.topics(words, owners), rows)
 
     def _credit(self, positions: Positions, rows: list[_Row]) -> None:
         means, variances = self._sparse_means[positions], self._sparse_variances[positions]
