@@ -23,7 +23,7 @@ Name = tuple[str, int]
 # The prior's standard deviation for each sort of weight.
 SPREADS = {
     # A step's margin, and how it rises with a model's place in the order and with the job's length.
-    "level": 0.4,
+    "level": 0.3,
     "model": 0.12,
     "kind": 0.15,
     "order": 0.25,
@@ -37,7 +37,7 @@ SPREADS = {
     "separation": 0.6,
     "length": 0.07,
     # Log-odds.
-    "harm": 1.0,
+    "harm": 0.8,
     "repair": 1.0,
     # These steer nothing. They take the blame that would wrongly fall on the others.
     "retried": 0.4,

@@ -13,8 +13,9 @@ REPAIR = 0.1
 BULK_HARM = 0.3
 # Labels move the odds, which a certainty would not allow.
 SUREST_HARM = 0.92
-# The keys of the weights for every step, and for a job's last.
-ANY, LAST = 0, 1
+# The key of the weights for a job's last step. None is for all steps, since labels cannot tell
+# many harmless mistakes from a few fatal ones.
+LAST = 1
 
 
 def predict(bulks: Sequence[float]) -> list[tuple[float, float]]:
@@ -36,4 +37,4 @@ def corrected(
 
 
 def keys(kinds: Sequence[int], index: int) -> tuple[int, ...]:
-    return (ANY, kinds[index], LAST) if index == len(kinds) - 1 else (ANY, kinds[index])
+    return (kinds[index], LAST) if index == len(kinds) - 1 else (kinds[index],)

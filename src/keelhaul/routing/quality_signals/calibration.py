@@ -86,7 +86,7 @@ class Calibration:
         return scale.other_reading(
             scale.margin if usual is None else probit(usual),
             _in_range(_separation(scale) + weights.get("separation")),
-            min(scale.length_slope + weights.get("length"), 0.0),
+            scale.length_slope,
         )
 
     def anchor(self, model: ModelState, tenant: str, learned: float, weight: int) -> None:

@@ -43,6 +43,7 @@ class Judge:
         self._weigh(draft, forecast, overrun, None)
         # Whether there is a later output depends on how the tenant's labels read the first.
         if step.best is None:
+            draft.evidence *= own_evidence(forecast, overrun)
             prospect = self._quality.prospects(unlabelled, step.index, [model])[model]
             plain = Draft(draft.run, draft.completion, draft.ended_at, prospect)
             self._weigh(plain, unlabelled, overrun, weight)
@@ -96,6 +97,11 @@ class Judge:
         by_score, scored = _read_score(score, bias, reading, forecast, unscored)
         draft.evidence = by_length * by_score
         if weight is None:
+            if best is not None and forecast.own is not None and reading.is_telling:
+                # Which of two outputs is longer owes nothing to labels, which do not record it.
+                slope.learn(
+                    length, probability.lesson(unscored, by_score, reading.separation), limits
+                )
             return
         if best is None or model is not best.run.choice.model:
             server_decline.note_score(draft.run.host, unscored, scored)
@@ -208,6 +214,12 @@ def _read_score(
     forecast.favour += noise * forecast.favour_variance / (1 + forecast.favour_variance)
     forecast.favour_variance /= 1 + 0.8 * forecast.favour_variance
     return evidence, chance
+
+
+def own_evidence(forecast: Forecast, overrun: float) -> float:
+    """What its tenant's labels make of a first output's length."""
+    slope = 0.0 if forecast.own is None else forecast.own.by_overrun
+    return math.exp(slope * probability.bounded(overrun, MOST_OVERRUN))
 
 
 def in_margin(lesson: Lesson, prior: float, prospect: Prospect) -> Lesson:

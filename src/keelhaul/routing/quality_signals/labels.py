@@ -50,6 +50,7 @@ class _Judged(NamedTuple):
     confidence: float
     # The job's chance of being sound before the step.
     sound: float
+    overrun: float
     # The step's other outputs, each with its evidence.
     losers: list[tuple[ModelState, Prospect, float]]
 
@@ -88,6 +89,7 @@ class Labels:
             {kind: get("kind", self._key(kind)) for _, kind, _ in features.steps},
             tuple(map(get, GAINS)),
             math.exp(get("retried")),
+            get("length"),
         )
         forecast.step_noise = self._quality.split_noise(forecast.ease, get("lasting noise"))
 
@@ -121,7 +123,7 @@ class Labels:
                 (correct - chance) * (step.signals.rank or 0.0) * weights.get("separation") < 0
             ):
                 slopes["separation", 0] += by_log_odds * _by_separation(step)
-            slopes["length", 0] += by_log_odds * step.signals.overrun
+            slopes["length", 0] += by_log_odds * step.overrun
             slopes["retried", 0] += by_log_odds * bool(step.losers)
             slope = judging.in_margin((by_log_odds, 0), step.prospect.chance, step.prospect)[0]
             word_slopes[model] += slope
@@ -179,6 +181,7 @@ class Labels:
         signals, evidence = self._judge.recall(
             forecast, model, prospect, result.quality_score, overrun
         )
+        evidence *= judging.own_evidence(forecast, overrun)
         confidence = probability.judged(prospect.chance, evidence)
         if is_polled:
             confidence = self._voting.recall(forecast, index, drafts, evidence) or confidence
@@ -186,7 +189,16 @@ class Labels:
             confidence = probability.judged(confidence, forecast.own.odds_if_retried)
         judging.absorb(model, prospect, evidence, forecast.ease)
         forecast.advance(index, confidence)
-        return _Judged(index, model, prospect, signals, confidence, sound, losers)
+        return _Judged(
+            index,
+            model,
+            prospect,
+            signals,
+            confidence,
+            sound,
+            probability.bounded(overrun, judging.MOST_OVERRUN),
+            losers,
+        )
 
 
 def _place(model: ModelState) -> float:

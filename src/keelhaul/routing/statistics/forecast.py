@@ -20,6 +20,8 @@ class OwnMargins(msgspec.Struct):
     gains: tuple[float, ...]
     # For a recorded output that beat others.
     odds_if_retried: float
+    # Added to the slope of the log-odds in an output's overrun.
+    by_overrun: float
 
 
 class Forecast(msgspec.Struct):
