@@ -99,6 +99,11 @@ class Quality:
         total = 1 + job + random_effect
         return Effect(self.regression.job_mean(features.words), job / total, random_effect / total)
 
+    def step_ease(self, forecast: Forecast, index: int) -> float:
+        """What was learned of the step and its job, on any model."""
+        weights, (_, kind, detail) = self.regression.weights, forecast.features.steps[index]
+        return float(weights[kind] + weights[detail] + forecast.ease.prior_mean)
+
     def noise(self, forecast: Forecast) -> Effect:
         """Of a new step, as far as another attempt would share it."""
         return Effect(0.0, *forecast.step_noise[:2])

@@ -21,6 +21,7 @@ MOST_OVERRUN = 8.0
 MOST_EXCESS = 1.0
 # A score is a surprise if it moves an output's chance of being right by this much.
 SURPRISE = 0.35
+USUAL_RATE = 0.005
 
 
 class Judge:
@@ -29,6 +30,7 @@ class Judge:
         self._groups = groups
         self._quality = quality
         self._favour = Favour()
+        self._usual_ease = 0.0
 
     def weigh(self, draft: Draft, overrun: float, weight: int) -> None:
         """Set the draft's evidence, and learn from it as from `weight` outputs.
@@ -62,10 +64,14 @@ class Judge:
             draft.beside_best = probability.second_chances(
                 best.prospect, draft.prospect, same_model
             )
+        level = draft.prospect.learned
         if score is not None and weight is not None:
+            ease = self._quality.step_ease(forecast, step.index) - self._usual_ease
+            self._usual_ease += USUAL_RATE * ease
+            level -= ease / draft.prospect.deviation
             expected = prior if best is None else _chance_beside(best, draft)
             # A model that is given the hard steps will score low, and its scale allows for that.
-            expected = probability.chance(probability.probit(expected) - draft.prospect.learned)
+            expected = probability.chance(probability.probit(expected) - level)
             self._groups.note(forecast.tenant, model, score, expected)
             if weight:
                 model.scale_of(forecast.tenant).add(score, expected)
@@ -73,7 +79,9 @@ class Judge:
         rank = model.scale_of(forecast.tenant).rank(score) if best is None else None
         reading = model.reading(forecast)
         if rank is not None and weight is not None:
-            self._note_rank(draft, forecast, rank, weight)
+            self._favour.note(forecast.tenant, model, rank)
+            if weight:
+                self._calibration.anchor(model, forecast.tenant, level, weight)
         if score is None or not reading.separation:
             length = probability.bounded(overrun, MOST_OVERRUN) if best is None else 0.0
             draft.signals = Signals(rank, length)
@@ -114,12 +122,6 @@ class Judge:
             if reading.is_telling:
                 slope.learn(length, lesson, limits)
             self._learn(step, forecast, model, in_margin(lesson, prior, draft.prospect))
-
-    def _note_rank(self, draft: Draft, forecast: Forecast, rank: float, weight: int) -> None:
-        model = draft.run.choice.model
-        self._favour.note(forecast.tenant, model, rank)
-        if weight:
-            self._calibration.anchor(model, forecast.tenant, draft.prospect.learned, weight)
 
     def keep(self, step: Step, draft: Draft) -> None:
         """Add an output to the step's. Of two, the loser lives on only as news of the step."""

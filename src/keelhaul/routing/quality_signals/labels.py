@@ -4,7 +4,7 @@ The job is judged again from its record, by what is known now, which gives its c
 right. The label's error is passed back to each step in proportion to its effect on that chance. So
 a label that comes late, or many that come at once, cannot correct the same error twice.
 
-A tenant may say anything, so its labels teach weights that only its own jobs use.
+A tenant may say anything, so its labels teach only its own `corrections`.
 """
 
 import itertools
