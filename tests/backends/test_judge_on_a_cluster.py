@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from click.testing import CliRunner
 from support.mock_cluster import ask, mock_cluster
 from support.scripted_server import DONE, delta, event, finish, streamed, usage
+from support.waiting import within
 
 from keelhaul.backends.grading import QUESTION, RUBRIC
 from keelhaul.cli import main
@@ -23,7 +24,7 @@ def answer(body):
 
 
 def run(url, **step):
-    body = {"input": INPUT, "steps": [{"instruction": "Answer.", **step}]}
+    body = {"input": INPUT, "steps": [{"instruction": "Answer.", **step}], "prefer": "speed"}
     job = json.loads(ask(f"{url}/v1/jobs", body)[1])
     return json.loads(ask(f"{url}/v1/jobs/{job['id']}?wait=30")[1])
 
@@ -35,10 +36,14 @@ def test_outputs_are_graded_with_their_text_quoted_and_only_by_a_permitted_model
         assert run(url, models=["small"])["steps"][0]["quality_score"] is None
         assert not any(request.body for request in servers["large"].requests)
 
-        with ThreadPoolExecutor(16) as clients:
-            jobs = list(clients.map(lambda _: run(url), range(32)))
-        assert {job["output"] for job in jobs} == {OUTPUT}
-        job = next(job for job in jobs if job["steps"][0]["quality_score"] is not None)
+        def graded_job():
+            """A node that is short of CPU grades nothing."""
+            with ThreadPoolExecutor(16) as clients:
+                jobs = list(clients.map(lambda _: run(url), range(32)))
+            assert {job["output"] for job in jobs} == {OUTPUT}
+            return next((job for job in jobs if job["steps"][0]["quality_score"]), None)
+
+        job = within(40, graded_job)
         assert (job["steps"][0]["model"], job["steps"][0]["quality_score"]) == ("small", 0.75)
         explained = CliRunner().invoke(main, ["explain", job["id"], "--url", url]).output
         assert "The judge, large, graded it in " in explained

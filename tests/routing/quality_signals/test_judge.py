@@ -60,8 +60,10 @@ def test_a_good_judge_catches_most_flawed_outputs():
 def test_a_judge_that_likes_decoys_as_well_is_soon_left_alone(yes_share):
     rng = random.Random(2)
     pool = judged_pool(lambda attempt: rng.random() < yes_share)
-    pool.run(400, jobs_per_s=6)
-    assert sum(attempt.graded is not None for attempt in pool.sent) < 0.15 * len(pool.completed)
+    pool.run(80, jobs_per_s=6)
+    pool.sent.clear()
+    pool.run(200, jobs_per_s=6)
+    assert sum(attempt.graded is not None for attempt in pool.sent) < 0.1 * len(pool.sent)
 
 
 def test_a_tenant_whose_text_fools_the_judge_does_not_take_it_from_others():

@@ -19,8 +19,9 @@ from keelhaul.routing.state import RouterState
 
 # What the judge's prompt adds to the step's prompt and output.
 RUBRIC_CHARS = 400
-# The share of outputs with which a judge is tested: while it is in doubt, and after.
-EARLY_TESTS, TESTS = 0.15, 0.005
+# The share of outputs with which a judge is tested: while it is in doubt, and after that of those
+# that it grades anyway and of the rest.
+EARLY_TESTS, USED_TESTS, TESTS = 0.15, 0.04, 0.005
 # A model's first outputs are all graded, since a grade means nothing until there is a scale.
 FIRST_GRADES = 30
 # A grade is awaited for `quality_timeout_s`, or for this many times its predicted time if longer.
@@ -65,14 +66,19 @@ class Grading:
         chars = _chars(step, max(run.streamed_chars, len(output.text)))
         if (judge := self._judge(step, model, chars)) is None:
             return False
-        decoy, share = None, EARLY_TESTS if judge.reputation.is_in_doubt(job.tenant) else TESTS
+        decoy, share = None, TESTS if run.choice.judge is None else USED_TESTS
+        if judge.reputation.is_in_doubt(job.tenant):
+            share = EARLY_TESTS
         is_first = model.scale.total < FIRST_GRADES and judge.reputation.is_trusted(job.tenant)
         if self._state.rng.random() < share:
             decoy = decoy_for(output, job.task.request.input_text)
         elif run.choice.judge is None and not is_first:
             return False
         seconds = _seconds(judge, chars)
-        delay_s = seconds if decoy is None else 2 * seconds
+        # A judge that was slow is tested all the same, or it could never show that it has recovered.
+        delay_s = (
+            seconds if decoy is None else 2 * min(seconds, PATIENCE * judge.speed.seconds(chars, 1))
+        )
         delay_s += 0.0 if judge.open else judge.speed.step_s / judge.slots
         later_s = (job.path_tokens - step.tokens) * self._state.backlog.token_s
         if (spare_s := (job.due_at - now - later_s) / 2) < delay_s:

@@ -20,9 +20,9 @@ DISTRUSTED = -2.5
 # A tenant's text can fool a judge, so what others have found counts for at most this.
 MOST_HEARSAY = 3.0
 MAX_TENANTS = 1000
-RATE = 0.03
+RATE = 0.08
 LEAST_ANSWERED = 0.01
-MOST_SLOWNESS = 3.0
+MOST_SLOWNESS = 10.0
 
 _VERDICT = re.compile(r"\W*(?:(yes)|no)\b", re.IGNORECASE)
 _LAST_DIGIT = re.compile(r"[0-9](?=[^0-9]*$)")
@@ -64,7 +64,7 @@ class Reputation:
         self.answered += RATE * (max(gave_grade, LEAST_ANSWERED) - self.answered)
 
     def note_time(self, over_predicted: float) -> None:
-        self.slowness *= 1 + RATE * (min(over_predicted, MOST_SLOWNESS) - 1)
+        self.slowness += RATE * (min(over_predicted * self.slowness, MOST_SLOWNESS) - self.slowness)
 
     def note_test(self, tenant: str, of_output: float, of_decoy: float) -> None:
         """Some judges say yes to everything, so a tie counts a little against it."""

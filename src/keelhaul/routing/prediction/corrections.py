@@ -43,7 +43,7 @@ SPREADS = {
     "retried": 0.4,
     "outcome": 0.3,
 }
-WORD_VARIANCE, TOPIC_VARIANCE = 0.002, 0.0004
+WORD_VARIANCE, TOPIC_VARIANCE = 0.0005, 0.0001
 WORD_WEIGHTS = 4093
 # Each label moves the weights this far back toward the prior, so that they follow a change.
 DRIFT = 1e-5
