@@ -22,6 +22,8 @@ MOST_EXCESS = 1.0
 # A score is a surprise if it moves an output's chance of being right by this much.
 SURPRISE = 0.35
 USUAL_RATE = 0.005
+# Until a model has this many, all steps' weights move too fast to say which steps are hard.
+EARLY_SCORES = 300
 
 
 class Judge:
@@ -68,7 +70,8 @@ class Judge:
         if score is not None and weight is not None:
             ease = self._quality.step_ease(forecast, step.index) - self._usual_ease
             self._usual_ease += USUAL_RATE * ease
-            level -= ease / draft.prospect.deviation
+            if model.scale.total > EARLY_SCORES:
+                level -= ease / draft.prospect.deviation
             expected = prior if best is None else _chance_beside(best, draft)
             # A model that is given the hard steps will score low, and its scale allows for that.
             expected = probability.chance(probability.probit(expected) - level)
