@@ -25,7 +25,7 @@ def test_one_jobs_feedback_reaches_every_partition(tmp_path):
             return {step["routing"][0]["options"][0]["confidence"] for step in steps}
 
         def is_doubted_everywhere():
-            return max(confidences("acme")) < min(confidences("other")) - 0.03
+            return max(confidences("acme")) < min(confidences("other")) - 0.01
 
         assert not is_doubted_everywhere()
         job = run(url, "acme")

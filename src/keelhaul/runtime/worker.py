@@ -51,8 +51,8 @@ from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
 from keelhaul.runtime.executor_host import ExecutorHost
-from keelhaul.runtime.learning import share_labels
 from keelhaul.runtime.guests import Guest
+from keelhaul.runtime.learning import share_labels
 from keelhaul.runtime.metering import Metering
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.server_ids import ServerIds

@@ -75,7 +75,7 @@ class Grading:
         elif run.choice.judge is None and not is_first:
             return False
         seconds = _seconds(judge, chars)
-        # A judge that was slow is tested all the same, or it could never show that it has recovered.
+        # A judge that was slow is tested all the same, or it could never recover.
         delay_s = (
             seconds if decoy is None else 2 * min(seconds, PATIENCE * judge.speed.seconds(chars, 1))
         )

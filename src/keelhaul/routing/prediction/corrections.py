@@ -23,15 +23,15 @@ Name = tuple[str, int]
 # The prior's standard deviation for each sort of weight.
 SPREADS = {
     # A step's margin, and how it rises with a model's place in the order and with the job's length.
-    "level": 0.3,
-    "model": 0.12,
-    "kind": 0.15,
-    "order": 0.25,
-    "size": 0.12,
+    "level": 0.15,
+    "model": 0.16,
+    "kind": 0.1,
+    "order": 0.12,
+    "size": 0.08,
     # How far to believe what scores have taught: of models, of steps and words, and of this job.
     "learned model": 0.45,
-    "learned job": 0.3,
-    "this job": 0.5,
+    "learned job": 0.2,
+    "this job": 0.3,
     "lasting noise": 0.3,
     # How an output's score and length are read.
     "separation": 0.6,
@@ -41,13 +41,15 @@ SPREADS = {
     "repair": 1.0,
     # These steer nothing. They take the blame that would wrongly fall on the others.
     "retried": 0.4,
-    "outcome": 0.3,
+    "outcome": 0.5,
 }
 WORD_VARIANCE, TOPIC_VARIANCE = 0.0005, 0.0001
 WORD_WEIGHTS = 4093
 # Each label moves the weights this far back toward the prior, so that they follow a change.
 DRIFT = 1e-5
-MOST_SPREADS = 2.5
+# A weight whose effect has reached its limit would grow without end. It stops at this many standard
+# deviations, but always has room to overturn the order of the models.
+MOST_SPREADS, LEAST_ROOM = 2.5, 1.0
 MAX_NAMES = 96
 MAX_TENANTS = 64
 # When that many are kept, a new tenant takes the place only of one that has given none of this
@@ -123,7 +125,7 @@ class Weights:
         by_row = np.array([sum(seen.word_slopes.values()), *seen.word_slopes.values()])[:, None]
         word_reach = self._words[1].take(rows) * by_row
         spread = seen.noise + reach.take(places) @ slopes + (word_reach * by_row).sum()
-        most = MOST_SPREADS * self._spreads
+        most = np.maximum(MOST_SPREADS * self._spreads, LEAST_ROOM)
         self._means = ((1 - DRIFT) * self._means + reach * (error / spread)).clip(-most, most)
         self._plain_means = self._means.tolist()
         self._covariance -= np.outer(reach, reach) / spread
