@@ -21,8 +21,12 @@ come with no fault.
 | It sends only those with 30 turns' time left | 0, 214 |
 | A late process also counts as starved once a submit is 1 s old | 0, 0, 0, 0, 17 |
 | Not kept: it accepts no connections meanwhile (`bug-C82-pausing-the-listener.patch`) | 0, 0, 0, 3, 17, 62 |
+| Kept, without that: 15 turns in place of 30 | 0, 5, 25 |
 
-The price is fewer jobs accepted by such a process: 124 in the last run that counted them, against 290 in the first. The slowest submits that we traced had been sent as the
+Caution costs accepted jobs. In the flood of `test_a_flood_with_a_kill_at_its_peak_is_answered_in_time`, one run each, no limit on a starved process gave 1,820 jobs and 1,752 replies of 504.
+With 30 turns it was 951 and 45, and with 15 it was 1,683 and 69.
+
+The slowest submits that we traced had been sent as the
 starvation began, when no signal showed it yet.
 
 **Test.** `test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly` in `tests/operations/test_floods.py` may

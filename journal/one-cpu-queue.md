@@ -42,7 +42,12 @@ A refusal is a miss, so none of these was taken.
 
 In so short a run the p99 is that of the onset, when more jobs are in flight than the limit will allow. One later run had 764 ms in the first 3 s of refusals, and 238 to 323 ms in each 3 s after.
 
-## Where it stands
+## Acknowledgements
+
+In `token-chunks --scale 0.08 --nodes 3 --warmup 20 --measure 15`, in turn on three shared cores, 0.5.0's p99 was 45, 57 and 47 ms. With this queue, segments, and the leader's and
+the streams' savings together, it was 37, 28 and 30 ms. That is 0.64 times, and the target is 0.2 at full scale, which was not run here.
+
+## Where overload stands
 
 One run of two minutes on shared cores, at twice the peak of 66 jobs a second that its search found:
 

@@ -34,7 +34,7 @@ _STARVED_S, _STARVED_WINDOW, _STARVED_COMMIT_S = 0.1, 16, 4.5
 # A late process is starved too once a job has gone unanswered for this long.
 _SLOW_COMMIT_S = 1.0
 # This allows for turns that go on growing.
-_TURNS_A_COMMIT = 30
+_TURNS_A_COMMIT = 15
 _BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
 
 
