@@ -47,6 +47,9 @@ def open_archive(folder: Path) -> Archive:
     catalog = Catalog(old)
     try:
         catalog.require_sound()
+        # A killed process may have left its last commit in the page cache only.
+        for path in old.glob("*-wal"):
+            files.sync(path)
         return Converting(folder, catalog)
     except BaseException:
         catalog.close()
