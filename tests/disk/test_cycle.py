@@ -6,6 +6,7 @@ from keelhaul.disk.cycle import Cycle
 def lengths_ms(nodes, shares, cost_a_cycle_s=0.0005):
     """One for each second, in which jobs take that share of the core."""
     cycle, cpu_s, lengths = Cycle(0.0, 0.0), 0.0, []
+    cycle.observe(0.0, nodes, 0.0, 0.0)
     for now, share in enumerate(shares, 1):
         cpu_s += min(share + cost_a_cycle_s / cycle.length_s, 1.0)
         cycle.observe(now, nodes, cpu_s, 0.0)

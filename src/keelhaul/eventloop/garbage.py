@@ -29,8 +29,6 @@ _GROWTH_KIB = 256 << 10
 _ITEM_KIB = 24
 # Text is copied on its way, as into a checkpoint or a request.
 _COPIES = 2
-# For `mallopt`, by the numbers of M_TRIM_THRESHOLD and M_MMAP_THRESHOLD.
-_MALLOC_OPTIONS = {-1: 32 << 20, -3: 16 << 20}
 
 
 async def collect_garbage(
@@ -43,7 +41,6 @@ async def collect_garbage(
 
     gc.disable()
     gc.freeze()
-    _keep_large_blocks()
     _return_free_memory()
     # It is opened once, since a busy process may have no descriptor to spare.
     with open("/proc/self/statm", "rb", buffering=0) as statm:
@@ -73,13 +70,6 @@ async def _sample() -> None:
 
 def _resident_kib(statm: int) -> int:
     return int(os.pread(statm, 128, 0).split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 10
-
-
-def _keep_large_blocks() -> None:
-    """Left alone, glibc gives back each copy of a large body, and faults its pages in anew."""
-    if (mallopt := getattr(ctypes.CDLL(None), "mallopt", None)) is not None:
-        for option, size in _MALLOC_OPTIONS.items():
-            mallopt(option, size)
 
 
 def _return_free_memory() -> None:

@@ -1,0 +1,40 @@
+# Inputs that nodes do not read, and checkpoints beside the log
+
+## Opaque input
+
+Every read of a job unpacked its whole request, and so did the leader for a job that failed. Now a request with 8 KiB or more of input, messages and tools is a head and then frames.
+Readers take only the head. The frames are unpacked by executors, for a keyed repeat or a read with the request, for an open job, and if a skipped step may show the input.
+Such a job is not repacked at its end, so its outputs are stored as they were logged.
+
+For 200 KB of text, on one busy core:
+
+| frames of | source code: bytes, µs to pack, to unpack | model answers |
+| --- | --- | --- |
+| 16 KiB | 60,190, 768, 274 | 77,138, 824, 291 |
+| **64 KiB** | 54,337, 623, 186 | 74,135, 759, 210 |
+| 256 KiB | 51,555, 577, 146 | 72,931, 705, 171 |
+
+Small frames pay only once segments store equal ones once. Readers take any size, so that can change without a new format. Negative levels of Zstandard saved almost no time.
+
+On twelve nodes at 200 jobs a second, two runs each, a job took the leader 1,559 and 1,655 µs with 2 KB, and 1,676 and 1,671 with 200 KB. A follower took 729 and 768, then 768 and 766.
+The larger runs had up to 8% more jobs to share their cycles, so the true difference is about 0.1 ms. The process that receives the request still parses and packs it, which these figures leave out.
+
+## Checkpoints
+
+A checkpoint was a record in the log, so every commit on that node waited for it. Now the write that would have held it ends its segment, and appends go on in the next.
+Another thread writes the state as of that write into a segment of its own. One change of the manifest then lists it in place of the older ones. Until then the old log is whole, so a crash or a full disk loses nothing.
+Replay and backups see the same records as before.
+
+- The loop takes only each history's length, since a history only grows. Copying them all was a stall of its own.
+- The file is streamed and synced every 2 MiB, so it is never whole in memory, and no append queues behind more than that.
+- A checkpoint that fails makes the node unready, as before, but commits go on. It is tried again with the state of that moment.
+- Splitting a checkpoint into many records of the log would have needed a rule for one that is cut short. We did not build it.
+
+One node, 200 jobs a second of 150 KB with about 5,000 unfinished, for 70 s, one run each:
+
+| | acknowledgement p99 | the longest | refused |
+| --- | --- | --- | --- |
+| 0.5.0 | 32 ms | 655 ms | 48 |
+| now | 17 ms | 90 ms | 0 |
+
+The log's tail in memory may now hold a quarter of the live jobs' bytes, since a peer that it does not reach must be sent them all.
