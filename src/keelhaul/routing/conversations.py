@@ -18,7 +18,7 @@ from keelhaul.routing.statistics.forecast import Forecast
 
 # A call aims at this many run times, of which its own counts by this power and the usual call's by
 # the rest. journal/misses-near-the-ceiling.md has the misses at other values.
-RUN_TIMES, OWN_POWER, LEAST_S = 6.0, 0.25, 3.0
+RUN_TIMES, OWN_POWER, LEAST_S = 8.0, 0.25, 3.0
 # The variance of the logarithm of the time that it really has.
 DEADLINE_VARIANCE = 0.9
 # Calls with a turn more or a turn less must be this common. A prompt with fixed examples has

@@ -379,7 +379,7 @@ class Dispatcher:
         for step in self._state.slow_checks.due(REROUTED_PER_TICK):
             self._reroute(now, step)
         for model in self._state.models:
-            model.rests = None
+            model.age_rests(now)
             if model.slots:
                 self.refill(now, model)
             elif model.waiting:

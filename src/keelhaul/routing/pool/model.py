@@ -21,6 +21,8 @@ from keelhaul.routing.statistics.score_scale import Reading, Scale
 SPARE_BELOW = 0.9
 # The usual request's predicted length is a mean over about this many.
 USUAL_REQUESTS = 300
+# What every request has left is dear to work out, so it is kept for this part of a step's time.
+RESTS_KEPT = 0.15
 
 
 class ModelState:
@@ -68,8 +70,9 @@ class ModelState:
         self._occupancy = 0.0
         self._usual_tokens = self.speed.tokens
         self._started = 0
-        # Its requests' predicted tokens to come, in order, from a wait's prediction until a tick.
+        # Its requests' predicted tokens to come, in order, and since when they may have been kept.
         self.rests: list[float] | None = None
+        self._rests_at = 0.0
         self.queue = StepQueue()
         self.prefixes = PrefixIndex()
 
@@ -163,6 +166,10 @@ class ModelState:
         self.queue.leave(step)
         tokens = self.waiting.pop(step).tokens
         self.waiting_tokens = self.waiting_tokens - tokens if self.waiting else 0.0
+
+    def age_rests(self, now: float) -> None:
+        if now - self._rests_at >= RESTS_KEPT * self.speed.step_s:
+            self.rests, self._rests_at = None, now
 
     def wait_s(self, priority: float = math.inf) -> float:
         """The predicted wait for a slot, by default from the back of the queue."""
