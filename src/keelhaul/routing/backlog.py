@@ -7,7 +7,7 @@ from keelhaul.routing.interface import Task
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.step_queue import COMPETING_S, StepQueue
-from keelhaul.routing.pool.tenants import Tenants
+from keelhaul.routing.pool.tenants import CROWDED, Tenants
 from keelhaul.routing.pool.work import RoutedJob, Run
 from keelhaul.routing.predictor import Predictor
 
@@ -17,9 +17,6 @@ DETOUR_MARGIN = 3.0
 # A model that has yet to be measured is taken to be at most this many times as fast as the others.
 UNMEASURED_SPEED = 3.0
 DRAFTS_RATE = 0.005
-# The pool is crowded at this many jobs for each slot. A hand-over alone can bring a router nearly
-# this many for a few seconds.
-CROWDED = 1.25
 NEARLY_FULL = 0.85
 # Short steps end first, so a new pool seems quicker than it is, until each slot has run a few times
 # this many. A crowded pool learns more slowly, because it serves hurried jobs first.

@@ -6,6 +6,7 @@ from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Failure, Fault
+from keelhaul.routing.pool.tenants import Tenants
 
 LOOSE = {"deadline_s": 3600, "timeout_s": 7200}
 
@@ -92,6 +93,14 @@ def test_a_tenant_that_bursts_alone_counts_for_less_until_it_stops():
     shares(pool, 15, a=(60, {"steps": 2}), b=calm)
     assert tenants.worth("a") < 0.5 and tenants.worth("b") == 1
     shares(pool, 120, a=calm, b=calm)
+    assert tenants.least_worth == 1
+
+
+def test_no_tenant_counts_for_less_while_only_a_few_steps_wait():
+    tenants = Tenants()
+    for tenant in "a" * 24 + "b" * 12:
+        tenants.add(tenant)
+    tenants.update(0.5, slots=32)
     assert tenants.least_worth == 1
 
 

@@ -12,6 +12,9 @@ from collections import Counter
 from keelhaul.admission.account import Account
 from keelhaul.routing.pool.work import RoutedJob
 
+# The pool is crowded at this many jobs for each slot. A hand-over alone can bring a router nearly
+# this many for a few seconds, and so can steps that choose to wait for a stronger model.
+CROWDED = 1.25
 # The part that goes by share falls with this power of the concentration of jobs, down to the least.
 LEAST_BY_SHARE = 0.1
 CONCENTRATION_POWER = 4.0
@@ -83,7 +86,7 @@ class Tenants(Account):
             self.by_share = min(max(by_share, LEAST_BY_SHARE), 1.0)
         self._level = self._fill(wanted, self.by_share * self._slots)
         self._worth, self.least_worth = {}, 1.0
-        if total > slots:
+        if total > CROWDED * slots:
             served = {t: min(self.assured_slots(t) / jobs, 1.0) for t, jobs in wanted.items()}
             most = max(served.values())
             for tenant, part in served.items():
