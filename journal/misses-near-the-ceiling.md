@@ -49,6 +49,29 @@ formula that already priced a look at a score, with the spread of lengths for th
 but lost 0.5 on text and up to 2.1 where wrong outputs run long: a short output is then right already, and on text it says little of another model's length.
 So the shared part of the length is now learned, and the gain is discounted. It costs 6% more requests without scores.
 
+On 24 fresh worlds with scores, all this missed 7.0 ± 1.8% fewer jobs than 0.3.0 in 0.6% more time. The router before it missed 5.1 ± 1.1% fewer.
+
+## Calls with no headers
+
+A call's aim was 4 times its own run time. That hurried the short calls, which gain most from strong models, and spared the long ones, which make the whole late.
+Misses are over 12 worlds at three loads, where whole jobs missed 22.6% and unhurried chats 30.3%. A difference has a standard error of about 0.5.
+
+| run times | power of its own time | added variance | reads earlier replies' lengths | missed |
+| --- | --- | --- | --- | --- |
+| 4 | 1 | none | no | 27.9% |
+| 4 | 1 | none | yes | 28.4% |
+| 4 | 0.5 | none | no | 27.5% |
+| 4 | 0.5 | none | yes | 27.2% |
+| 6 | 0.25 | 0.9 | yes | 27.8% |
+| 9 | 0.25 | 0.9 | yes | 27.2% |
+| 8 | 0 | 0.9 | yes | 27.4% |
+| 7 | 0.5 | 0.4 | yes | 27.4% |
+| 14 | 0.25 | 2 | yes | 27.9% |
+
+The rest of the power goes to the tenant's usual call, or in the third and fourth rows to the pool's. We kept 8, 0.25 and 0.9. The optimum is flat, since worlds' true deadlines differ threefold and nothing shows them.
+In the manual's six worlds this leaves 36%, 54% and 49% of the excess misses, from 57%, 54% and 53%. In these twelve it leaves about 60%, from 69%.
+Closing attempts at a guessed deadline cost 0.9 points, so only a stated one does that.
+
 ## What failed
 
 | tried | misses | time |
@@ -64,6 +87,8 @@ So the shared part of the length is now learned, and the gain is discounted. It 
 | Text: the true stakes, and independent steps | −0.2 ± 0.2 points | |
 | Text: second drafts free of the cost of time, on any free slot | +0.1 ± 0.1 points | +3% |
 | No scores: a queue for strong models that may be twice as long, and does not count as crowding | −0.1 ± 0.2 points on text, 0.0 ± 0.1 simulated | +20%; +8% |
+| No scores: half the queue, and more fear of a far deadline | +0.1 ± 0.1 points on text, −0.2 ± 0.1 simulated | −8% |
+| Half the discount on redoing, where 0.7 of the length is shared | +0.3 ± 0.1 points on text, 0.0 ± 0.1 simulated | |
 
 The flat cost or the price of a queue would meet the target for time. Both pay for it in misses, which by default time must not do.
 

@@ -184,7 +184,7 @@ def test_the_calls_of_a_conversation_with_no_headers_are_hurried():
         pool.submit(**chat(0, tenant="single"))
         pool.submit(**chat(2, tenant="examples"))
         pool.run(2)
-    assert all(routed(pool, **chat(turns, tenant="agent")).deadline_s < 10 for turns in range(4))
+    assert all(routed(pool, **chat(turns, tenant="agent")).deadline_s < 15 for turns in range(4))
     unhurried = [
         chat(0, tenant="single"),
         chat(2, tenant="examples"),
