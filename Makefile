@@ -13,7 +13,7 @@ demo: install
 	$(BIN)/keelhaul demo $(ARGS)
 
 test: install
-	$(BIN)/pytest -n $$(nproc) --maxprocesses 12 --dist loadgroup -m 'not heavy' $(ARGS)
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m 'not heavy' $(ARGS)
 
 # Each of these tests gets four cores to itself, on a machine that has them.
 test-heavy: install

@@ -31,11 +31,14 @@ class Nodes:
             raise unavailable("No node is in reach.")
         return News({SETTINGS: Document(SETTINGS, 1, 1, BODY)}, 0.0)
 
+    ask_other_nodes = ask_first_partition
+
 
 async def confirmed(failures):
     profile = Profile("runner", 0, is_runner=True)
     settings = ClusterSettings(FILE, profile, is_exposed=False, on_change=lambda: None)
     following = asyncio.create_task(settings.follow(b"id", Nodes(failures)))
+    await asyncio.sleep(0)
     try:
         await settings.confirm()
     finally:
