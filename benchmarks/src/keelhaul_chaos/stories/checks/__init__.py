@@ -5,6 +5,7 @@ from copy import copy
 from msgspec.structs import replace
 
 from keelhaul_chaos.stories.checks import (
+    accounts,
     answers,
     cluster,
     contents,
@@ -22,8 +23,8 @@ from keelhaul_chaos.stories.checks.registry import CHECKS
 from keelhaul_chaos.stories.record import Record, Rewind
 
 __all__ = [
-    "CHECKS", "answers", "cluster", "contents", "graphs", "lifetimes", "operators", "reads",
-    "results", "settings", "shares", "streams", "violations",
+    "CHECKS", "accounts", "answers", "cluster", "contents", "graphs", "lifetimes", "operators",
+    "reads", "results", "settings", "shares", "streams", "violations",
 ]  # fmt: skip
 NEED_THE_END = ("jobs_end", "text_leaves_disks")
 

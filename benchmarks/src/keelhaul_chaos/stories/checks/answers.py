@@ -5,12 +5,12 @@ from collections.abc import Iterator
 from keelhaul_chaos.checks.timing import ANSWER_S
 from keelhaul_chaos.stories.checks.history import History
 from keelhaul_chaos.stories.checks.registry import covers
-from keelhaul_chaos.stories.record import Call
+from keelhaul_chaos.stories.record import BUSY, Call
 
 NO_ANSWER_DUE = ("unsent", "hung_up", "void")
 CODES = {
     403: {"forbidden"}, 404: {"not_found"}, 409: {"not_ended", "conflict"}, 422: {"key_reused"},
-    429: {"busy"}, 503: {"busy", "unavailable"}, 504: {"outcome_unknown"}, 412: {"key_ended"},
+    429: set(BUSY), 503: {"busy", "unavailable"}, 504: {"outcome_unknown"}, 412: {"key_ended"},
     428: {"bound_required"},
 }  # fmt: skip
 
@@ -47,7 +47,8 @@ def names_unknown(h: History, call: Call) -> bool:
 @covers("P22")
 def errors_are_documented(h: History) -> Iterator[str]:
     for call in h.record.calls:
-        if call.status < 300 or call.op == "ready" or (call.op, call.status) == ("guest", 401):
+        old_key = call.op in ("guest", "issued") and call.status == 401
+        if call.status < 300 or call.op == "ready" or old_key:
             continue
         failed_chat = call.op == "chat" and call.job and call.status in (400, 502)
         unknown = (call.status, call.code) == (422, "invalid_request") and names_unknown(h, call)
@@ -56,7 +57,7 @@ def errors_are_documented(h: History) -> Iterator[str]:
         form = "json" if call.sent.get("path") == "/v1/messages" else "problem+json"
         if not call.headers.get("content-type", "").startswith(f"application/{form}"):
             yield f"{call} is not {form}"
-        if call.code == "busy" and "retry-after" not in call.headers:
+        if call.code in BUSY and "retry-after" not in call.headers:
             yield f"{call} has no Retry-After"
 
 

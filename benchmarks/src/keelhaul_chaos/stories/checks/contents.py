@@ -2,14 +2,16 @@
 
 import json
 import re
+import zlib
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import takewhile
 
 from keelhaul_chaos.stories.checks.history import History, Job
 from keelhaul_chaos.stories.checks.reads import committed, committed_parts
 from keelhaul_chaos.stories.checks.registry import covers
 from keelhaul_chaos.stories.plans import MODELS
-from keelhaul_chaos.stories.record import Call, Json, Request
+from keelhaul_chaos.stories.record import BUSY, Call, Json, Request
 
 TELLTALE = re.compile(r"<[RT]\d+>|\[\[.*?\]\]|racer\d|Result \d|A note on")
 TYPES = {"boolean": bool, "string": str, "number": float}
@@ -230,8 +232,50 @@ def judge_racer(
         if call.ok and not (won and shown >= sent["after"] + len(sent["steps"])):
             yield f"{call} was confirmed, but {job} lacks its steps"
         repeat = any(other.ok and other.end < call.start for other in calls)
-        if call.code == "busy" and (repeat or not sent["steps"]):
+        if call.code in BUSY and (repeat or not sent["steps"]):
             yield f"{call} on {job} was a repeat or a bare close"
         fits = sent["after"] == len(job.steps) and not anyone_won and job.ended_after > call.end
         if call.status == 409 and (won or fits):
             yield f"{call} on {job} had no conflict: {call.reply}"
+
+
+@covers("P77")
+def later_steps(h: History) -> Iterator[str]:
+    for job in (job for job in h.jobs if job.latest):
+        for call in (call for call in job.own("tail") if call.ok):
+            reply, left_out = call.reply, call.reply.get("from_step", 0)
+            seen = [s.view.get("version", 0) for s in job.sightings if s.arrived < call.start]
+            if reply["version"] < max(seen, default=0):
+                yield f"{call} gave an old version of {job}"
+            if reply["version"] > job.latest["version"]:
+                continue
+            whole = job.latest["steps"]
+            finished = left_out + len(list(takewhile(is_finished, reply["steps"])))
+            if left_out != min(call.sent["from_step"], finished):
+                yield f"{call} left out {left_out} steps of {job}, of which {finished} had finished"
+            crc = zlib.crc32("".join(map(text_of, whole[:left_out])).encode())
+            pairs = zip(reply["steps"], whole[left_out:], strict=False)
+            if crc != reply.get("earlier_crc", 0) or any(
+                is_finished(step) and text_of(step) != text_of(known) for step, known in pairs
+            ):
+                yield f"{call} does not fit the steps of {job}"
+
+
+def is_finished(step: Json) -> bool:
+    return step["status"] in ("completed", "skipped")
+
+
+def text_of(step: Json) -> str:
+    calls = [call["id"] + call["function"]["arguments"] for call in step.get("tool_calls") or []]
+    return "".join([step.get("output") or "", *calls])
+
+
+@covers("P81")
+def judges(h: History) -> Iterator[str]:
+    for request in h.record.gradings:
+        for job in (job for job in h.jobs_of[request.mark] if request.step < len(job.steps)):
+            exempt = job.body.get("live") or job.body.get("priority") == "background"
+            if exempt or request.model not in allowed_models(job.steps[request.step]):
+                yield f"{request.model} was asked to grade step {request.step} of {job}"
+    if h.plan.judged != bool(h.record.gradings):
+        yield f"{len(h.record.gradings)} outputs were graded, against the settings"

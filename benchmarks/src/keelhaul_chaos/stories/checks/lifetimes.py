@@ -8,7 +8,7 @@ from keelhaul_chaos.checks.reads import DELETION_S
 from keelhaul_chaos.checks.timing import TIME_OUT_LATE_S
 from keelhaul_chaos.stories.checks.history import History, Job
 from keelhaul_chaos.stories.checks.registry import covers
-from keelhaul_chaos.stories.record import NEVER, Call, has_ended
+from keelhaul_chaos.stories.record import BUSY, NEVER, Call, has_ended
 
 SPOILED_NEEDED = {"attempts_exhausted": 4, "unusable_output": 2}
 
@@ -64,7 +64,7 @@ def judge_keyed_call(h: History, call: Call, jobs: list[Job], rivals: list[Call]
     mark = call.sent["mark"]
     for job in jobs:
         if job.known_at < call.start and call.end < job.kept_until:
-            wrong = call.code in ("busy", "invalid_request") or (call.job and call.job != job.id)
+            wrong = call.code in (*BUSY, "invalid_request") or (call.job and call.job != job.id)
             if wrong or (call.code == "key_reused" and job.mark == mark):
                 yield f"{job} held the key, but {call} got {call.job or call.reply}"
     if call.job and h.job(call.job).mark == mark and h.job(call.job).erased_by < call.start:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from keelhaul_chaos.stories.checks.history import History
 from keelhaul_chaos.stories.checks.registry import covers
+from keelhaul_chaos.stories.record import NEVER
 
 SPREAD_S = 5
 
@@ -41,3 +42,19 @@ def settings_spread(h: History) -> Iterator[str]:
         due = max((c.reply["settings_version"] for c in earlier), default=0)
         if call.reply["settings_version"] < due:
             yield f"{call} has settings {call.reply['settings_version']}, {SPREAD_S} s after {due}"
+
+
+@covers("P80")
+def issued_keys(h: History) -> Iterator[str]:
+    issues = {call.reply["id"]: call for call in h.calls["issue"] if call.ok}
+    deletions = {call.sent["id"]: call for call in h.calls["withdraw"] if not call.did_nothing}
+    for call in h.calls["issued"]:
+        issue, deletion = issues.get(call.sent["id"]), deletions.get(call.sent["id"])
+        is_kept = issue and not h.rewound(issue.start, call.end)
+        if call.status == 401 and is_kept and call.end < (deletion.start if deletion else NEVER):
+            yield f"{call} refused the key of {issue}"
+        if call.ok and deletion and deletion.ok and call.start > deletion.end + SPREAD_S:
+            yield f"{call} took a key {call.start - deletion.end:.1f} s after its deletion"
+        since = issue.start if issue else NEVER
+        if call.ok and any(since < rewind.end < call.start for rewind in h.record.rewinds):
+            yield f"{call} took a key that was issued before a recovery"

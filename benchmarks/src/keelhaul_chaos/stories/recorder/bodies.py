@@ -86,8 +86,8 @@ class Author:
     def job(self, steps: list[Json], **fields: Any) -> Json:
         rng = self.rng
         text = f"Question ü {{{{first}}}} [[{self.mark} s0 100 text]]"
-        if rng.random() < 0.01:
-            text += rng.randbytes(12000).hex()
+        if (roll := rng.random()) < 0.02:  # Large inputs are stored in one frame, or in several.
+            text += rng.randbytes(40000 if roll < 0.005 else 12000).hex()
         job: Json = {"messages": self.messages(text)} if rng.random() < 0.2 else {"input": text}
         if len(job.get("messages", ())) > 1 and rng.random() < 0.5:
             hello = job["messages"][-3]

@@ -126,7 +126,7 @@ class Client:
             for job in body.pop("jobs"):
                 self.take_view(call, job)
             call.reply = body
-        elif "version" in body:
+        elif "version" in body and call.op != "tail":
             if "request" in body:
                 call.reply["request"] = body.pop("request")
             call.job = call.job or body["id"]

@@ -19,7 +19,7 @@ import msgspec
 import psutil
 import tomli_w
 
-from keelhaul_chaos.stories.plans import MODELS, TENANTS, THINKER, TRIAL, Plan
+from keelhaul_chaos.stories.plans import MODELS, QUOTA, TENANTS, THINKER, TRIAL, Plan
 from keelhaul_chaos.stories.record import SECRET_WORD, Json, Life, Record, Request
 from keelhaul_chaos.stories.recorder import bodies, servers
 
@@ -135,6 +135,7 @@ class Cluster:
             "side_requests": not self.plan.lean,
             "api_key": f"{SECRET_WORD}-model-key",
             **({"reasoning_tag": "think"} if name == THINKER else {}),
+            **({"quality": "judge"} if self.plan.judged else {}),
         }
 
     def workflows(self) -> list[Json]:
@@ -158,7 +159,7 @@ class Cluster:
                        "peer": f"{self.host(name, machine)}:{PEER_PORT}"} for name in nodes],
             "models": [self.model_config(name) for name in MODELS],
             "workflows": self.workflows(),
-            "tenants": [{"name": "acme", "weight": 2 + self.edition % 2}],
+            "tenants": [{"name": "acme", "weight": 2 + self.edition % 2}] + [QUOTA] * plan.metered,
             "trials": [TRIAL],
         }  # fmt: skip
         match self.stale.get(machine):
@@ -201,6 +202,9 @@ class Cluster:
             environment["LD_PRELOAD"] = str(self.folder / "slow_sync.so")
             environment["SLOW_SYNC_FILE"] = str(self.folder / f"{machine}.delay")
             environment["FULL_DISK_FILE"] = str(self.folder / f"{machine}.full")
+        if self.plan.hurried:
+            paths = [str(Path(__file__).with_name("haste")), os.environ.get("PYTHONPATH")]
+            environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
         with open(self.folder / f"{machine}.log", "a") as log:
             print(f"--- started at {monotonic():.2f}", file=log, flush=True)
             process = subprocess.Popen(
@@ -280,7 +284,9 @@ class Cluster:
         self.servers.close()
         self.lock.close()
         requests = self.folder / "requests.json"
-        self.record.requests = msgspec.json.decode(requests.read_bytes(), type=list[Request])
+        self.record.requests, self.record.gradings = msgspec.json.decode(
+            requests.read_bytes(), type=list[list[Request]]
+        )
         requests.unlink()
         for log in sorted(self.folder.glob("*.log")):
             lines = log.read_text(errors="replace").splitlines()

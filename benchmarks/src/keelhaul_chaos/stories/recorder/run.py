@@ -64,6 +64,7 @@ class Run:
                     watchers.watch_machines,
                     watchers.watch_status,
                     watchers.watch_guests,
+                    watchers.watch_issued_keys,
                     watchers.watch_disks,
                     watchers.watch_cores,
                     watchers.watch_own_delays,

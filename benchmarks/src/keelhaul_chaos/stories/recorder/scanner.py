@@ -25,7 +25,7 @@ def marks_in(data: bytes) -> set[str]:
     texts = [data]
     for frame in re.finditer(re.escape(zstandard.FRAME_HEADER), data):
         with contextlib.suppress(zstandard.ZstdError):
-            piece = data[frame.start() : frame.start() + 40_000]
+            piece = data[frame.start() : frame.start() + 140_000]
             texts.append(DECOMPRESSOR.decompressobj().decompress(piece))
     return {mark.decode() for text in texts for mark in MARK.findall(text)}
 

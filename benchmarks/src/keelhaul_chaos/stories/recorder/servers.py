@@ -16,7 +16,7 @@ import msgspec
 import uvloop
 
 from keelhaul_chaos.stories.plans import MODELS, THINKER
-from keelhaul_chaos.stories.record import SECRET_WORD, Json, Request
+from keelhaul_chaos.stories.record import PROMPT_TOKENS, SECRET_WORD, Json, Request
 
 PORT = 9000
 CHUNK_GAP_S = 0.1
@@ -41,6 +41,7 @@ class Pool:
     def __init__(self, settings: Json) -> None:
         self.settings = settings
         self.requests: list[Request] = []
+        self.gradings: list[Request] = []
         self.servers = {host: Server(self, host, name) for host, name in settings["hosts"].items()}
 
 
@@ -151,8 +152,10 @@ class Connection(asyncio.Protocol):
             len(pool.requests), server.host, server.model, mark, int(found[-1][1]),
             body["messages"], now, now, options=json.dumps(options),
         )  # fmt: skip
-        pool.requests.append(request)
-        rng = random.Random(f"{pool.settings['seed']}/{request.n}")
+        if "Is the reply correct?" in str(body["messages"][-1].get("content")):
+            say = "grade"
+        (pool.gradings if say == "grade" else pool.requests).append(request)
+        rng = random.Random(f"{pool.settings['seed']}/{request.n + len(pool.gradings)}")
         if "response_format" in body:
             say = "price" if "price" in json.dumps(body["response_format"]) else "json"
         self.model_id = server.model_id
@@ -167,7 +170,7 @@ class Connection(asyncio.Protocol):
             self.reply(int(mishap[-3:]), {"error": {"message": message}})
         else:
             ms *= SLOWNESS[server.model] if say in ("easy", "hard") else 1
-            words = compose(request.n, say, ms, rng)
+            words = grade(request, rng) if say == "grade" else compose(request.n, say, ms, rng)
             await self.stream(request, words, say, body["max_tokens"], mishap, rng)
         self.finish()
 
@@ -246,8 +249,8 @@ class Connection(asyncio.Protocol):
             self.event(
                 {"choices": [choice], **({} if self.server.pool.settings["lean"] else score)}
             )
-            usage = {"prompt_tokens": 40, "completion_tokens": request.tokens}
-            self.event({"choices": [], "usage": {**usage, "total_tokens": 40 + request.tokens}})
+            usage = {"prompt_tokens": PROMPT_TOKENS, "completion_tokens": request.tokens}
+            self.event({"choices": [], "usage": {**usage, "total_tokens": sum(usage.values())}})
             self.event("[DONE]")
         self.write(b"0\r\n\r\n")
         if not mishap:
@@ -275,6 +278,12 @@ def compose(n: int, say: str, ms: int, rng: random.Random) -> list[str]:
     verdict = rng.choice(["PASS ", " PASS ", "FAIL "]) if say == "verdict" else ""
     verdict = rng.choice(["PASS ", "FAIL ", "FAIL "]) if say == "strict" else verdict
     return [f"{verdict}<R{n}>", *filler, f" end{n}."]
+
+
+def grade(request: Request, rng: random.Random) -> list[str]:
+    """Fails decoys, whose last number is not their first, and some of the other outputs."""
+    reply = request.messages[-1]["content"].rpartition("\nreply: ")[2]
+    return ["Yes" if re.search(r"R(\d+)>.* end\1\.", reply) and rng.random() < 0.7 else "No"]
 
 
 def misformat(words: list[str], rng: random.Random) -> list[str]:
@@ -310,7 +319,7 @@ async def main() -> None:
             await getattr(pool.servers[host], action)()
         print("done", flush=True)
     with open(settings["out"], "wb") as file:
-        file.write(msgspec.json.encode(pool.requests))
+        file.write(msgspec.json.encode([pool.requests, pool.gradings]))
 
 
 if __name__ == "__main__":

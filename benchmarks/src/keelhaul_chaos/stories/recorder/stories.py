@@ -116,6 +116,10 @@ class Story:
     async def read(self, job: str, **query: Any) -> Call:
         return await self.on_job("read", job, "GET", query=query)
 
+    async def look_closer(self, job: str) -> None:
+        await self.on_job("tail", job, "GET", query={"from_step": self.rng.randint(1, 5)})
+        await self.on_job("timing", job, "GET", "/timing")
+
     async def follow(self, job: str, or_waiting: bool = False) -> Json | None:
         """Watches a job until it ends, by polls, waits or an event stream."""
         way = pick(self.rng, {"poll": 2, "wait": 3, "events": 0 if or_waiting else 3})
@@ -135,6 +139,8 @@ class Story:
             if call.status == 404 or (view and (has_ended(view) or or_waiting & view["waiting"])):
                 return view
             last_id = view["version"] if view else last_id
+            if self.chance(0.1):
+                await self.look_closer(job)
             await self.nap(4 if self.plan.overload or not call.ok else 0.8)
         return None
 
@@ -154,6 +160,7 @@ class Story:
             [
                 ("read", "GET", "", None),
                 ("events", "GET", "/events", None),
+                ("timing", "GET", "/timing", None),
                 ("cancel", "POST", "/cancel", None),
                 ("delete", "DELETE", "", None),
                 ("feedback", "POST", "/feedback", {"correct": True}),
@@ -164,7 +171,11 @@ class Story:
 
     async def afterwards(self, submission: Submission, job: str) -> None:
         await self.read(job)
+        if curious := self.chance(0.15):
+            await self.look_closer(job)
         await self.nap(self.rng.choice([0, 0, 3, 12]))
+        if curious:
+            await self.look_closer(job)
         if self.chance(0.1):
             await self.trespass(job)
         if self.chance(0.25):

@@ -10,7 +10,7 @@ import msgspec
 import psutil
 
 from keelhaul_chaos.stories.plans import TENANTS
-from keelhaul_chaos.stories.record import NEVER, Scan
+from keelhaul_chaos.stories.record import NEVER, Json, Scan
 from keelhaul_chaos.stories.recorder.client import Client
 
 REPORTS = ("tenant", "trial", "workflow")
@@ -103,6 +103,32 @@ async def watch_guests(client: Client) -> None:
             guest = max(0, cluster.guest - rng.choice([0, 1, 1, 2]))
             at, note = rng.choice(cluster.machines), {"guest": guest}
             group.create_task(client.call("guest", at, f"guest{guest}", "GET /v1/jobs", note=note))
+
+
+async def watch_issued_keys(client: Client) -> None:
+    """Issues keys, and uses each both before and after its deletion."""
+    rng = random.Random(f"{client.record.seed}/issued")
+
+    async def use(key: Json, times: int) -> None:
+        headers, note = {"Authorization": f"Bearer {key['token']}"}, {"id": key["id"]}
+        for _ in range(times):
+            at = client.anywhere(rng)
+            await client.call("issued", at, "guest", "GET /v1/jobs", headers=headers, note=note)
+            await asyncio.sleep(1)
+
+    async def issue() -> None:
+        body = {"tenant": "guest"}
+        call = await client.call("issue", client.anywhere(rng), None, "POST /v1/keys", body=body)
+        if call.ok:
+            await use(key := call.reply, 4)
+            line, note = f"DELETE /v1/keys/{key['id']}", {"id": key["id"]}
+            await client.call("withdraw", client.anywhere(rng), None, line, note=note)
+            await use(key, 20)
+
+    async with asyncio.TaskGroup() as group:
+        while True:
+            group.create_task(issue())
+            await asyncio.sleep(7)
 
 
 async def scan_disks(client: Client) -> None:

@@ -30,6 +30,13 @@ class DiskFaults(NetworkFaults):
                 await asyncio.sleep(self.rng.uniform(2, 10))
                 await self.put_back(node, copy)
 
+    async def repartition_then_old_disk(self) -> None:
+        """A node returns on the disk that it had before, which may found the new logs again."""
+        copy = await self.copy_disk(node := self.rng.choice(self.cluster.nodes))
+        await self.repartition()
+        await asyncio.sleep(self.rng.uniform(2, 6))
+        await self.put_back(node, copy)
+
     async def copy_disk(self, node: str) -> Path:
         copy = self.cluster.data(f"{node}-copy-{len(self.record.faults)}")
         async with self.fault("kill", [node]):

@@ -98,7 +98,8 @@ class ProcessFaults(Injector):
         cluster, limit = self.cluster, monotonic() + 60
         wanted = cluster.partitions * (2 if cluster.partitions < 8 else 1)
         arguments = "repartition", "--url", cluster.urls(cluster.nodes), "--partitions", wanted
-        async with self.fault("kill", nodes := await self.minority()):
+        nodes = list(cluster.nodes) if self.rng.random() < 0.3 else await self.minority()
+        async with self.fault("kill", nodes):
             first_try = asyncio.ensure_future(cluster.command(*arguments))
             await asyncio.sleep(self.rng.uniform(0.5, 3))
             await self.kill_now(nodes)

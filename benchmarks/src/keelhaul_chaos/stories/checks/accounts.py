@@ -1,0 +1,64 @@
+"""What is counted: a job's time, and a tenant's tokens."""
+
+from collections.abc import Iterator
+
+from keelhaul_chaos.stories.checks.history import History
+from keelhaul_chaos.stories.checks.registry import covers
+from keelhaul_chaos.stories.plans import QUOTA
+from keelhaul_chaos.stories.record import PROMPT_TOKENS
+
+WINDOW_S, KNOWN_S = 60, 5
+ROUNDING_S = 0.02
+
+
+@covers("P78")
+def timings(h: History) -> Iterator[str]:
+    for job in h.jobs:
+        calls = [call for call in job.own("timing") if call.ok]
+        for call in calls:
+            total_s, spans = call.reply["total_s"], call.reply["spans"]
+            edges = zip(
+                [0, *(span["to_s"] for span in spans)],
+                [*(span["from_s"] for span in spans), total_s],
+                strict=True,
+            )
+            sums = sum(call.reply["parts"].values()), total_s
+            if any(abs(a - b) > ROUNDING_S for a, b in [*edges, sums]):
+                yield f"{call} does not account for each moment of {job} once: {call.reply}"
+            if total_s > min(call.end, job.ended_by) - job.born_after + 1:
+                yield f"{call} gives {job} {total_s} s, which is more than it can have taken"
+        final = [call for call in calls if call.start > job.ended_by]
+        if any(call.reply != final[0].reply for call in final):
+            yield f"the timing of {job} changed after its end"
+
+
+@covers("P79")
+def quotas(h: History) -> Iterator[str]:
+    tenant, quota = QUOTA["name"], QUOTA["tokens_per_minute"]
+    marks = [mark for mark, each in h.record.submissions.items() if each.tenant == tenant]
+    requests = [request for mark in marks for request in h.requests[mark]]
+    # A request that reported no usage is estimated from its text, at under a token a character.
+    most = [
+        (r, PROMPT_TOKENS + r.tokens if r.outcome == "whole" else len(f"{r.messages}{r.text}"))
+        for r in requests
+    ]
+    for call in (call for call in h.record.calls if call.code == "quota_exceeded"):
+        mark, since = call.sent.get("mark") or h.job(call.job or "").mark, call.start - WINDOW_S
+        used = sum(tokens for r, tokens in most if since - KNOWN_S < r.end and r.start < call.end)
+        is_under = used < quota and h.timeline.calm(since, call.end)
+        if is_under or not h.plan.metered or h.record.submissions[mark].tenant != tenant:
+            yield f"{call} was refused within its quota"
+    for mark in marks if h.plan.metered else []:
+        for job in h.jobs_of[mark]:
+            since, until = job.known_at - WINDOW_S + KNOWN_S, job.born_after - KNOWN_S
+            used = sum(
+                PROMPT_TOKENS + r.tokens
+                for r in requests
+                if r.outcome == "whole" and since < r.start and r.end < until
+                if h.timeline.calm(r.start, r.end + KNOWN_S)
+            )
+            is_known = not h.timeline.outage_s(since, job.known_at) and all(
+                h.timeline.sound(call.at, call.start, call.end) for call in h.sends[mark]
+            )
+            if used > quota and is_known:
+                yield f"{job} was accepted after {used} tokens of {quota}"

@@ -1,0 +1,1 @@
+"""On the path of the nodes of a plan that is `hurried`."""
