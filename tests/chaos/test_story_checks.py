@@ -9,6 +9,7 @@ import random
 import re
 import subprocess
 from functools import cache
+from importlib import import_module
 from pathlib import Path
 
 import pytest
@@ -20,6 +21,7 @@ from keelhaul_chaos.stories.checks.history import History, Job
 from keelhaul_chaos.stories.plans import MODELS, PLANS
 from keelhaul_chaos.stories.record import NEVER, Call, Change, Fault, Record, Rewind
 from keelhaul_chaos.stories.recorder.faults import Faults
+from keelhaul_chaos.stories.recorder.haste.sitecustomize import CONSTANTS
 
 SPOILERS = []
 
@@ -602,6 +604,51 @@ def keep_old_settings(h):
     h.calls["cluster"][-1].reply["settings_version"] -= 1
 
 
+@spoils("issued_keys")
+def refuse_an_issued_key(h):
+    h.calls["issued"][0].status = 401
+
+
+@spoils("issued_keys")
+def honour_a_deleted_key(h):
+    for call in h.calls["issued"]:
+        call.status = 200
+
+
+@spoils("later_steps")
+def leave_out_other_steps(h):
+    for call in h.calls["tail"]:
+        call.reply["earlier_crc"] = 1
+
+
+@spoils("timings")
+def lose_a_span(h):
+    call = first_call(h, "timing", lambda call: call.reply["parts"].get("running", 0) > 0.1)
+    call.reply["spans"] = [span for span in call.reply["spans"] if span["activity"] != "running"]
+
+
+@spoils("quotas")
+def refuse_without_a_quota(h):
+    refuse(first_call(h, "submit"), 429, "quota_exceeded")
+
+
+@spoils("quotas", "metered")
+def use_more_than_the_quota(h):
+    for request in h.record.requests:
+        request.tokens += 1000
+
+
+@spoils("judges")
+def grade_unasked(h):
+    h.record.gradings.append(h.record.requests[0])
+
+
+@spoils("judges", "judge")
+def show_a_step_to_a_forbidden_judge(h):
+    graded = next(each for each in h.record.gradings if h.jobs_of[each.mark] and not each.step)
+    h.jobs_of[graded.mark][0].steps[0]["models"] = ["small"]
+
+
 def test_every_check_has_a_spoiler_and_is_listed_beside_its_promises():
     assert {spoiler.values[0] for spoiler in SPOILERS} == set(checks.CHECKS)
     page = (Path(__file__).parents[2] / "benchmarks/promises.md").read_text()
@@ -613,6 +660,11 @@ def test_every_check_has_a_spoiler_and_is_listed_beside_its_promises():
 
 def test_every_fault_of_a_plan_exists():
     assert {f for plan in PLANS.values() for f in plan.faults if not hasattr(Faults, f)} == set()
+
+
+def test_every_constant_that_a_plan_hurries_exists():
+    for module, values in CONSTANTS.items():
+        assert values.keys() <= vars(import_module(module)).keys()
 
 
 @pytest.fixture(scope="module")
