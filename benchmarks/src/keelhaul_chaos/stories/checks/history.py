@@ -204,9 +204,13 @@ class History:
             for mark, calls in self.sends.items()
             if any(not call.did_nothing and not call.job for call in calls)
             and sum(not call.did_nothing for call in calls) > len(self.jobs_of[mark])
-            # A job that was erased unseen left its key to a later one.
-            and all(job.erasable_from < job.known_at for job in self.jobs_of[mark])
+            and all(map(self.may_follow_unseen, self.jobs_of[mark]))
         ]
+
+    def may_follow_unseen(self, job: Job) -> bool:
+        """A job that was erased unseen, or within a restore's span, left its key to a later one."""
+        voided = [call for call in self.sends[job.mark] if call.fate == "void"]
+        return job.erasable_from < job.known_at or len({c.sent.get("follows") for c in voided}) > 1
 
     def reply_in(self, step: Json) -> Request | None:
         """The model request whose number is in a committed step's text."""
