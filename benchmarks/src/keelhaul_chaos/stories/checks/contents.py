@@ -274,7 +274,8 @@ def text_of(step: Json) -> str:
 def judges(h: History) -> Iterator[str]:
     for request in h.record.gradings:
         for job in (job for job in h.jobs_of[request.mark] if request.step < len(job.steps)):
-            exempt = job.body.get("live") or job.body.get("priority") == "background"
+            streams = job.body.get("live") and request.step == len(job.steps) - 1
+            exempt = streams or job.body.get("priority") == "background"
             if exempt or request.model not in allowed_models(job.steps[request.step]):
                 yield f"{request.model} was asked to grade step {request.step} of {job}"
     if h.plan.judged != bool(h.record.gradings):
