@@ -48,17 +48,18 @@ def quotas(h: History) -> Iterator[str]:
         is_under = used < quota and h.timeline.calm(since, call.end)
         if is_under or not h.plan.metered or h.record.submissions[mark].tenant != tenant:
             yield f"{call} was refused within its quota"
-    for mark in marks if h.plan.metered else []:
-        for job in h.jobs_of[mark]:
-            since, until = job.known_at - WINDOW_S + KNOWN_S, job.born_after - KNOWN_S
-            used = sum(
-                PROMPT_TOKENS + r.tokens
-                for r in requests
-                if r.outcome == "whole" and since < r.start and r.end < until
-                if h.timeline.calm(r.start, r.end + KNOWN_S)
-            )
-            is_known = not h.timeline.outage_s(since, job.known_at) and all(
-                h.timeline.sound(call.at, call.start, call.end) for call in h.sends[mark]
-            )
-            if used > quota and is_known:
-                yield f"{job} was accepted after {used} tokens of {quota}"
+    # A process that is killed may not have reported its last requests.
+    kills = [life.killed for life in h.record.lives]
+    reported = [
+        request
+        for request in requests
+        if request.outcome == "whole"
+        if not any(request.start < time < request.end + KNOWN_S for time in kills)
+    ]
+    for job in (job for mark in marks for job in h.jobs_of[mark] if h.plan.metered):
+        # The count starts again once every node has.
+        outages = [end for start, end in h.timeline.outages if start < job.known_at]
+        since, until = max([job.known_at - WINDOW_S + KNOWN_S, *outages]), job.born_after - KNOWN_S
+        used = sum(PROMPT_TOKENS + r.tokens for r in reported if since < r.start and r.end < until)
+        if used > quota:
+            yield f"{job} was accepted after {used} tokens of {quota}, by {h.sends[job.mark][0]}"
