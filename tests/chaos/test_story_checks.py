@@ -601,7 +601,7 @@ def refuse_a_new_key(h):
 
 @spoils("settings_spread")
 def keep_old_settings(h):
-    h.calls["cluster"][-1].reply["settings_version"] -= 1
+    h.calls["cluster"][-1].reply["settings_version"] = 1
 
 
 @spoils("issued_keys")
