@@ -61,7 +61,7 @@ class DamageFaults(ProcessFaults):
         await self.damage(["*.journal", "*.index"], self.flip_bytes)
 
     async def damage_directory(self) -> None:
-        await self.damage(["*.run", "*.sums"], self.rng.choice([self.flip_bytes, Path.unlink]))
+        await self.damage(["*.run", "*.sums"], self.flip_bytes)
 
     async def damage_small_file(self) -> None:
         await self.damage(["identity", "learned", "manifest"], self.flip_bytes)

@@ -2,7 +2,7 @@
 
 from importlib import import_module
 
-CONSTANTS = {
+CONSTANTS: dict[str, dict[str, object]] = {
     "keelhaul.storage.archive.segment": {"SPAN_S": 2.0},
     "keelhaul.storage.archive.upkeep": {"_MOST_ERASED": 1},
     "keelhaul.storage.archive.rollups": {"_PERIOD_TICKS": (2, 4, 8)},
