@@ -26,5 +26,8 @@ took a time-out from 34 to 23 µs. It is kept, but is not enough. These are alte
 
 What is left is spread over the log, the ledger and the archive. Such a job's row is no longer compressed as a whole.
 
+**After sealed segments and a cheaper leader** the test passed twice, on three busy cores. In the run that was timed, the last of 200,000 was 9.4 s late.
+That leaves no slack, and a partition may hold 262,144, so the issue stands.
+
 **Options.** One record for many jobs would not spare each replica the work of making their rows. Refusing a batch past about 100,000 jobs with one cut-off would keep
 the promise, but would turn away batches that finish in time, to save seconds for those that do not.
