@@ -131,6 +131,7 @@ def test_logs_that_could_not_be_read_are_put_back(tmp_path, nodes, restart):
         (["n1"], "learned"),
         (THREE, "log/*.segment"),
         (THREE, "log/manifest"),
+        (THREE, "archive/manifest"),
         (["n1"], "archive/manifest"),
     ],
 )
