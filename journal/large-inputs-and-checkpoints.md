@@ -28,6 +28,8 @@ Replay and backups see the same records as before.
 - The loop takes only each history's length, since a history only grows. Copying them all was a stall of its own.
 - The file is streamed and synced every 2 MiB, so it is never whole in memory, and no append queues behind more than that.
 - A checkpoint that fails makes the node unready, as before, but commits go on. It is tried again with the state of that moment.
+- The first version wrote the file again if the manifest's write had failed. But that write may fail after its rename, and a crash would then have found a listed checkpoint cut short.
+  Now a whole checkpoint is only listed again.
 - Splitting a checkpoint into many records of the log would have needed a rule for one that is cut short. We did not build it.
 
 One node, 200 jobs a second of 150 KB with about 5,000 unfinished, for 70 s, one run each:

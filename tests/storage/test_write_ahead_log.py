@@ -2,7 +2,7 @@ import errno
 import os
 import random
 import shutil
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -91,6 +91,30 @@ def test_nothing_is_replayed_past_a_damaged_checkpoint(tmp_path, segments, harm)
     log.close()
     harm(min(tmp_path.glob("*.segment")))
     assert_recovers(tmp_path, [], damaged=True)
+
+
+@pytest.mark.parametrize("rolls", [False, True])
+def test_a_checkpoint_that_may_be_listed_is_never_written_again(tmp_path, monkeypatch, rolls):
+    log, _ = opened(tmp_path)
+    log.append(b"old")
+    log.roll()
+    log.append(b"later")
+    write_atomically, no_room = files.write_atomically, OSError(errno.ENOSPC, "full")
+
+    def fail_after_the_rename(*arguments):
+        write_atomically(*arguments)
+        raise no_room
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="full"):
+        patch.setattr(files, "write_atomically", fail_after_the_rename)
+        log.replace_older(log.segment_number, [b"checkpoint"])
+    if rolls:
+        log.roll()
+    with suppress(OSError):
+        log.replace_older(log.segment_number, iter(Mock(side_effect=no_room), None))
+    log.close()
+    assert len(list(tmp_path.glob("*.segment"))) == 2 + rolls
+    assert_recovers(tmp_path, [b"checkpoint", b"later"], damaged=False)
 
 
 @pytest.mark.parametrize("size", [0, 4063, 4065, (4 << 20) - 32, (9 << 20) + 1])
