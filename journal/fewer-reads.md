@@ -42,6 +42,23 @@ A surprise was 80 µs a step in `socket.__init__`: uvloop builds a new socket ob
 A prototype of 371 lines had its own thread, sockets and HTTP parser, and would have needed TLS, time-outs and limits as well. The module that was built has 70 lines and one function.
 Python learns the envelope by putting two texts in it and asking the usual decoder what they mean, so the C knows no field's name.
 
+By itself, in `benchmarks/stream_reading/run.py --together --tokens-per-chunk 1 --rate 60`, it took a request from 1547, 1551 and 1733 µs to 1373, 1291 and 1511.
+At first every stream learned its envelope, which cost 56 µs a step, mostly in streams of a few long events. Now one is learned from the 16th event on.
+
+## Live chats: the target was missed
+
+The aim was half of sglang-router's CPU. A chat takes [1.2 times as much](../docs/performance.md#live-chats), where 0.5.0 took 1.8 times. In a profile of 9.2 ms, reading the server took 1.8, and writing to the client 1.4.
+Most of the other 6 is spread thinly over what every job costs: the API's handler and what it calls 1.8, the router 1.0, the loop 0.7, and the log. So even a free relay would miss the target.
+
+- Making all reads, then all Python, then all writes should have kept the caches warm (`fewer-reads-calls-in-a-row.patch`). The relay took 1.91 times the handler's time, against 1.83 without. Dropped.
+- The first comparison gave 22 ms against 9.3, and was unfair. The two chose different models, and a slower model's chat has more ticks. Both now use one model, the fastest, which favours gathering.
+
+## On twelve nodes: also missed
+
+The aim was half the CPU a step in `real`, and one run gave 0.93. Both releases had nearly all of their 12 workers' cores in use, and a full process batches more and makes fewer second attempts
+(1.25 requests a step in 0.5.0, against 1.38). Loopback also bills the receiving of packets to the servers, whose cores fell from 13.5 to 7.2.
+In `token-chunks` on one node, the router is now the largest part, with 0.92 of 2.9 ms against 0.58 for `backends`. Its largest single item is `ModelState.wait_s`, at 0.12 ms, which sorts every running request.
+
 ## Left alone
 
 Encoding a request takes about 45 µs a step, and sending it 50 to 70, with prompts of 4 to 100 KB. That is 1% of a step, and keeping each job's encoded text would double its memory.

@@ -20,3 +20,7 @@ A hash of the address would never move a server, but with 75 servers each, parti
 which may be used twice for the length of a step. A partition now loses a model if all of its own servers for it are down, though others are up. With nine tenths down at random, that has a chance of at most 3%.
 
 **Cores.** A container sees its host's cores, so one with a quota of 2 could start 8 workers and be throttled. The default now reads the control group's quota. It also adds a worker for each partition, and goes up to 16.
+
+**Tried and dropped.** Where every process keeps a partition, counting each as half again as busy should add executors sooner and shorten the tails (`sparing-the-log-headroom.patch`).
+In `token-chunks` at full scale, acknowledgements took 106, 77 and 62 ms at p99 with it, and 70 in one run without. The median gap was 40, 24 and 23 ms against 24, and a step took 3.54, 3.36 and 3.29 ms against 3.28.
+The full-scale figures in `docs/performance.md` are from the runs with it, also that of `real`, which was not run without.
