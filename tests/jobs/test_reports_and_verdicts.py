@@ -54,6 +54,7 @@ def test_a_rebuilt_archive_counts_no_labels_of_deleted_jobs(tmp_path):
             assert machines.call("n1", f"/v1/jobs/{doomed['id']}", method="DELETE")[0] == 204
         place_of(machines, "n1", machines.completed("n1", 1, "last")["last-0"]["id"])
         compact_logs(machines, ["n1"])
+        left = machines.call("n1", "/v1/jobs")[1]["jobs"]
         # The folder is filled again from rows that have been through an archive.
         change_to(machines, ["n1", "n2"], "n1")
         machines.stop("n1")
@@ -61,7 +62,6 @@ def test_a_rebuilt_archive_counts_no_labels_of_deleted_jobs(tmp_path):
         machines.start("n1", file=tmp_path / "new.toml")
         machines.wait_ready("n1")
         (row,) = report(machines)
-        left = machines.call("n1", "/v1/jobs")[1]["jobs"]
         assert (row["ended"], row["labelled"], row["correct"]) == (len(left), 1, 1)
 
 

@@ -100,6 +100,19 @@ def test_a_growth_that_cannot_work_is_refused_and_changes_nothing(tmp_path):
         assert read_identity(m.folder("n1")).current.version == 0
 
 
+def test_a_growth_ends_although_a_node_dies_for_good_as_it_begins(tmp_path):
+    with machines_in(tmp_path, 3, cluster=Cluster(workers=2, partitions=1)) as m:
+        leader, dead = m.leader(), m.follower()
+        while m.call(leader, "/v1/cluster/partitions", {"partitions": 4}, method="PUT")[1][
+            "waiting_for"
+        ]:
+            pass
+        m.kill(dead)
+        grow(m, 4, leader)
+        m.completed(leader, 10)
+        change_to(m, sorted(set(m.founders) - {dead}), leader)
+
+
 def test_nodes_change_and_backups_of_any_age_recover_after_a_growth(tmp_path):
     with machines_in(tmp_path, 1) as m:
         early = m.completed("n1", 5, "early")

@@ -71,7 +71,7 @@ class Cluster:
                 node.disk.segments[0].append(batch)
         for node in self.nodes:
             self._reboot(node)
-            self.start(node)
+            self.start(node, vouched=bool(added))
 
     def tell_partitions(self, process):
         """The progress of the other partitions on its node, or None if one does not answer."""

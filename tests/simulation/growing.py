@@ -69,7 +69,7 @@ class GrowingWorkload(LateWorkload):
         wanted = [count for count in self.counts if count > cluster.membership.opened]
         for process in cluster.leaders(0) if wanted else ():
             if (others := self._tell_partitions(process)) is not None:
-                process.replica.changes.add_partitions(process.now, wanted[0], [b""], others)
+                process.replica.changes.add_partitions(process.now, wanted[0], [b""], [], others)
                 process.settle()
         if wanted:
             cluster.timeline.after(self._random.expovariate(3), self._grow)

@@ -137,17 +137,23 @@ class Changes:
             self._elections.led[0].propose(now, as_record(current.upgraded(protocol)))
 
     def add_partitions(
-        self, now: float, partitions: int, disks: Collection[bytes], others: Sequence[Progress]
+        self,
+        now: float,
+        partitions: int,
+        disks: Collection[bytes],
+        tokens: Collection[bytes],
+        others: Sequence[Progress],
     ) -> None:
         """Order this many in all, unless that has to be tried again shortly.
 
-        The caller has checked that every member can open them, and gives the ids of their `disks`.
+        The caller has checked that every member can open them. See `Founding` for the rest.
         """
         current, added = self._detector.membership, range(1 + len(others), partitions)
         if current.version + 2 >= MAX_VERSIONS:
             raise UnsafeChange(f"A cluster can have {MAX_IDS} changes in all.")
         if current.is_at_rest and added and self._may_order(others):
-            self._elections.led[0].propose(now, as_record(current.with_partitions(added, disks)))
+            founding = current.with_partitions(added, disks, tokens)
+            self._elections.led[0].propose(now, as_record(founding))
 
     def plan(self, wanted: Collection[Member]) -> Membership:
         """The first stage of that change, unless it is unsafe."""

@@ -71,6 +71,8 @@ class Founding(msgspec.Struct, frozen=True, array_like=True):
     stop: int
     # The ids of the members' disks. One that has yet to open the new logs has lost nothing.
     disks: tuple[bytes, ...]
+    # The tokens of the members' processes. One of these has had no earlier start in the new logs.
+    tokens: tuple[bytes, ...]
     # What those logs begin with, but for its `foundings`.
     membership: "Membership"
 
@@ -138,6 +140,9 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
                 return replace(founding.membership, foundings=self.foundings[:count])
         return None
 
+    def was_added_under(self, partition: int, token: bytes) -> bool:
+        return any(f.start <= partition < f.stop and token in f.tokens for f in self.foundings)
+
     def id_of(self, name: str) -> int | None:
         return next((node for node, member in self.members.items() if member.name == name), None)
 
@@ -202,9 +207,11 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
         stable = replace(self, version=self.version + 1, stage=Stage.STABLE)
         return replace(stable, members=members, before=voters, after=voters)
 
-    def with_partitions(self, added: range, disks: Iterable[bytes]) -> "Membership":
+    def with_partitions(
+        self, added: range, disks: Iterable[bytes], tokens: Iterable[bytes] = ()
+    ) -> "Membership":
         first = replace(self, version=self.version + 1, foundings=())
-        founding = Founding(added.start, added.stop, tuple(disks), first)
+        founding = Founding(added.start, added.stop, tuple(disks), tuple(tokens), first)
         return replace(first, foundings=(*self.foundings, founding))
 
     def upgraded(self, protocol: int) -> "Membership":

@@ -133,7 +133,8 @@ class Coordinator:
                 raise UnsafeChange(obstacles)
             if len(room) < len(membership.members):
                 return Growth("changing", known.partitions, "every node to check its ports")
-            replica.changes.add_partitions(self._now(), wanted, room.keys(), others)
+            tokens = filter(None, map(self._token_of, membership.names(membership.members)))
+            replica.changes.add_partitions(self._now(), wanted, room.keys(), list(tokens), others)
         except UnsafeChange as error:
             raise _refusal(error) from None
         self._pump()

@@ -40,6 +40,7 @@ class Members(msgspec.Struct, array_like=True, tag=33):
     # The term of the leader that it follows or is, or 0.
     term: int = 0
     generations: Generations = Generations((1,), 1)
+    token: bytes = b""
 
 
 def read_guest(greeting: bytes) -> Guest | None:

@@ -153,8 +153,15 @@ class Worker:
         caller = self.uplinks[number].to_own_node
         vouched = number in vouched_for
         await own.wait_for_partition(number)
+        while number >= self.generations.partitions and self.uplinks[0].own is None:
+            await asyncio.sleep(_POLL_S)
+        told = self.uplinks[0].own
+        is_new = told is not None and own.identity.current.was_added_under(number, told.token)
         while True:
             disk = await open_once_there_is_room(folder, own.identity, number, vouched=vouched)
+            if is_new:
+                # It can have forgotten nothing, so a bare majority can begin the log.
+                disk.replica.start(damaged=disk.log.damaged, vouched=True)
             self.partitions[number] = partition = Partition(
                 own,
                 self.layout,
@@ -187,7 +194,7 @@ class Worker:
                 _log.info("opening a partition afresh", extra={"partition": number})
             del self.partitions[number]
             caller.own = None
-            vouched = False
+            vouched = is_new = False
 
     def caller(self, number: int) -> Caller:
         if number in self.kept and number not in self.partitions:
