@@ -12,6 +12,7 @@ import zstandard
 from msgspec.structs import replace
 
 from keelhaul.jobs import packing
+from keelhaul.jobs.bodies import StepBody
 from keelhaul.jobs.history import JobState, history_of
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.messages import Message
@@ -109,6 +110,16 @@ def test_a_large_request_ends_and_is_shown_without_its_frames_being_read(large):
         shown = state.render()
     assert shown == state_of(row)[2] and row.facts.workflow == "w" and accepted.body in row.records
     assert msgspec.json.encode(state.submitted) == msgspec.json.encode(request)
+
+
+@pytest.mark.parametrize("text", ["Short.", LONG], ids=["short", "long"])
+@pytest.mark.parametrize("choice", ["required", {"type": "function", "function": {"name": "f"}}])
+def test_a_clients_steps_are_stored_and_shown_with_their_tools(text, choice):
+    sent = {"tools": [{"type": "function", "function": {"name": "f"}}], "tool_choice": choice}
+    request = JobRequest(text, (msgspec.convert(sent, StepBody),))
+    accepted = replace(job("x")[0], body=packing.pack_request(request))
+    shown = JobState.from_history([Entry(0, 0.0, accepted)]).render(with_request=True)
+    assert json.loads(shown.json)["request"] == {"input": text, "steps": [sent]}
 
 
 def test_a_skipped_step_shows_a_large_input():

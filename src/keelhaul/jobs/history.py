@@ -180,9 +180,9 @@ class JobState:
             output_from=request.output_from or msgspec.UNSET,
         )
         if with_request:
-            fields = msgspec.to_builtins(
-                replace(self.submitted, steps=request.steps).without_headers()
-            )
+            submitted = self.submitted
+            asked = submitted.steps + request.steps[len(submitted.steps) :]
+            fields = msgspec.to_builtins(replace(submitted, steps=asked).without_headers())
             job.request = {
                 name: fields[name] for name in JobFields.__struct_fields__ if name in fields
             }

@@ -83,7 +83,8 @@ def pack_request(request: JobRequest) -> bytes:
     text = _to_json(_Input([step.tools for step in steps], request.input, request.messages))
     if len(text) < _LEAST_FRAMED_BYTES:
         return compress(_to_json(request))
-    steps = tuple([step if step.tools is None else replace(step, tools=None) for step in steps])
+    # A client's step is of a stricter type, which refuses a `tool_choice` with no `tools`.
+    steps = tuple([replace(StepRequest(*astuple(step)), tools=None) for step in steps])
     rest = _to_json(replace(request, input="", messages=None, steps=steps))
     head = compress(rest)
     frames = [compress(text[at : at + _FRAME_BYTES]) for at in range(0, len(text), _FRAME_BYTES)]
