@@ -175,7 +175,8 @@ class Predictor:
         while self._ended:
             forecast = self._ended.popleft()
             words = forecast.features.words
-            self.quality.regression.conclude(words, forecast.ease, forecast.topics)
+            if not forecast.has_doubtful_grades:
+                self.quality.regression.conclude(words, forecast.ease, forecast.topics)
             self.lengths.conclude(forecast.features, forecast.size)
 
     def _calibrate(self, tenant: str | None) -> None:

@@ -64,6 +64,11 @@ def test_a_judge_that_likes_decoys_as_well_is_soon_left_alone(yes_share):
     pool.sent.clear()
     pool.run(200, jobs_per_s=6)
     assert sum(attempt.graded is not None for attempt in pool.sent) < 0.1 * len(pool.sent)
+    blind = judged_pool(is_sound, "none")
+    blind.run(80, jobs_per_s=6)
+    beliefs = [each.completed[-1].results[0].routing[0].options for each in (pool, blind)]
+    for option, usual in zip(*beliefs, strict=True):
+        assert option.confidence == pytest.approx(usual.confidence, abs=0.01)
 
 
 def test_a_tenant_whose_text_fools_the_judge_does_not_take_it_from_others():

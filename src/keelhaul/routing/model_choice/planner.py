@@ -171,9 +171,10 @@ def _pick(
             gain, harmless_doubt = _second_chance(
                 choice, reading.separation, choices, utility, if_right
             )
+        is_scored = reading.is_telling
         if choice.model.judge is not None and (gain := gain - choice.judging_cost) <= 0:
-            gain, choice.judge = 0.0, None
-        if may_redo and not reading.is_telling and choice.model.config.side_requests:
+            gain, harmless_doubt, choice.judge, is_scored = 0.0, 0.0, None, False
+        if may_redo and not is_scored and choice.model.config.side_requests:
             gain, choice.redo_tokens = _chance_to_redo(choice, choices, utility, if_right)
         second = None
         if opinions is not None:

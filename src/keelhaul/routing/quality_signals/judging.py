@@ -114,6 +114,10 @@ class Judge:
                     length, probability.lesson(unscored, by_score, reading.separation), limits
                 )
             return
+        if model.judge is not None and model.judge.reputation.is_in_doubt(forecast.tenant):
+            # If the judge is then dropped, no later grades would undo what these had taught.
+            forecast.has_doubtful_grades = True
+            return
         if best is None or model is not best.run.choice.model:
             server_decline.note_score(draft.run.host, unscored, scored)
         # Surprises are few and say the most, so none is passed over and each stands for itself.

@@ -58,6 +58,8 @@ class Forecast(msgspec.Struct):
     sound: float = 1.0
     # Whether the pool has given outputs, and none had a score.
     is_blind: bool = False
+    # Whether a judge that was still being tested has graded one of its outputs.
+    has_doubtful_grades: bool = False
 
     def copy(self) -> "Forecast":
         size, ease, wordiness = self.size.copy(), self.ease.copy(), self.wordiness.copy()
