@@ -23,6 +23,8 @@ SETTINGS = {
 
 
 def answer(body):
+    if "Refuse." in str(body):
+        return [0.7, *reply(400, {"error": {"message": "No."}})]
     return (
         reply(500, {"error": {"message": "hunter2"}})
         if "Break." in str(body)
@@ -78,8 +80,15 @@ def test_an_open_jobs_waits_are_its_clients(client):
     time.sleep(0.6)
     assert checked(client, job).parts["client"] >= 0.6
     client.append(job, [Step("Take 1 s.")], close=True)
-    parts = checked(client, ended(client, job)).parts
-    assert parts["client"] >= 0.6 and parts["running"] >= 1
+    timing = checked(client, ended(client, job))
+    assert timing.parts["client"] >= 0.6 and timing.parts["running"] >= 1
+    assert timing.spans[0].activity != "client"
+
+
+def test_a_job_that_its_executor_fails_keeps_its_attempts(client):
+    job = ended(client, client.submit("x", [Step("Refuse.")]))
+    parts = checked(client, job).parts
+    assert job.error.code == "rejected" and parts["failed"] >= 0.7 and "unknown" not in parts
 
 
 def test_failed_attempts_show_and_a_tenant_is_not_told_the_servers_words(client):

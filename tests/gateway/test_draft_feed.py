@@ -32,7 +32,8 @@ class Stage:
         self.partition = ScriptedPartition()
         self.executor = self.partition.add_executor(is_runner=False)
         self.leading = LeaderDrafts(self.partition.leader, self.partition.pump)
-        self.feed = DraftFeed(self.ask, lambda: (HERE, 1), CpuQueue())
+        self.term = 1
+        self.feed = DraftFeed(self.ask, lambda: (HERE, self.term), CpuQueue())
         self.loss, self.asked, self.draws = 0.0, 0, random.Random(1)
         self.closing = contextlib.ExitStack()
 
@@ -107,6 +108,16 @@ async def test_a_slow_watcher_holds_little_and_then_catches_up(stage):
     assert len(watcher._unread.text) < 2 * MOST_CHARS_A_PIECE
     assert await read(watcher, len(text)) == text
     assert await read(stage.watch(job), len(text)) == text
+
+
+async def test_text_that_a_fail_over_lost_is_asked_for_again_in_the_new_term(stage):
+    job = stage.partition.submit()
+    watcher = stage.watch(job)
+    await until(lambda: stage.audience(job))
+    stage.loss = 1.0
+    stage.write(job, 0, "Lost")
+    stage.loss, stage.term = 0.0, 2
+    assert await read(watcher, 4) == "Lost"
 
 
 async def test_a_new_attempt_starts_afresh(stage):

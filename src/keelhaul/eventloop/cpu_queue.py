@@ -170,9 +170,12 @@ class CpuQueue:
     def _begin(self, account: _Account | None, cost_s: float) -> float:
         """Returns the cost that was counted."""
         if account is not None:
-            if cost_s > _TURN_S:
+            # Source code looks far dearer than it is, since its punctuation passes for JSON's. The
+            # measured cost is doubled, as an executor decodes the text again.
+            likely_s = min(cost_s, 2 * max(account.spent_s, account.cost_s))
+            if likely_s > _TURN_S:
                 # It fills a long turn by itself, so the others get as long after it.
-                account.rests_until = account.settled_at + 2 * cost_s
+                account.rests_until = account.settled_at + 2 * likely_s
             account.cost_s += _SMOOTHING * (account.spent_s - account.cost_s)
             account.spent_s = _OVERHEAD_S
             account.debt_s += _OVERHEAD_S

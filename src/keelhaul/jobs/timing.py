@@ -63,9 +63,13 @@ def _waits_for_the_client(history: list[Entry], job: JobState, total_s: float) -
     for entry in history:
         record, at_s = entry.record, entry.time_s - job.accepted_s
         if isinstance(record, StepDone):
-            finished, since_s = record.finished_steps, at_s
-        elif isinstance(record, Appended) and finished == record.after:
-            yield Span("client", since_s, at_s)
+            # An ended job does not keep the times of its outputs' entries.
+            spans = _spans_of(0, job.progress.outputs[record.step])
+            finished, since_s = record.finished_steps, max([since_s, *(s.to_s for s in spans)])
+        elif isinstance(record, Appended):
+            if finished == record.after:
+                yield Span("client", since_s, at_s)
+            since_s = at_s
     if job.request.open and job.progress.is_complete:
         yield Span("client", since_s, total_s)
 
