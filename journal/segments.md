@@ -67,9 +67,10 @@ The target was half of 0.5.0's. Segments alone do not come near it, because the 
 | --- | --- | --- | --- |
 | 0.5.0 | 17,888, 19,288, 17,418 | 3,700 | 14,500 |
 | With segments | 18,049, 18,045, 16,277 | 2,800 | 14,700 |
+| And the log's later changes: longer cycles, fewer zeros and checkpoints, no repacked copy | 7,256, 7,301, 7,478 (0.5.0 in turn: 18,355, 19,588, 18,801) | 2,700 | 4,600 |
 
-Half of the log's share is the zeros that it writes ahead. Leaving them out would halve the process's count, and be no gain: on ext4 with a journal, a 9 KB record then cost the
-device 53,690 bytes and 3.4 ms, against 25,804 and 1.5 ms with the zeros. What would help is to reuse the log's files. That needs a mark in each sector to tell a torn write from damage, and a bound on how long
+The last row is 39% of 0.5.0's, as the kernel counts a process's writes. That count leaves out the file system's journal, and so flatters a log that writes no zeros ahead. On ext4 with a journal, a 9 KB record cost the
+device 53,690 bytes without the zeros and 25,804 with them, and a 36 KB one 61,489 and 72,859. So the device gains less, by an amount that was not measured on a cluster. What would help is to reuse the log's files. That needs a mark in each sector to tell a torn write from damage, and a bound on how long
 deleted text stays in a spare file.
 
 ## What failed
