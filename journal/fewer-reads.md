@@ -20,6 +20,8 @@ has already given a plain answer with a count of tokens, and never a model that 
 | Ask only servers that call themselves vLLM | Leaves out proxies, and other servers that may come to take the field. |
 | Resend after any failure | Would double the requests to a failing server, outside the retry budget. Only a refusal, or an error that names the field, is resent. |
 
+At first only a finished answer taught the pace. A server that fell from 150 to 5 tokens a second then got three requests a step, each asking for 48 tokens. Now an overdue event makes us forget its pace.
+
 With this and the next change, `backends` fell from 1.62 to 1.04 times the router's time. The simulated servers, which on loopback also pay for our side of TCP, went from 0.82 to 0.47 cores, and
 that is the interval's alone. A step's traffic fell from 466 to 246 KB, on a network that others used too.
 

@@ -1,9 +1,12 @@
 """Servers are asked for longer events only where that cannot change or cost an answer."""
 
+import asyncio
+
 import pytest
 from support.scripted_server import (
     DONE,
     END,
+    HANG,
     HEAD,
     ScriptedServer,
     delta,
@@ -11,6 +14,7 @@ from support.scripted_server import (
     framed,
     reply,
     streamed,
+    until,
     usage,
 )
 
@@ -97,6 +101,22 @@ async def test_it_is_not_asked_where_long_events_could_do_harm(harness, script, 
         await harness.run(server.url)
         await harness.run(server.url, second, **settings)
     assert asked(server) == [False, False]
+
+
+async def test_a_server_whose_event_is_overdue_is_not_asked_by_the_next_attempt(
+    harness, monkeypatch
+):
+    monkeypatch.setattr("keelhaul.backends.stream.OVERDUE_S", 0.01)
+    monkeypatch.setattr("keelhaul.backends.sweeps.SWEEP_S", 0.05)
+    async with ScriptedServer(unless_asked([HEAD, framed(delta("0")), HANG])) as server:
+        await harness.run(server.url)
+        slow = harness.send(server.url)
+        await until(lambda: slow.streamed_chars)
+        for _ in range(4):
+            await asyncio.sleep(0.05)
+        harness.send(server.url)
+        await until(lambda: len(server.requests) == 3)
+    assert asked(server) == [False, True, False]
 
 
 def test_the_interval_falls_at_once_with_a_servers_pace_and_rises_slowly():

@@ -16,6 +16,7 @@ from keelhaul.routing.interface import Completion
 # The time between events that is aimed at. A server can slow down fivefold before the router takes
 # that for silence.
 EVENT_GAP_S = 0.4
+OVERDUE_S = 4 * EVENT_GAP_S
 _FEWEST_TOKENS, _MOST_TOKENS = 4, 48
 # A shorter answer shows neither a server's pace nor what it does with the field.
 _TELLING_TOKENS = 32
@@ -75,6 +76,8 @@ class Intervals:
             return
         pace, size = tokens / duration_s, tokens / events
         if (server := self._servers.get(key)) is None:
+            if interval is not None:
+                return
             if len(self._servers) >= 2 * MAX_ROUTES:
                 self._servers.clear()
             server = self._servers[key] = _Server(pace, size)
@@ -86,6 +89,10 @@ class Intervals:
             server.heeds = size > 1.5 * server.tokens_per_event
             if not server.heeds:
                 server.ask_at = now + ASK_AGAIN_S
+
+    def note_overdue(self, model: str, url: str) -> None:
+        """The server has slowed down, so a request that does not ask must show its pace afresh."""
+        self._servers.pop((model, url), None)
 
     def note_reasoning(self, model: str) -> None:
         self._reasoning_models.add(model)

@@ -12,7 +12,7 @@ from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.intervals import Intervals
+from keelhaul.backends.intervals import OVERDUE_S, Intervals
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
 from keelhaul.config.schema import Model
@@ -130,6 +130,8 @@ class Stream(Exchange):
         elif connection.status == 200:
             if answer.done or (answer.has_ended and now - connection.heard_at > TAIL_S):
                 self.on_response(connection, None)
+            elif self.interval and answer.chars and now - connection.heard_at > OVERDUE_S:
+                self._intervals.note_overdue(self.model.name, self.attempt.server)
         elif connection.status and now - connection.heard_at > TAIL_S:
             self.on_response(connection, None)
 
