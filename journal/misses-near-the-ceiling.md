@@ -50,6 +50,7 @@ but lost 0.5 on text and up to 2.1 where wrong outputs run long: a short output 
 So the shared part of the length is now learned, and the gain is discounted. It costs 6% more requests without scores.
 
 On 24 fresh worlds with scores, all this missed 7.0 ± 1.8% fewer jobs than 0.3.0 in 0.6% more time. The router before it missed 5.1 ± 1.1% fewer.
+On 16 fresh worlds without scores it was 1.8 ± 0.3 points ahead of 0.5.0, from 1.2 ± 0.3.
 
 ## Calls with no headers
 
@@ -71,6 +72,8 @@ Misses are over 12 worlds at three loads, where whole jobs missed 22.6% and unhu
 The rest of the power goes to the tenant's usual call, or in the third and fourth rows to the pool's. We kept 8, 0.25 and 0.9. The optimum is flat, since worlds' true deadlines differ threefold and nothing shows them.
 In the manual's six worlds this leaves 36%, 54% and 49% of the excess misses, from 57%, 54% and 53%. In these twelve it leaves about 60%, from 69%.
 Closing attempts at a guessed deadline cost 0.9 points, so only a stated one does that.
+
+Streamed sessions missed 29.1% in nine of those worlds. Whole jobs missed 22.8%, but 28.9% when held to one output a step. So nearly all of the gap is the lack of second attempts.
 
 ## What failed
 
@@ -95,5 +98,13 @@ The flat cost or the price of a queue would meet the target for time. Both pay f
 Our wrong guesses were three. The strongest model is believed right 98% of the time where the truth is 90%, which looked costly and is not. Agreement is used on only 4% of the steps of text,
 which looked like neglect and is about right. And we expected to find a sort of world in which 0.3.0 is better. With gaps, skills, spreads of difficulty, affinities
 or scores pushed far outside the family's ranges, nine ways, the stand-in stayed 3.6 to 8.9% ahead of it.
+
+## The held-out worlds
+
+They ran once, at `9e5f4c4`, which also has that day's changes to the scales of scores. Nothing was tuned afterwards. With scores the ratio to 0.3.0 went from 0.95 to 0.915 ± 0.061, and the worst world from 1.11 to 1.05.
+Without scores the lead went from 1.0 to 1.4 points in simulated worlds, and stayed at 0.7 on text. The targets for time, for the worst world and for 3 points are still missed, and on text a plain rule still wins in some worlds.
+
+The router's CPU a step, on shared cores and in turn, was 348, 442 and 454 µs before, and 421, 444 and 359 after. The predicted rests of running requests are now sorted
+once in 0.15 of a step's time, not at each tick. That had been about a tenth of the router's time in a profile of a busy pool.
 
 [A patch](misses-near-the-ceiling.patch) has the stand-in's discarded levers and the dynamic programme.
