@@ -8,6 +8,7 @@ from support.scripted_server import (
     END,
     HANG,
     HEAD,
+    RESET,
     ScriptedServer,
     delta,
     finish,
@@ -22,7 +23,7 @@ from keelhaul.backends.intervals import ASK_AGAIN_S, Intervals
 from keelhaul.backends.prompt import Prompt
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.routing.interface import Completion, Fault, Task
+from keelhaul.routing.interface import Completion, Task
 
 WORDS = [f"{n} " for n in range(48)]
 TEXT = "".join(WORDS)
@@ -61,6 +62,8 @@ async def test_a_server_that_heeds_the_field_keeps_its_connection(harness):
     [
         (by_token(), [False, True, False]),
         (reply(400), [False, True, False, False]),
+        (reply(403), [False, True, False, False]),
+        (reply(404), [False, True, False, False]),
         (reply(422, {"detail": "Extra inputs are not permitted"}), [False, True, False, False]),
         (reply(500, {"error": "bad keyword stream_interval"}), [False, True, False, False]),
         (
@@ -68,7 +71,7 @@ async def test_a_server_that_heeds_the_field_keeps_its_connection(harness):
             [False, True, False, False],
         ),
     ],
-    ids=["ignores", "refuses silently", "refuses", "crashes", "leaks reasoning"],
+    ids=["ignores", "400", "403", "404", "refuses", "crashes", "leaks reasoning"],
 )
 async def test_any_other_server_gives_every_answer_and_is_asked_once(harness, script, expected):
     async with ScriptedServer(unless_asked(script)) as server:
@@ -77,11 +80,26 @@ async def test_any_other_server_gives_every_answer_and_is_asked_once(harness, sc
     assert asked(server) == expected
 
 
-async def test_an_unexplained_500_is_left_to_the_routers_retry_which_does_not_ask(harness):
-    async with ScriptedServer(unless_asked(reply(500, {"error": "Oops"}))) as server:
+async def test_a_server_that_hangs_on_the_field_gets_it_once(harness):
+    async with ScriptedServer(unless_asked([HANG])) as server:
+        await harness.run(server.url)
+        for _ in range(3):
+            harness.send(server.url)
+        await until(lambda: len(server.requests) == 4)
+    assert sum(asked(server)) == 1
+
+
+@pytest.mark.parametrize(
+    "script",
+    [reply(500), reply(503), reply(429), [RESET], streamed(delta("half")), streamed(finish())],
+    ids=["500", "503", "429", "reset", "cut", "blank"],
+)
+async def test_any_other_failure_is_left_to_the_routers_retry_which_does_not_ask(harness, script):
+    async with ScriptedServer(unless_asked(script)) as server:
         outcomes = [await harness.run(server.url) for _ in range(3)]
-    assert (outcomes[1][0], outcomes[2].text) == (Fault.BROKEN, TEXT)
-    assert asked(server) == [False, True, False]
+    assert (len(harness.failures), outcomes[2].text) == (1, TEXT)
+    # A reset on a kept connection is repeated once on a new one.
+    assert asked(server) == [False, *[True] * (2 if script == [RESET] else 1), False]
 
 
 @pytest.mark.parametrize(
@@ -124,6 +142,7 @@ def test_the_interval_falls_at_once_with_a_servers_pace_and_rises_slowly():
     for seconds in 3, 10, 3, 100:
         intervals.observe(0, "m", "url", None, Completion("", "stop", 300, 5), 300, seconds)
         chosen.append(intervals.choose(0, prompt, model, "url"))
+        intervals.note_text("m", "url")
     assert chosen == [40, 12, 13, None]
 
 

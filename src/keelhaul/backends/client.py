@@ -194,13 +194,13 @@ class ModelClient:
     def _blame_interval(self, stream: Stream, error: AttemptError) -> bool:
         """Stops asking a server that may not take the field. True if that is worth a resend.
 
-        A refusal need not name the field. A 5xx that does not is left to the router's retries.
+        A refusal can take any form. One that looks like a passing fault is left to the router.
         """
-        is_likely = error.fault is Fault.REJECTED or "stream_interval" in error.own_wording
-        if is_likely or (error.fault is Fault.BROKEN and not stream.attempt.streamed_chars):
-            now = self._pool.loop.time()
-            self._intervals.note_failure(now, stream.model.name, stream.attempt.server)
-        return is_likely
+        now, attempt, status = self._pool.loop.time(), stream.attempt, error.status or 0
+        had_text = attempt.streamed_chars > 0
+        self._intervals.note_failure(now, stream.model.name, attempt.server, had_text=had_text)
+        is_refusal = error.fault is Fault.REJECTED or (400 <= status < 500 and status != 429)
+        return is_refusal or "stream_interval" in error.own_wording
 
     def _remember_dialect(self, stream: Stream) -> None:
         key, dialect = _dialect_key(stream.attempt, stream.prompt), stream.dialect

@@ -35,6 +35,8 @@ class _Server:
     tokens_per_event: float
     heeds: bool = False
     ask_at: float = -math.inf
+    # Until a server has heeded the field, no request has it while another that does awaits text.
+    on_trial_until: float = -math.inf
 
 
 class Intervals:
@@ -53,7 +55,11 @@ class Intervals:
         if step.sampling and not _PLAIN_OPTIONS.issuperset(step.sampling):
             return None
         tokens = min(int(server.tokens_per_s * EVENT_GAP_S), _MOST_TOKENS)
-        return tokens if tokens >= _FEWEST_TOKENS else None
+        if tokens < _FEWEST_TOKENS or now < server.on_trial_until:
+            return None
+        if not server.heeds:
+            server.on_trial_until = now + ASK_AGAIN_S
+        return tokens
 
     def is_heeded(self, model: str, url: str) -> bool:
         return self._servers[model, url].heeds
@@ -90,6 +96,10 @@ class Intervals:
             if not server.heeds:
                 server.ask_at = now + ASK_AGAIN_S
 
+    def note_text(self, model: str, url: str) -> None:
+        if (server := self._servers.get((model, url))) is not None:
+            server.on_trial_until = -math.inf
+
     def note_overdue(self, model: str, url: str) -> None:
         """The server has slowed down, so a request that does not ask must show its pace afresh."""
         self._servers.pop((model, url), None)
@@ -97,6 +107,7 @@ class Intervals:
     def note_reasoning(self, model: str) -> None:
         self._reasoning_models.add(model)
 
-    def note_failure(self, now: float, model: str, url: str) -> None:
-        if (server := self._servers.get((model, url))) is not None:
+    def note_failure(self, now: float, model: str, url: str, *, had_text: bool = False) -> None:
+        server = self._servers.get((model, url))
+        if server is not None and not (had_text and server.heeds):
             server.heeds, server.ask_at = False, now + ASK_AGAIN_S

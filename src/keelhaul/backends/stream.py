@@ -210,6 +210,8 @@ class Stream(Exchange):
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at
                 self._request = b""  # it can be megabytes, and will not be sent again
+                if self.interval is not None:
+                    self._intervals.note_text(self.model.name, attempt.server)
                 if self._asks_to_close:
                     self._pool.connect_ahead(self._origin)
                 if self._gathers:
