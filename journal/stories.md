@@ -30,3 +30,23 @@ think aloud with no setting. Clusters form with `init`, and never with `KEELHAUL
 heavy test makes a new one. Six spoilers need long plans of their own, and run only with `KEELHAUL_STORIES`.
 
 Its small probes of origins, TLS, cursors, alerts and upgrades were left out, since ordinary tests cover those. The one with `strace` is now a test.
+
+## Reaching sealed segments
+
+A plan lasts about 90 s, a segment is sealed after 300 s, and a quiet log is compacted after 120 s. So no plan ever met a sealed index, a directory or a roll-up.
+
+| option | verdict |
+| --- | --- |
+| Plans of 20 minutes | Four seals a node, which a fault would almost never strike. Not built. |
+| Seal a stopped node's folder | It tests reading, but no kill during a seal. Ordinary tests do this. |
+| A setting | Users have no need of it. |
+| Shorten five constants through `sitecustomize` | Chosen. A test fails if one of them is renamed. |
+
+Its first run with a short retention found W117. The new check of timings (P78) found that an ended open job's timing changed at a restart.
+
+**The new checks' own faults.** The first check of quotas left out every request near a fault, and so could not fail in its own plan; its spoiler showed that. The check of
+judges took every step of a live workflow for a stream, though only the last is one. After a restore, a report was not allowed to count a job whose whole life the restore had hidden
+from the record, if a later job of its key was seen.
+
+**Crowded cores make a run useless for promises of time.** With three to five runs on three cores, the recorder itself stalled for up to 81 s of a run, and nodes gave `busy` and 504.
+The checks of safety still mean something there. Allow about three cores a plan.
