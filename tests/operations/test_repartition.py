@@ -151,6 +151,17 @@ def test_only_a_disk_that_is_as_it_was_at_the_order_founds_the_new_logs(tmp_path
         assert (m.folder(machine) / "worker-1" / "log").exists() == (machine == "n1")
 
 
+def test_a_recovery_drops_the_logs_of_a_growth_that_its_folder_never_saved(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        m.kill("n1")
+        saved = read_identity(m.folder("n1"))
+        ordered = saved.current.with_partitions(range(1, 3), [saved.disk_id])
+        found_partitions(m.folder("n1"), saved, saved.with_membership(ordered))
+        recover(m, "n1")
+        back_up(m, "n1")
+        grow(m, 2)
+
+
 @pytest.mark.parametrize("slots", [1, 5, 32])
 @pytest.mark.parametrize("parents", [1, 3])
 def test_loans_deal_every_slot_once_and_leave_each_partition_some(slots, parents):

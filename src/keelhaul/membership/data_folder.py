@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from keelhaul.config.rules import MAX_WORKERS
 from keelhaul.config.schema import Config
 from keelhaul.consensus.old_formats import count_abandoned
 from keelhaul.consensus.replay import added_partitions_batch, founding_batch
@@ -279,6 +280,13 @@ def found_partitions(data: Path, saved: Identity, identity: Identity) -> None:
         with suppress(OSError, Damaged):
             if (learned := files.read_checked(parent / "learned")) is not None:
                 files.write_atomically(folder / "learned", learned)
+
+
+def drop_unopened_partitions(data: Path, kept: int) -> None:
+    """Removes what `found_partitions` left for an identity that was never saved."""
+    for number in range(kept, MAX_WORKERS):
+        if not (worker_folder(data, number) / "archive").exists():
+            files.remove(worker_folder(data, number))
 
 
 def _begin_log(folder: Path, batch: bytes) -> None:

@@ -21,7 +21,11 @@ from keelhaul.disk.gaps import Sources, set_aside_beside
 from keelhaul.disk.opening import open_archive
 from keelhaul.disk.unread_log import UnreadLog
 from keelhaul.jobs.coverage import Coverage
-from keelhaul.membership.data_folder import RECOVERED_NOTE, RECOVERING_NOTE
+from keelhaul.membership.data_folder import (
+    RECOVERED_NOTE,
+    RECOVERING_NOTE,
+    drop_unopened_partitions,
+)
 from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, worker_folder
 from keelhaul.peers import protocol
 from keelhaul.recover import survivors as reading
@@ -76,6 +80,7 @@ def recover(data: Path, sources: Sequence[Path] = (), *, force: bool = False) ->
             alone = _alone(own, note.cluster_id, reading.generations_of(survivors)[1:])
             for number, findings in enumerate(note.partitions):
                 _restart(survivors, number, findings, alone)
+            drop_unopened_partitions(data, len(note.partitions))
             alone.save(data)
     elif not set(folders) <= set(note.folders):
         raise WrongFolder(
