@@ -27,7 +27,7 @@ So honest labels can also do harm, and why is not known. Nothing was changed aft
 
 ## The decision
 
-The learner stays as it is. No new one beat it, and the truth itself is worth only 6% to this planner in these worlds, so 15% cannot come from better estimates.
+(This was [later overturned](labels-by-tenant.md).) The learner stays as it is. No new one beat it, and the truth itself is worth only 6% to this planner in these worlds, so 15% cannot come from better estimates.
 Sharing labels between tenants gains nothing at this number of labels, so each tenant's still teach only its own weights.
 
 Our wrong guess was that stakes were the prize. The strong models are full either way, and the longest step, which the prior favours, is usually the one that
