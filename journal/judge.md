@@ -25,14 +25,14 @@ A quarter give no probabilities. Figures are misses against the same router with
 | None: always trust it | 6 | 0.77 | not run |
 | It must grade stronger models higher | 6 | 0.98 ± 0.02 | 1.01 ± 0.01 |
 | It must like outputs better than decoys | 20 fresh | 0.82 ± 0.03 | 1.08 ± 0.02 |
-| **That, and a judge in doubt teaches nothing lasting** | @@J |
+| **That, and a judge in doubt teaches nothing lasting** | 12 fresh | 0.78 ± 0.04 | 1.08 ± 0.03 |
 
 Our wrong guess was the order of the models. Routing sends hard steps to the strong model, so a good judge graded it lowest, and was dropped in five worlds of six.
 
 With decoys, the 12 useless judges that were dropped still cost 5%, and 21% at worst. Their first random grades had taught the weights of models and words, and no later score
-undid that. They had also switched off the redoing of short steps. The last row mends both together.
+undid that. They had also switched off the redoing of short steps. With both mended, the 8 that were dropped in the last row cost nothing: 1.001 ± 0.005.
 
-A third of the simulated judges see through a decoy whether or not they can see a real mistake. The useless ones among those stay in use, and cost as much as a useless score: 1.13 ± 0.02 in 8 worlds.
+A third of the simulated judges see through a decoy whether or not they can see a real mistake. The useless ones among those stay in use, and cost more than a useless score: 1.13 ± 0.02 in 8 worlds of the third row, and 1.24 ± 0.02 in 4 of the last.
 We found no test for them that needs no verdict. Agreement and labels lower their weight, as they do a score's.
 
 ## On llama.cpp

@@ -41,7 +41,11 @@ The labels of 30,000 recorded jobs were replayed into a warm router, which then 
 What shipped differs from the bold row in one prior: a model's has a spread of 0.16, not 0.08, so that 60 plain labels can still overturn a wrong order.
 
 One filter for all tenants gave 0.931 ± 0.021 where separate ones gave 0.952, with one world at 1.07. That is too little to let one tenant's labels reach another.
-The old weights for words had shared one hashed table, so they could. Each tenant now has its own. Labels still reach others through prices, as `min_model` does.
+The old weights for words had shared one hashed table, so they could. Each tenant now has its own.
+
+**False labels still harm others through prices.** The second-largest tenant called its jobs right by how much of them the strongest model had done, and so bid more for that model.
+In 3 worlds the others missed 1.02, 1.04 and 1.14 times as many jobs as when it was honest. `min_model` gives a tenant the same power.
+An untried remedy is to scale a tenant's stakes so that labels can move its bids between steps, but not raise their sum.
 
 ## The result
 
@@ -50,9 +54,9 @@ These ran whole, from a cold start, with routers sharing their labels.
 | worlds | misses | time |
 | --- | --- | --- |
 | 3 fresh tuning worlds, 3 routers | 0.96 ± 0.03, from 0.93 to 1.02 | 0.95 |
-| 5 held-out worlds, 12 routers, run once | @@H |
+| 5 held-out worlds, 12 routers, run once | **0.895 ± 0.061**, from 0.73 to 1.11 | 1.19 |
 
-Seven fresh worlds were begun, and four were stopped for lack of time. With no scores, 6,000 labels gain nothing: 1.01 ± 0.02 in 6 worlds, where the old learner gave 1.02 ± 0.03.
+The aim is missed, and in one held-out world honest labels still do harm. Nothing was changed after that run. Seven fresh worlds were begun, and four were stopped for lack of time. With no scores, 6,000 labels gain nothing: 1.01 ± 0.02 in 6 worlds, where the old learner gave 1.02 ± 0.03.
 
 ## Sharing and keeping
 
