@@ -80,6 +80,10 @@ def busy_has_cause(h: History) -> Iterator[str]:
         blames_cpu = call.reply["detail"].startswith("The scheduler has")
         if blames_cpu and any(call.start - 30 < time < call.end + 1 for time in h.record.crowded):
             continue
+        # A process that is starved just now says this, and repeats it for 2 s.
+        backed_up = call.reply["detail"].startswith("Jobs are arriving faster")
+        if backed_up and any(call.start - 3 < time < call.end + 1 for time in h.record.crowded):
+            continue
         blames_disk = any(word in call.reply["detail"] for word in ("disk", "log", "archive"))
         if blames_disk and h.timeline.under("full_disk", call.start - 10, call.end):
             continue
