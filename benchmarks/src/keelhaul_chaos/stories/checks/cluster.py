@@ -8,7 +8,7 @@ from keelhaul_chaos.checks.pool import RELEASE_S
 from keelhaul_chaos.checks.timing import EXIT_S
 from keelhaul_chaos.stories.checks.history import History
 from keelhaul_chaos.stories.checks.registry import covers
-from keelhaul_chaos.stories.record import NEVER, Life
+from keelhaul_chaos.stories.record import NEVER, Life, parts_of
 
 LONGEST_STEP_S = 19
 
@@ -171,7 +171,7 @@ def background_yields(h: History) -> Iterator[str]:
     for job in h.jobs if h.plan.background_flood else []:
         if job.body.get("priority") == "background":
             steps = job.final["steps"] if job.final else []
-            counted = any(step.get("attempts", 0) > 1 for step in steps)
+            counted = any(part.get("attempts", 0) > 1 for step in steps for part in parts_of(step))
             if counted and h.timeline.gentle(job.born_after, job.ended_by):
                 yield f"{job} was charged an attempt for giving up its slot"
             continue
