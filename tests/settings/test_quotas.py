@@ -82,5 +82,6 @@ def test_copies_follow_the_last_minute_from_one_leader_to_the_next():
     successor = copy.fork(1030.0, 2)
     successor.add(1030.0, {"acme": 5})
     copy.take(1030.0, successor.news(1030.0, copy.position))
-    assert [copy.wait_s(1030.0, "acme", quota) for quota in (126, 125)] == [0, 30]
+    assert copy.wait_s(1031.0, "acme", 125) == 0, "other copies may still lack that batch"
+    assert [copy.wait_s(1032.0, "acme", quota) for quota in (126, 125)] == [0, 28]
     assert copy.wait_s(1090.0, "acme", 1) == 0

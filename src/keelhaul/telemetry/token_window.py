@@ -6,13 +6,15 @@ times, so no two clocks are compared.
 """
 
 from collections import Counter, deque
-from itertools import islice
+from itertools import islice, takewhile
 
 import msgspec
 
 WINDOW_S = 60.0
 # Reports are gathered for this long, so that the batches do not grow with the number of processes.
 _BATCH_S = 0.5
+# Every copy has a batch of this age. A refusal for a newer one could be undone by a fail-over.
+_SPREAD_S = 1.5
 
 ByTenant = dict[str, int]
 # Names a leader's window, and counts the batches that it has had.
@@ -36,6 +38,9 @@ class TokenWindow:
         """How long until the tenant is below its quota, if it uses nothing more."""
         self._expire(now)
         used, free_at = self._totals[tenant], now
+        newest = takewhile(lambda each: now - each[0] < _SPREAD_S, reversed(self._batches))
+        if used - sum(batch.get(tenant, 0) for _, batch in newest) < quota:
+            return 0.0
         for at, batch in self._batches:
             if used < quota:
                 break
