@@ -36,7 +36,8 @@ while True:
         if not info["cpu_times"] or not info["memory_info"]:
             continue
         cpu_s = info["cpu_times"].user + info["cpu_times"].system
-        if any(word.startswith(("keelhaul", "--multiproc")) for word in info["cmdline"] or ()):
+        words = (Path(word).name for word in info["cmdline"] or ())
+        if any(word.startswith(("keelhaul", "--multiproc")) for word in words):
             with suppress(OSError):
                 waited[process.pid] = round(waited_s(process.pid), 2)
                 ours[process.pid] = round(cpu_s, 2)
