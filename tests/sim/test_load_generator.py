@@ -42,6 +42,10 @@ class StandIn:
         if not repeat:
             self.jobs[key] = request, next(self.fates)
         fate = self.jobs[key][1]
+        if fate == "ignored":
+            await asyncio.Event().wait()
+        if fate == "unavailable":
+            return web.json_response({"code": fate}, status=503)
         status = {"busy": 429, "rejected": 403, "unknown": 202 if repeat else 504}.get(fate, 202)
         job = {"id": key, "status": "accepted", "steps": []}
         return web.json_response(job if status == 202 else {"code": fate}, status=status)
@@ -59,6 +63,11 @@ class StandIn:
             return web.Response(body=b": hello\n\nid: 9\ndata: %b\n\n" % msgspec.json.encode(job))
         return web.json_response(job)
 
+    async def chat(self, http):
+        stream = web.StreamResponse()
+        await stream.prepare(http)
+        await asyncio.Event().wait()
+
     async def ready(self, _):
         return web.Response()
 
@@ -72,6 +81,7 @@ async def serving(scheduler):
     app = web.Application()
     app.router.add_post("/v1/jobs", scheduler.submit)
     app.router.add_get("/v1/jobs/{id}{events:(/events)?}", scheduler.read)
+    app.router.add_post("/v1/chat/completions", scheduler.chat)
     app.router.add_get("/readyz", scheduler.ready)
     runner = web.AppRunner(app, handler_cancellation=True)
     await runner.setup()
@@ -110,6 +120,46 @@ async def test_every_fate_is_counted_as_what_it_was(follow):
     assert total.miss_rate == pytest.approx(1 - right / total.offered, abs=1e-4)
     assert report.causes["failed: timed_out"] == total.failed
     assert not report.kept_promises and "not found" in " ".join(report.examples)
+
+
+async def cut_short(tmp_path, scheduler, is_under_way, **shape):
+    """Ends the run once one offer is under way. Returns its events and the causes."""
+    async with serving(scheduler) as urls:
+        plan = LoadPlan(urls=urls[1:], jobs_per_s=1, duration_s=1, **shape)
+        nodes, ledger = Nodes(plan), Ledger(tmp_path, 0)
+        customer = Customer(plan, nodes, ledger, time.monotonic())
+        offer = asyncio.create_task(customer.offer(next(plan.requests(0)), 0))
+        async with asyncio.timeout(30):
+            while ledger.flush() or not is_under_way(ledger):
+                await asyncio.sleep(0.01)
+        offer.cancel()
+        await asyncio.wait([offer])
+        await nodes.close()
+    ledger.close()
+    return list(read_rows(tmp_path)["event"]), ledger.notes.causes
+
+
+async def test_a_chat_that_outlasts_the_run_is_unfinished_and_not_unanswered(tmp_path):
+    events, causes = await cut_short(
+        tmp_path, StandIn([]), lambda _: len(read_rows(tmp_path)) > 1, chats=1.0
+    )
+    assert events == [Event.OFFERED, Event.ACKNOWLEDGED, Event.UNFINISHED]
+    assert any(cause.startswith("unfinished: a chat with no text") for cause in causes)
+
+
+@pytest.mark.parametrize(
+    ("fate", "cause"),
+    [("ignored", "s into a try at http://"), ("unavailable", "503 unavailable at")],
+)
+async def test_an_unanswered_submit_is_counted_under_its_cause(tmp_path, fate, cause):
+    scheduler = StandIn([fate])
+    events, causes = await cut_short(
+        tmp_path,
+        scheduler,
+        lambda ledger: scheduler.jobs if fate == "ignored" else ledger.notes.causes,
+    )
+    assert events == [Event.OFFERED, Event.UNANSWERED]
+    assert [cause in each for each in causes if each.startswith("unanswered")] == [True]
 
 
 async def test_a_job_outlives_a_name_look_up_that_was_broken_off(tmp_path, monkeypatch):

@@ -19,6 +19,7 @@ _SETTLE_S = 10.0
 # The last reading comes this long before the offers stop, so that it sees the full load.
 _MARGIN_S = 0.5
 _MOST_UNFINISHED = 0.002
+_LOOSE_ENDS = "unanswered", "unfinished"
 
 
 def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
@@ -62,6 +63,7 @@ def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
         **milliseconds("busy_reply", report.warm.busy_reply_s),
         "clients_waiting": midway.acknowledged * plan.waiters - midway.notified,
         **_outcomes(report),
+        "last_chat_ended_after_offers_s": _last_chat_end_s(rows, plan.duration_s),
         **clients.admitted(rows, setup.warmup_s, setup.warmup_s + setup.measure_s),
     }
     if elections is not None and elections_before is not None and not setup.killed:
@@ -122,6 +124,11 @@ def _gaps(seen: SeenSteps, rows: Rows, start: float, end: float) -> Figures:
     }
 
 
+def _last_chat_end_s(rows: Rows, since_s: float) -> float | None:
+    chats = rows[(rows["event"] == Event.NOTIFIED) & rows["live"]]
+    return float((chats["due_s"] + chats["after_s"]).max()) - since_s if len(chats) else None
+
+
 def _outcomes(report: Report) -> Figures:
     total, warm = report.total, report.warm
     # After a short drain these would tell more about the drain than about the cluster.
@@ -133,6 +140,7 @@ def _outcomes(report: Report) -> Figures:
         "jobs_failed": total.failed + total.rejected,
         "jobs_unanswered": total.unanswered,
         "jobs_unfinished": total.unfinished,
+        **{cause: n for cause, n in report.causes.items() if cause.startswith(_LOOSE_ENDS)},
         "requests_repeated": sum(n for cause, n in report.causes.items() if "repeated" in cause),
         "miss_rate": warm.miss_rate if waited else None,
         "share_on_time": warm.share_on_time if waited else None,

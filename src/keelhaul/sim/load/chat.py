@@ -43,23 +43,23 @@ class SeenChat:
     error: SeenError | None = None
     # On the monotonic clock.
     first_text_at: float | None = None
+    last_text_at: float | None = None
     longest_pause_s: float = 0.0
 
-    @classmethod
-    async def read(cls, reply: aiohttp.ClientResponse) -> "SeenChat":
-        chat, rest, text_at = cls(), b"", 0.0
+    async def read(self, reply: aiohttp.ClientResponse) -> "SeenChat":
+        rest = b""
         async for data in reply.content.iter_any():
             *events, rest = (rest + data).split(b"\n\n")
-            now, count, is_done = time.monotonic(), len(chat.pieces), b"data: [DONE]" in events
+            now, count, is_done = time.monotonic(), len(self.pieces), b"data: [DONE]" in events
             for event in events[:-1] if is_done else events:
-                chat._add(_decode(event.removeprefix(b"data:")))
-            if len(chat.pieces) > count:
-                chat.first_text_at = chat.first_text_at or now
-                chat.longest_pause_s = max(chat.longest_pause_s, now - (text_at or now))
-                text_at = now
-            if is_done or chat.error:
+                self._add(_decode(event.removeprefix(b"data:")))
+            if len(self.pieces) > count:
+                self.first_text_at = self.first_text_at or now
+                self.longest_pause_s = max(self.longest_pause_s, now - (self.last_text_at or now))
+                self.last_text_at = now
+            if is_done or self.error:
                 await reply.read()
-                return chat
+                return self
         raise aiohttp.ClientPayloadError("The stream stopped before its end.")
 
     def _add(self, chunk: _Chunk) -> None:

@@ -30,7 +30,10 @@ _POLL_TIMEOUT = aiohttp.ClientTimeout(total=72)
 _POLL_QUERY = "?wait=60"
 _EVENTS_TIMEOUT = aiohttp.ClientTimeout(connect=12, sock_read=72)
 _SUBMIT_PATIENCE_S = 60.0
+# Causes are counted by their text, so it gives a wait only as one of these ranges.
+_WAITS_S = 1, 3, 12, 30
 _BATCH_AT_ONCE = 64
+NEVER_SENT = "unanswered: never sent, since the generator fell behind"
 
 _Seen = TypeVar("_Seen", SeenJob, SeenChat)
 
@@ -76,13 +79,16 @@ class Customer:
         if request.live:
             await self._chat(request, due_s)
             return
-        event = Event.UNANSWERED
+        event, is_sent = Event.UNANSWERED, False
         if self._feed is not None:
             request = replace(request, tags=(self._feed.tag,))
         try:
             async with self._submitting:
+                is_sent = True
                 event, job, node = await self._submit_job(request, [])
         finally:
+            if not is_sent:
+                self._ledger.notes.count(NEVER_SENT)
             self._ledger.add(event, due_s, self._since(due_s), deadline_s=request.deadline_s)
         if job is None:
             return
@@ -156,15 +162,31 @@ class Customer:
         return first
 
     async def _chat(self, request: JobRequest, due_s: float) -> None:
-        """A chat counts as acknowledged once its whole stream has come."""
+        """A stream's status is its acknowledgement, since that follows the job's commit."""
         event, job = Event.UNANSWERED, int(digest(request.input), 16)
+        chat, streams = None, list[SeenChat]()
+        note = partial(self._ledger.add, deadline_s=request.deadline_s, live=True)
+
+        def read(reply: aiohttp.ClientResponse) -> Awaitable[SeenChat]:
+            if not streams:
+                note(Event.ACKNOWLEDGED, due_s, self._since(due_s))
+            streams.append(SeenChat())
+            return streams[-1].read(reply)
+
         try:
             event, chat, _ = await self._submit(
-                "/v1/chat/completions", chat_body(request), _EVENTS_TIMEOUT, SeenChat.read
+                "/v1/chat/completions", chat_body(request), _EVENTS_TIMEOUT, read
             )
         finally:
             after_s = self._since(due_s)
-            self._ledger.add(event, due_s, after_s, deadline_s=request.deadline_s, live=True)
+            if not streams:
+                note(event, due_s, after_s)
+            elif event is Event.BUSY:
+                self._ledger.notes.tell(f"{streams[0].id} was acknowledged, and its repeat refused")
+                note(Event.LOST, due_s, after_s)
+            elif chat is None:
+                self._ledger.notes.count(_unfinished(streams[-1], after_s))
+                note(Event.UNFINISHED, due_s, after_s)
         if chat is None:
             return
         if chat.first_text_at is not None:
@@ -212,25 +234,43 @@ class Customer:
     ) -> tuple[Event, _Seen | None, NodeLink | None]:
         headers |= {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
         give_up_at = time.monotonic() + _SUBMIT_PATIENCE_S
-        tries = 0
-        while self._is_patient or time.monotonic() < give_up_at:
-            node = self._nodes.next()
-            try:
-                async with node.request(
-                    "POST", path, data=body, headers=headers, timeout=limits
-                ) as reply:
-                    await _require_success(node, reply)
-                    return Event.ACKNOWLEDGED, await read(reply), node
-            except _SETBACKS as error:
-                is_busy = isinstance(error, _Refused) and error.code == "busy"
-                if is_busy and not self._is_patient:
-                    return Event.BUSY, None, None
-                if isinstance(error, _Refused) and error.status < 500 and not is_busy:
-                    self._ledger.notes.count(f"rejected: {error}")
-                    return Event.REJECTED, None, None
-                tries += 1
-                await self._back_off("submit", node, error, tries)
-        return Event.UNANSWERED, None, None
+        tries, setback, is_answered = 0, "", False
+        # When the try that is open began.
+        sent_at: float | None = None
+        try:
+            while self._is_patient or time.monotonic() < give_up_at:
+                node, sent_at = self._nodes.next(), time.monotonic()
+                try:
+                    async with node.request(
+                        "POST", path, data=body, headers=headers, timeout=limits
+                    ) as reply:
+                        await _require_success(node, reply)
+                        is_answered = True
+                        return Event.ACKNOWLEDGED, await read(reply), node
+                except _SETBACKS as error:
+                    if (event := self._final_refusal(error)) is not None:
+                        is_answered = True
+                        return event, None, None
+                    tries, setback, sent_at = tries + 1, f"{_cause(error)} at {node.url}", None
+                    await self._back_off("submit", node, error, tries)
+            return Event.UNANSWERED, None, None
+        finally:
+            if not is_answered:
+                story = [setback] if setback else []
+                if sent_at is not None:
+                    wait = _range(time.monotonic() - sent_at)
+                    story.append(f"the run ended {wait} into a try at {node.url}")
+                self._ledger.notes.count(f"unanswered: {', and then '.join(story)}")
+
+    def _final_refusal(self, error: Exception) -> Event | None:
+        if not isinstance(error, _Refused):
+            return None
+        if error.code == "busy":
+            return None if self._is_patient else Event.BUSY
+        if error.status >= 500:
+            return None
+        self._ledger.notes.count(f"rejected: {error}")
+        return Event.REJECTED
 
     async def _await_end(self, job_id: str, home: NodeLink | None) -> SeenJob | None:
         tries = 0
@@ -270,11 +310,9 @@ class Customer:
         # A cancellation that coincides with a time-out or a closed session comes out as that error.
         if self._since(0) >= self._limit_s:
             raise asyncio.CancelledError
-        cause = str(error) if isinstance(error, _Refused) else type(error).__name__
         if isinstance(error, aiohttp.ClientConnectorError):
-            cause = type(error.os_error).__name__
             node.usable = False
-        self._ledger.notes.count(f"{action} repeated: {cause}")
+        self._ledger.notes.count(f"{action} repeated: {_cause(error)}")
         await asyncio.sleep(random.uniform(0, min(1.0, 0.05 * 2 ** min(tries, 5))))
 
     def _grade(self, request: JobRequest, job: SeenJob, due_s: float) -> bool:
@@ -297,6 +335,25 @@ class Customer:
 
     def _since(self, due_s: float) -> float:
         return max(0.0, time.monotonic() - self._started_at - due_s)
+
+
+def _cause(error: Exception) -> str:
+    if isinstance(error, aiohttp.ClientConnectorError):
+        return type(error.os_error).__name__
+    return str(error) if isinstance(error, _Refused) else type(error).__name__
+
+
+def _range(wait_s: float) -> str:
+    passed = [bound for bound in _WAITS_S if bound <= wait_s]
+    return f"over {passed[-1]} s" if passed else f"under {_WAITS_S[0]} s"
+
+
+def _unfinished(chat: SeenChat, age_s: float) -> str:
+    if chat.last_text_at is None:
+        return f"unfinished: a chat with no text after {_range(age_s)}"
+    return (
+        f"unfinished: a chat whose last text was {_range(time.monotonic() - chat.last_text_at)} old"
+    )
 
 
 async def _read_job(reply: aiohttp.ClientResponse) -> SeenJob:

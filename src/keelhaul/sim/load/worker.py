@@ -11,7 +11,7 @@ import msgspec
 import uvloop
 
 from keelhaul.eventloop.garbage import collect_garbage
-from keelhaul.sim.load.customer import Customer
+from keelhaul.sim.load.customer import NEVER_SENT, Customer
 from keelhaul.sim.load.feed import Feed
 from keelhaul.sim.load.ledger import Event, Ledger
 from keelhaul.sim.load.nodes import Nodes
@@ -51,7 +51,7 @@ async def generate(folder: Path, process: int) -> None:
                     await asyncio.sleep(0)
             await asyncio.sleep(max(0.0, started_at + plan.duration_s - time.monotonic()))
     for due_s in arrivals:
-        ledger.notes.count("never sent: the generator fell behind")
+        ledger.notes.count(NEVER_SENT)
         for event in (Event.OFFERED, Event.UNANSWERED):
             ledger.add(event, due_s, plan.duration_s + plan.drain_s - due_s)
     follower.cancel()
