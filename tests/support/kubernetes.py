@@ -7,17 +7,17 @@ here, so its names become loopback addresses and its mounts become folders.
 import json
 import os
 import re
-import socket
 import subprocess
 import time
 from base64 import b64decode
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from random import SystemRandom
 
+from support.addresses import own_network
 from support.certificates import self_signed
 from support.waiting import within
 
+from keelhaul.local.ports import free_ports
 from keelhaul.local.processes import KEELHAUL
 
 # The folder with etcd, kube-apiserver, kube-controller-manager, kubectl and helm.
@@ -62,9 +62,7 @@ class ControlPlane:
 def control_plane(folder):
     certificate, key = self_signed(folder, "plane")
     (folder / "tokens").write_text("admin,admin,1,system:masters\n")
-    with ExitStack() as held:
-        sockets = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
-        api, store, peer = [each.getsockname()[1] for each in sockets]
+    api, store, peer = free_ports(3)
     plane, store = ControlPlane(folder, api), f"http://127.0.0.1:{store}"
     with ExitStack() as stack:
 
@@ -114,18 +112,23 @@ def control_plane(folder):
 class Kubelet:
     def __init__(self, plane, folder):
         self.plane, self.folder, self.processes = plane, folder, {}
-        random = SystemRandom()
-        self._network = f"127.{random.randrange(64, 128)}.{random.randrange(256)}"
-        self._hosts, self._bound = {}, set()
+        self._hosts, self._bound, self._stack = {}, set(), ExitStack()
 
     def __enter__(self):
         self.plane.create("Node", "machine")
+        self._network = self._stack.enter_context(own_network())
         return self
 
     def __exit__(self, *_):
+        codes = {name: process.poll() for name, process in self.processes.items()}
         for process in self.processes.values():
             process.kill()
             process.wait()
+        for name, code in codes.items():
+            # Shown by pytest if the test fails.
+            print(f"--- {name} at {self.address(name)}, exit code {code}")
+            print((self.folder / f"{name}.log").read_text()[-3000:])
+        self._stack.close()
 
     def address(self, pod):
         return f"{self._network}.{self._hosts.setdefault(pod, len(self._hosts) + 1)}"

@@ -6,11 +6,9 @@ move to another machine and a replaced machine can return.
 
 import http.client
 import json
-import random
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import time
 import uuid
@@ -21,6 +19,7 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from support.addresses import own_network
 from support.preload import compiled
 from support.relay import Background, Way, start_relay
 from support.scripted_server import DONE, END, HEAD, ScriptedServer, delta, finish, framed, reply
@@ -72,7 +71,7 @@ class Machines:
         self._stack = ExitStack()
 
     def __enter__(self):
-        self._network = self._claim_network()
+        self._network = self._stack.enter_context(own_network())
         self.background = self._stack.enter_context(Background())
         for name in self._fields:
             self.servers[name] = self.add_server()
@@ -304,16 +303,6 @@ class Machines:
         """A founder that `leader` does not name."""
         leader = self.leader()
         return next(name for name in self.founders if name != leader)
-
-    def _claim_network(self):
-        """A block of loopback addresses, which a UDP port keeps other tests out of."""
-        claim = self._stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-        draw = random.SystemRandom().randrange
-        while True:
-            network = f"127.{draw(1, 128)}.{draw(1, 255)}"
-            with suppress(OSError):
-                claim.bind((f"{network}.1", _API_PORT))
-                return network
 
     def _offset(self, machine):
         self.host(machine)

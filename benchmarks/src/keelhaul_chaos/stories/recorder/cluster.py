@@ -8,7 +8,6 @@ import os
 import random
 import re
 import signal
-import socket
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -19,11 +18,12 @@ import msgspec
 import psutil
 import tomli_w
 
+from keelhaul_chaos.loopback import claim_network
 from keelhaul_chaos.stories.plans import MODELS, QUOTA, TENANTS, THINKER, TRIAL, Plan
 from keelhaul_chaos.stories.record import SECRET_WORD, Json, Life, Record, Request
 from keelhaul_chaos.stories.recorder import bodies, servers
 
-API_PORT, PEER_PORT, LOCK_PORT = 7400, 7500, 7399
+API_PORT, PEER_PORT = 7400, 7500
 FIRST_RUNNER = 100
 SERVER_BLOCK = 200
 KEELHAUL = str(Path(sys.executable).with_name("keelhaul"))
@@ -292,14 +292,6 @@ class Cluster:
             lines = log.read_text(errors="replace").splitlines()
             suspects = filter(SUSPECT_LOG_LINE.search, lines)
             self.record.log_lines += [f"{log.name}: {line}" for line in suspects]
-
-
-def claim_network() -> tuple[int, socket.socket]:
-    """Finds a block of loopback addresses that no other run on this machine uses."""
-    for net in range(40, 120):
-        with contextlib.suppress(OSError):
-            return net, socket.create_server((f"127.{net}.0.254", LOCK_PORT))
-    raise RuntimeError("every block of loopback addresses is taken")
 
 
 def signal_group(process: subprocess.Popen[bytes], which: signal.Signals) -> None:
