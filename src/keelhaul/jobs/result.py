@@ -42,6 +42,8 @@ class Decision(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     # The model that was asked for `quality_score`, and how long the step waited for that.
     judge: str = ""
     judged_s: float = 0.0
+    # The mean number of requests that its executor had on that server meanwhile, itself included.
+    batch_size: float = 0.0
 
 
 class StepResult(msgspec.Struct, frozen=True, gc=False):

@@ -74,6 +74,7 @@ def _decision(
         answer=answer,
         judge=run.judge,
         judged_s=_round(run.judged_s),
+        batch_size=round(run.batch_size * 10) / 10,
     )
 
 

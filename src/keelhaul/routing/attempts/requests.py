@@ -43,7 +43,9 @@ def send(state: RouterState, now: float, step: Step, choice: Choice, server: Ser
         _note_prefill(now, run, job.prefix)
     step.attempts, step.awaited = step.attempts + 1, None
     step.runs.append(run)
+    run.request_s_before = server.request_s(now)
     server.runs[run] = None
+    server.ends_less_starts -= now
     server.background += job.task.is_background
     if now < server.awaited_at:
         server.awaited_at = now
@@ -88,6 +90,9 @@ def _free_slot(state: RouterState, now: float, run: Run) -> None:
         tenants = state.backlog_of(run.task).tenants
         tenants.note_request(run.step.job.tenant, seconds, had_turn=had_turn)
     del server.runs[run]
+    server.ends_less_starts += now
+    if now > run.started_at:
+        run.batch_size = (server.request_s(now) - run.request_s_before) / (now - run.started_at)
     server.background -= run.task.is_background
     server.reserved_tokens = server.reserved_tokens - rest if server.runs else 0.0
     if not server.runs and now - server.awaited_at < SILENCE_S:

@@ -42,6 +42,8 @@ class Server:
     runs: dict[Run, None] = field(default_factory=dict)
     # How many of those are background jobs'.
     background: int = 0
+    # The sum of its requests' ends, less that of their starts.
+    ends_less_starts: float = 0.0
     # Requests just closed, whose slots it may not have freed yet.
     closing: int = 0
     # Its slots that their last holder's requests still fill.
@@ -128,6 +130,10 @@ class Server:
     @property
     def may_be_crashing(self) -> bool:
         return bool(self.lost) and not all(loss.is_lasting for loss in self.lost.values())
+
+    def request_s(self, now: float) -> float:
+        """The time that all its requests have taken so far."""
+        return self.ends_less_starts + len(self.runs) * now
 
     def suspects_beside(self, now: float, step: Step) -> list[Step]:
         """The other steps here that may have crashed a server."""

@@ -265,6 +265,9 @@ class Run(Attempt):
     matched_chars: int = 0
     match_age: int = 0
     longest_pause_s: float = 0.0
+    # Its server's `request_s` as it began, and that server's mean number of requests once it ends.
+    request_s_before: float = 0.0
+    batch_size: float = 0.0
     # Whether its server has gone down under it.
     has_crashed: bool = False
     live: bool = True
