@@ -6,7 +6,8 @@ BIN := $(VENV)/bin
 INSTALLED := $(VENV)/.installed
 UV := $(or $(shell command -v uv),.venv/tools/bin/uv)
 
-.PHONY: demo test test-heavy lint format model-check simulate install
+KINDS := test-unit test-simulation test-cluster
+.PHONY: demo test $(KINDS) test-upgrade test-heavy lint format model-check simulate install
 .DEFAULT_GOAL := demo
 
 demo: install
@@ -15,9 +16,12 @@ demo: install
 test: install
 	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m 'not heavy' $(ARGS)
 
+$(KINDS): test-%: install
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m '$* and not heavy' $(ARGS)
+
 # Each of these tests gets four cores to itself, on a machine that has them.
-test-heavy: install
-	$(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadgroup -m heavy $(ARGS)
+test-upgrade test-heavy: test-%: install
+	$(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadgroup -m $* $(ARGS)
 
 lint: install
 	$(BIN)/ruff check .

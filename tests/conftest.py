@@ -4,6 +4,8 @@ import os
 # Tests of forming and of `cluster.plaintext` set it to "" for their own processes.
 os.environ["KEELHAUL_THROWAWAY"] = "1"
 
+pytest_plugins = ["support.kinds"]
+
 
 def pytest_collection_finish():
     # A node freezes what it has imported too. Otherwise one full collection, through all the

@@ -28,6 +28,7 @@ def test_misses_have_not_risen(row, worlds, usual, allowed):
     assert found < allowed * usual, f"{found:.4f} of jobs were missed"
 
 
+@pytest.mark.simulation
 def test_agents_that_send_bare_chats_are_not_served_in_turn_by_a_full_pool():
     """Their calls have no deadline. Served in the order of arrival, 63% of them miss their own."""
     script = Path(__file__).parents[2] / "benchmarks" / "routing" / "sessions.py"

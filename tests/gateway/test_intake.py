@@ -14,6 +14,8 @@ from keelhaul.jobs.problem import Problem, busy
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.trials import Trial, draw_trial
 
+pytestmark = pytest.mark.simulation
+
 
 class Leader:
     """Each turn reads all that has arrived, and then confirms the reads that were waiting."""
