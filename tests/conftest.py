@@ -1,8 +1,14 @@
 import gc
 import os
+import sys
 
 # Tests of forming and of `cluster.plaintext` set it to "" for their own processes.
 os.environ["KEELHAUL_THROWAWAY"] = "1"
+
+# Many containers turn the bytecode cache off. Each node that a test starts would then compile all
+# its imports again, which takes two seconds of CPU.
+os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
+sys.dont_write_bytecode = False
 
 pytest_plugins = ["support.kinds"]
 
