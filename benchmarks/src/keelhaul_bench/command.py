@@ -4,6 +4,7 @@ import click
 
 from keelhaul_bench.cluster.command import command as cluster
 from keelhaul_bench.routing.command import routing
+from keelhaul_bench.routing.paid import paid
 
 
 @click.group()
@@ -12,4 +13,5 @@ def command() -> None:
 
 
 command.add_command(routing)
+command.add_command(paid)
 command.add_command(cluster)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from keelhaul.api.service import WorkerReport
 from keelhaul.api.shapes import NodeLoad
 from keelhaul.config.schema import Config
+from keelhaul.money.amounts import UNITS, Balance
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.counters import combine
 
@@ -49,7 +50,18 @@ def model_totals(config: Config, reports: Sequence[WorkerReport]) -> list[ModelL
     for report in reports:
         for load in report.models:
             parts[load.name].append(load)
-    return [_model_total(model.name, parts[model.name]) for model in config.base_models]
+    totals = [_model_total(model.name, parts[model.name]) for model in config.base_models]
+    for total, model in zip(totals, config.base_models, strict=True):
+        if model.cost is not None:
+            balance = latest_balance(model.name, reports)
+            total.spent = None if balance is None else balance.spent / UNITS
+            total.budget_per_day = model.budget_per_day
+    return totals
+
+
+def latest_balance(name: str, reports: Sequence[WorkerReport]) -> Balance | None:
+    heard = (report.balances[name] for report in reports if name in report.balances)
+    return max(heard, key=lambda balance: (balance.revision, balance.spent), default=None)
 
 
 def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:

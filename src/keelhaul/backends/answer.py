@@ -96,6 +96,10 @@ class Answer:
         return self.done or (is_closed and not self._marks_every_chunk)
 
     @property
+    def final_usage(self) -> object:
+        return self._usage if self.has_ended else None
+
+    @property
     def is_finished(self) -> bool:
         return self._ending is not None
 

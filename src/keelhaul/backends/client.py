@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from keelhaul.backends import llama_cpp, ollama
+from keelhaul.backends import billing, llama_cpp, ollama
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
@@ -26,6 +26,7 @@ from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.backends.sweeps import Sweeps
 from keelhaul.config.schema import Model
 from keelhaul.jobs.tool_choice import strict_schemas
+from keelhaul.money.purse import Tokens
 from keelhaul.routing.interface import Attempt, Completion, Failure, Fault
 
 SCORING_WARNING_GAP_S = 60.0
@@ -48,6 +49,8 @@ class ModelClient:
         self._on_finished = on_finished
         self._on_failed = on_failed
         self._streams: dict[Attempt, Stream] = {}
+        # What each request to a paid model was billed for, if that is known. The caller takes them.
+        self.bills: dict[Attempt, Tokens | None] = {}
         self._sweeps, self._relays, self._intervals = Sweeps(), Relays(), Intervals()
         # Whether an attempt's text is likely to be wanted as it comes.
         self.will_be_watched: Callable[[Attempt], bool] = lambda attempt: attempt.task.is_live
@@ -110,7 +113,9 @@ class ModelClient:
     def _open(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> None:
         listed_id = self._listings.other_model(attempt.server, model)
         interval = None
-        if not self.will_be_watched(attempt):
+        if model.cost is not None:
+            self.bills[attempt] = None
+        elif not self.will_be_watched(attempt):
             interval = self._intervals.choose(self._pool.loop.time(), prompt, model, attempt.server)
         stream = Stream(
             self._pool,
@@ -156,6 +161,8 @@ class ModelClient:
         del self._streams[attempt]
         self._sweeps.remove(stream)
         self._relays.discard(stream)
+        if model.cost is not None:
+            self.bills[attempt] = billing.billed(stream, outcome)
         if isinstance(outcome, AttemptError):
             if outcome.wording and outcome.fault in (Fault.REJECTED, Fault.BROKEN):
                 sent = chat_body(stream.prompt, model, stream.dialect)
@@ -177,6 +184,8 @@ class ModelClient:
 
     def _resend(self, stream: Stream, error: AttemptError) -> bool:
         """If the server refused a choice of ours, the job must not pay for that."""
+        if self.bills.get(stream.attempt, billing.NOTHING) != billing.NOTHING:
+            return False
         is_interval_at_fault = stream.interval is not None and self._blame_interval(stream, error)
         if stream.attempt.streamed_chars or not (error.wording or is_interval_at_fault):
             return False

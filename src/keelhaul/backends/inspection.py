@@ -135,6 +135,9 @@ class _Inspector:
 
     async def _check_sample(self, model: Model, finding: Finding) -> None:
         """Sends a real request, because a wrong key can pass every health check."""
+        if model.cost is not None:
+            finding.warnings.append("was sent no trial request, since that would cost money")
+            return
         outcome = await self._try(model, finding.url)
         for pause_s in BUSY_PAUSES_S:
             if isinstance(outcome, Failure) and outcome.fault is Fault.OVERLOADED:

@@ -96,6 +96,9 @@ async def _had_room(pool: ConnectionPool, stream: Stream, read: int, written: in
 
 
 async def _count(pool: ConnectionPool, stream: Stream, filler_tokens: int) -> int:
+    if stream.model.cost is not None:
+        cause = "Ollama may have cut the prompt, and no money is spent on finding out"
+        raise AttemptError(Fault.UNUSABLE, cause)
     server = stream.model.address(stream.attempt.server)
     target = route("POST", server, "/chat/completions", stream.model.api_key)
     request = counting_body(stream.prompt, stream.model, stream.dialect, filler_tokens)

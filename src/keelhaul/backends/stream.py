@@ -45,6 +45,7 @@ class Stream(Exchange):
         "interval",
         "model",
         "prompt",
+        "status",
     )
 
     def __init__(
@@ -70,6 +71,8 @@ class Stream(Exchange):
         self.model = model
         self.dialect = dialect
         self.interval = interval
+        # That of a reply which was no success.
+        self.status = 0
         self._batching, self._intervals = batching, intervals
         self._answer = Answer(prompt, model, dialect)
         self.draft: DraftStream | None = None
@@ -87,6 +90,13 @@ class Stream(Exchange):
             traceparent=attempt.traceparent or prompt.request.traceparent,
         )
         super().__init__(pool, chat.origin, request)
+        if model.cost is not None:
+            # Its money covers one sending, and a connection that seems stale may have delivered it.
+            self._stale_until = 0.0
+
+    @property
+    def final_usage(self) -> object:
+        return self._answer.final_usage
 
     @property
     def fingerprint(self) -> object:
@@ -158,7 +168,7 @@ class Stream(Exchange):
         if not connection.status:
             outcome = AttemptError(Fault.DISCONNECTED, f"{cause} before a reply")
         elif connection.status != 200:
-            body = bytes(connection.body[:MAX_ERROR_BYTES])
+            self.status, body = connection.status, bytes(connection.body[:MAX_ERROR_BYTES])
             outcome = status_error(connection.status, body, connection.header("retry-after"))
         else:
             try:

@@ -21,6 +21,7 @@ MAX_WORKERS = 48
 MAX_DRAIN_S = 86_400
 MAX_SLOTS = 1_000_000_000
 MAX_WEIGHT = 1_000_000
+MAX_PRICE, MAX_BUDGET = 1_000_000, 1_000_000_000
 
 # `keelhaul up` names a folder after each node.
 _NODE_NAME = re.compile(r"\w[\w.-]{0,63}")
@@ -45,6 +46,7 @@ def check_rules(config: Config) -> None:
         _require(model.model != "", f"{key}.model", "must not be empty")
         if model.base is None:
             _check_model(model, key)
+            _check_cost(model, key)
             _check_judge(model, key, config.base_models)
         else:
             _check_adapter(model, key, config.base_models)
@@ -235,7 +237,24 @@ def _check_model(model: Model, key: str) -> None:
         _check_url(model.quality_url, f"{key}.quality_url")
 
 
+def _check_cost(model: Model, key: str) -> None:
+    cost, budget = model.cost, model.budget_per_day
+    _require(cost is not None or budget is None, f"{key}.cost", "is required by budget_per_day")
+    _require(budget is not None or cost is None, f"{key}.budget_per_day", "is required by cost")
+    if cost is not None and budget is not None:
+        for name, price in ("input", cost.input), ("output", cost.output):
+            _require(
+                0 <= price <= MAX_PRICE, f"{key}.cost.{name}", f"must be from 0 to {MAX_PRICE}"
+            )
+        holds = 0 <= budget <= MAX_BUDGET
+        _require(holds, f"{key}.budget_per_day", f"must be from 0 to {MAX_BUDGET}")
+
+
 def _check_judge(model: Model, key: str, bases: list[Model]) -> None:
+    if model.quality == "judge":
+        judges = [base for base in bases if model.quality_model in (None, base.name)]
+        holds = not judges or any(judge.cost is None for judge in judges)
+        _require(holds, f"{key}.quality_model", "must be a model with no cost")
     if model.quality_model is not None:
         _require(model.quality == "judge", f"{key}.quality_model", 'needs quality = "judge"')
         names = [base.name for base in bases]

@@ -51,6 +51,13 @@ class Node(Section, frozen=True):
     peer: str
 
 
+class Cost(Section, frozen=True):
+    """The price of a million tokens."""
+
+    input: float
+    output: float
+
+
 class Model(Section, frozen=True):
     name: str
     servers: tuple[str, ...] = ()
@@ -86,6 +93,9 @@ class Model(Section, frozen=True):
     listed_only: bool = False
     # For an adapter: the model whose servers, slots and other settings it shares.
     base: str | None = None
+    # For a paid model: its prices, and the most to spend on it in any 24 hours.
+    cost: Cost | None = None
+    budget_per_day: float | None = None
     # No file has these three. The cluster gives the id, which stays through any renaming.
     id: int = 0
     # The whole URL of each server that has a query. Only this machine knows it.

@@ -8,6 +8,7 @@ from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.submission import Partitions
 from keelhaul.membership.identity import ClusterLayout
+from keelhaul.money.funds import Funds
 from keelhaul.peers.requests import Request
 
 _T = TypeVar("_T")
@@ -17,6 +18,7 @@ class Host(Partitions, Protocol):
     layout: ClusterLayout
     load: LoadSignal
     cpu: CpuQueue
+    funds: Funds
 
     def drafts(self, number: int) -> DraftFeed:
         """Where that partition's provisional text arrives."""

@@ -62,9 +62,10 @@ class Intake:
         keyed: bool,
         likeness: Hashable = None,
         left_s: float = math.inf,
+        refusal: Refusal | None = None,
     ) -> _T:
         """`is_taken` says, after a read index, whether a job already has the submission's key."""
-        refusal = self._refusal(tenant, likeness)
+        refusal = refusal or self._refusal(tenant, likeness)
         if refusal is None and self._may_send(partition, tenant, left_s):
             return await self._send(partition, tenant, likeness, send)
         if refusal is not None and not keyed:

@@ -28,6 +28,7 @@ from keelhaul.config.schema import Config
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import submission
+from keelhaul.gateway.budget_check import budget_refusal
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.gateway.draft_feed import Watcher
 from keelhaul.gateway.host import Host
@@ -109,6 +110,7 @@ class NodeService(Generic[_Worker]):
         is_taken = partial(submission.is_taken, worker, context, key_hash)
         # The two priorities are refused for different reasons, so the intake keeps them apart.
         sender = f"{tenant}\0background" if request.is_background else tenant
+        funds = worker.funds
         async with context:
             return await self._intake.submit(
                 partition,
@@ -118,6 +120,7 @@ class NodeService(Generic[_Worker]):
                 keyed=keyed,
                 likeness=likeness(request),
                 left_s=context.left_s,
+                refusal=budget_refusal(request, self.config, funds) if funds.balances else None,
             )
 
     async def read(

@@ -29,6 +29,7 @@ class Backlog:
         self, models: Sequence[ModelState], shared_queue: StepQueue, predictor: Predictor
     ) -> None:
         self._models = models
+        self._paid: Sequence[ModelState] = ()
         self._shared_queue = shared_queue
         self._predictor = predictor
         self.jobs: dict[Task, RoutedJob] = {}
@@ -43,6 +44,10 @@ class Backlog:
         self.token_s = Speed().token_s
         # The mean number of outputs that are made for each one that is committed.
         self.drafts_per_step = 1.0
+
+    def set_apart(self, paid: Sequence[ModelState]) -> None:
+        """Beside free models, a paid one's idle slots are no part of the pool."""
+        self._paid = paid
 
     def enter(self, job: RoutedJob) -> None:
         self.jobs[job.task] = job
@@ -108,7 +113,8 @@ class Backlog:
 
     @property
     def slots(self) -> int:
-        return sum([model.slots for model in self._models])
+        slots = sum([model.slots for model in self._models])
+        return slots - sum(self._idle_paid_slots().values()) if self._paid else slots
 
     @property
     def is_crowded(self) -> bool:
@@ -130,6 +136,8 @@ class Backlog:
         self.tokens_per_s = sum(
             [t.slots * t.speed.tokens / t.speed.step_s / verbosity(t) for t in self._models]
         )
+        for t, idle in self._idle_paid_slots().items() if self._paid else ():
+            self.tokens_per_s -= idle * t.speed.tokens / t.speed.step_s / verbosity(t)
         if slots:
             self.token_s = slots / self.tokens_per_s
 
@@ -153,6 +161,9 @@ class Backlog:
         job_steps = self._steps / self._active
         # Jobs that came before anything was learned hold mere guesses, so steps are counted too.
         steps_per_s = sum([t.slots / max(self._least_step_s(t), 1e-6) for t in models])
+        for t, idle in self._idle_paid_slots().items() if self._paid else ():
+            steps_per_s -= idle / max(self._least_step_s(t), 1e-6)
+            models.remove(t)
         drain_s = STEP_MARGIN * jobs * job_steps / steps_per_s
         if self.tokens_per_s and any(model.speed.samples for model in models):
             drain_s = min(drain_s, max(self._tokens - passed_tokens, 0.0) / self.tokens_per_s)
@@ -182,6 +193,11 @@ class Backlog:
             if model.slots
         ]
         return max(min(waits, default=0.0), 0.0)
+
+    def _idle_paid_slots(self) -> dict[ModelState, int]:
+        if not any(model.slots and not model.is_paid for model in self._models):
+            return {}
+        return {model: model.slots - model.taken for model in self._paid if model.slots}
 
     def _queues(self) -> list[StepQueue]:
         return [self._shared_queue, *[model.queue for model in self._models]]

@@ -21,6 +21,7 @@ from keelhaul.jobs.records import Crash
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of
+from keelhaul.money.funds import Funds
 from keelhaul.routing.model_ids import ModelIds
 
 TICK_S = 0.1
@@ -303,6 +304,9 @@ class ModelLoad(msgspec.Struct):
     degraded: bool = False
     # Whether they have lately begun to read differently, though its prompts have not.
     changed: bool = False
+    # What it has cost in the last 24 hours, in the whole cluster. Null while that is not known.
+    spent: float | None = 0.0
+    budget_per_day: float | None = None
 
 
 class BackgroundRoom(NamedTuple):
@@ -323,6 +327,9 @@ class Router(Protocol):
     def use_model_ids(self, model_ids: ModelIds) -> None:
         """Check replies against this table, and add to it. Call it before any job comes."""
 
+    def use_funds(self, funds: Funds) -> None:
+        """Go by these balances, which the driver keeps current."""
+
     def occupy(self, slots: Mapping[str, int]) -> None:
         """Set how many held slots still run their last holder's requests.
 
@@ -333,7 +340,7 @@ class Router(Protocol):
         """Preempt the background requests on slots that have gone to another router."""
 
     def preempt(self, now: float, attempt: Attempt) -> None:
-        """Close this request if it is a background job's, whose step then starts again later."""
+        """Close a background job's request, or a paid one that got no money. Its step goes on."""
 
     def weigh(self, weights: Mapping[str, float]) -> None:
         """Set the tenants' shares of slot time. One that is not named has a weight of 1."""

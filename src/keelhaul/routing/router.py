@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 from keelhaul.config.schema import Model, TenantModels
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.jobs.step_ids import NO_STEP, index_of, item_of
+from keelhaul.money.funds import Funds
 from keelhaul.routing.attempts import memo, record, requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
@@ -99,6 +100,9 @@ class PolicyRouter:
     def use_model_ids(self, model_ids: ModelIds) -> None:
         self.state.model_ids = model_ids
 
+    def use_funds(self, funds: Funds) -> None:
+        self.state.funds = funds
+
     def occupy(self, slots: Mapping[str, int]) -> None:
         for url, server in self.state.servers.items():
             server.occupied = slots.get(url, 0)
@@ -108,7 +112,7 @@ class PolicyRouter:
         self._dispatcher.room.vacate(now)
 
     def preempt(self, now: float, attempt: Attempt) -> None:
-        if isinstance(attempt, Run) and attempt.live and attempt.task.is_background:
+        if isinstance(attempt, Run) and attempt.live:
             self._dispatcher.preempt(now, attempt)
 
     def weigh(self, weights: Mapping[str, float]) -> None:
@@ -133,7 +137,7 @@ class PolicyRouter:
         if task.is_background:
             return None
         job = self._new_job(now, task, is_whole=True)
-        refusal = admission.refusal(now, job, self.state, self.policy)
+        refusal = admission.refusal(now, job, self.state, self.policy, self._dispatcher.paid.admits)
         if refusal is None:
             self.state.backlog.enter(job)
         return refusal
@@ -193,6 +197,8 @@ class PolicyRouter:
             memo.recall(self.state, now, job.step, task.memo)
         for age_s, streamed_chars, alone in task.crashes:
             blame.suspect(now, job.step, Loss(now, age_s, streamed_chars, alone))
+        if self.state.paid:
+            self._dispatcher.paid.note_step(job.step)
         self._dispatcher.start(now, job.step)
 
     def drop(self, now: float, task: Task) -> None:

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from random import Random
 
 from keelhaul.config.schema import Model
+from keelhaul.money.funds import NO_FUNDS
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.interface import Action, Task
 from keelhaul.routing.model_ids import ModelIds
@@ -28,6 +29,8 @@ class RouterState:
         # Weakest first.
         self.models: list[ModelState] = []
         self.permits = Permits()
+        self.paid: list[ModelState] = []
+        self.funds = NO_FUNDS
         self.has_judges = False
         self.servers: dict[str, Server] = {}
         # Servers whose slots this router no longer holds, but that still run some of its requests.
@@ -81,6 +84,7 @@ class RouterState:
             model.config, model.rank, model.servers = config, rank, []
             place = (order.index(config.name), len(order)) if config.is_ordered else (0, 1)
             model.margin = model.ordered_margin = ordered_margin(*place)
+            model.is_paid = config.cost is not None
             self.models.append(model)
             for url in config.servers:
                 if url not in slots:
@@ -99,7 +103,10 @@ class RouterState:
                 self.servers[url] = server
                 model.servers.append(server)
                 model.recount(server)
-        by_name = {model.name: model for model in self.models}
+        self.paid = [model for model in self.models if model.is_paid]
+        self.backlog.set_apart(self.paid)
+        by_name = {model.name: model for model in self.models if not model.is_paid}
+        order = [name for name in order if name in by_name]
         for model in self.models:
             judge = model.config.quality_model or (order[-1] if order else model.name)
             model.judge = by_name.get(judge) if model.config.quality == "judge" else None

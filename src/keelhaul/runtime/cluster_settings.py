@@ -99,7 +99,7 @@ class ClusterSettings:
     def is_in_touch(self) -> bool:
         """Whether the documents are known to be current."""
         if not self._copy.is_current(time.monotonic()):
-            self._look_at_hand()
+            self.look_at_hand()
         return self._copy.is_current(time.monotonic())
 
     @property
@@ -157,7 +157,7 @@ class ClusterSettings:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 is_node = not self._profile.is_runner
-                wanted = not self._look_at_hand(), is_node and self.needs_others()
+                wanted = not self.look_at_hand(), is_node and self.needs_others()
                 for ask, is_wanted, unanswered in zip(asks, wanted, questions, strict=True):
                     if is_wanted and len(unanswered) < _MOST_OPEN_QUESTIONS:
                         unanswered.add(task := tasks.create_task(self._ask(ask, ask is asks[0])))
@@ -230,7 +230,7 @@ class ClusterSettings:
         """A node whose disk is full or still opening has no news itself, nor has a removed one."""
         return time.monotonic() - self._copy.current_at > _OWN_NODE_S
 
-    def _look_at_hand(self) -> bool:
+    def look_at_hand(self) -> bool:
         held, asked_at = self.documents, time.monotonic()
         news = None if self._sources is None else self._sources.news_at_hand(known(held))
         if news is not None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 import time
 from collections.abc import Awaitable, Callable
 
@@ -55,6 +56,25 @@ class DocumentLog:
             if request.document is not None:
                 await self._commit(request.document, request.known)
         return News.of(self._replica.shards[0].ledger.documents, request.known, 0.0)
+
+    def read(self, name: str) -> tuple[Document | None, float]:
+        """For the leader: a document that only it revises, and the log's clock."""
+        if not self._replica.serves(0):
+            raise not_leader()
+        shard = self._replica.shards[0]
+        return shard.ledger.documents.get(name), shard.clock(asyncio.get_running_loop().time())
+
+    async def revise(self, name: str, last: Document | None, body: bytes) -> int:
+        """Returns the revision that has this body, once it is committed right after `last`."""
+        revision = last.revision if last else 0
+        if body == (last.body if last else b""):
+            return revision
+        document = Document(name, revision + 1, random.getrandbits(63), body)
+        async with self._turn:
+            await self._commit(document, {name: last.nonce} if last else {})
+        if self._replica.shards[0].ledger.documents.get(name) != document:
+            raise not_leader(DEPOSED)
+        return document.revision
 
     async def compare_files(self, name: str, own: dict[str, bytes], salt: bytes) -> Odd | None:
         """Empty if a majority's files have these digests, and None if too few nodes answer."""

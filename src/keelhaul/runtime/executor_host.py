@@ -12,6 +12,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from keelhaul.admission.load import LoadSignal
+from keelhaul.backends.billing import NOTHING
 from keelhaul.backends.client import ModelClient
 from keelhaul.backends.redaction import for_log
 from keelhaul.config.schema import Config, Model, with_adapters_filled_in
@@ -39,6 +40,7 @@ from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime import tracing
 from keelhaul.runtime.bugs import log_job_bug, stop_process
 from keelhaul.runtime.output_batching import OutputBatching
+from keelhaul.runtime.spending import Spending
 from keelhaul.settings.secrets import usable
 from keelhaul.telemetry.counters import Counters, add
 
@@ -58,6 +60,7 @@ class ExecutorHost:
         on_busy: Callable[[float], None],
         model_ids: ModelIds,
         shared_slots: SharedSlots,
+        spending: Spending,
     ) -> None:
         """`on_busy` is called with the time whenever there was work to do."""
         self._loop = asyncio.get_running_loop()
@@ -82,7 +85,9 @@ class ExecutorHost:
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._shared_slots = shared_slots
-        # Requests that wait for another executor's to end, and whether each is followed.
+        self._spending = spending
+        self.core.use_funds(spending.funds)
+        # Requests that wait for money or for another executor's slot, and whether each is followed.
         self._held_back: dict[Attempt, bool] = {}
         self._counters = counters
         self._on_busy = on_busy
@@ -210,6 +215,7 @@ class ExecutorHost:
             self._client.close(request.attempt)
             self._held_back.pop(request.attempt, None)
             self._shared_slots.leave(request.attempt)
+            self._settle(request.attempt)
         elif isinstance(request, FreeSlot):
             self._shared_slots.leave(request.attempt)
         elif isinstance(request, Follow) and request.attempt in self._held_back:
@@ -221,10 +227,28 @@ class ExecutorHost:
 
     def _start(self, now: float, attempt: Attempt) -> None:
         try:
-            self._client.send(attempt, self._models[attempt.model])
+            model = self._models[attempt.model]
+            if model.cost is None or self._spending.covers(attempt):
+                self._client.send(attempt, model)
+            else:
+                self._spending.ask(attempt, self._models[model.base or model.name], self._funded)
+                self._held_back[attempt], self._client.bills[attempt] = False, NOTHING
         except Exception as error:
             self._shared_slots.leave(attempt)
+            self._settle(attempt)
             self.core.raised(now, attempt, error)
+
+    def _funded(self, attempt: Attempt) -> None:
+        """The ledger has answered, either way."""
+        if self._spending.covers(attempt):
+            self._start_held_back(attempt)
+        else:
+            self.core.router.preempt(self._now(), attempt)
+            self._pump()
+
+    def _settle(self, attempt: Attempt) -> None:
+        if attempt in self._client.bills:
+            self._spending.end(attempt, self._client.bills.pop(attempt))
 
     def _preempt(self, attempt: Attempt) -> None:
         self.core.router.preempt(self._now(), attempt)
@@ -256,6 +280,8 @@ class ExecutorHost:
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
         self._shared_slots.leave(attempt)
+        if self._client.bills:
+            self._settle(attempt)
         self.usage.count(attempt, completion)
         self._outputs.add(attempt, completion)
 
@@ -264,6 +290,7 @@ class ExecutorHost:
 
     def _failed(self, attempt: Attempt, failure: Failure) -> None:
         self._shared_slots.leave(attempt)
+        self._settle(attempt)
         add(self._counters.attempts_failed, failure.fault.value)
         self.usage.count(attempt)
         self.core.failed(self._now(), attempt, failure)

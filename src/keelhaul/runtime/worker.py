@@ -56,6 +56,8 @@ from keelhaul.runtime.learning import share_labels
 from keelhaul.runtime.metering import Metering
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.server_ids import ServerIds
+from keelhaul.runtime.spending import Spending
+from keelhaul.runtime.treasury import Receipt
 from keelhaul.runtime.uplink import Uplink
 from keelhaul.settings.copy import News
 from keelhaul.telemetry.alerts import Alert
@@ -67,6 +69,7 @@ _log = logging.getLogger(__name__)
 _T = TypeVar("_T")
 _LOAD_TICK_S = 0.05
 _POLL_S = 0.02
+_CATCH_UP_S = 0.3
 # An election is over by then. With no leader for longer, no output could be committed.
 _LEADERLESS_S = 1.5
 
@@ -99,6 +102,8 @@ class Worker:
         self.model_ids = ModelIds()
         self._server_ids = ServerIds(self.model_ids, settings, config)
         self._metering = Metering()
+        self._spending = Spending()
+        self.funds = self._spending.funds
         self._shared_slots = SharedSlots(generations.partitions)
         self.executors: dict[int, ExecutorHost] = {}
         self.uplinks: dict[int, Uplink] = {}
@@ -112,6 +117,7 @@ class Worker:
         # An executor has them before it gets its first slot.
         self._server_ids.take_committed()
         self._metering.configure(self._config())
+        self._spending.configure(self._config())
         for executor in self.executors.values():
             executor.configure(self._config(), is_committed=self._settings.are_usable)
         for partition in self.partitions.values():
@@ -132,6 +138,7 @@ class Worker:
             tasks.create_task(self._record_vitals())
             ask_leader = partial(self.ask, 0, result=UsageNews)
             tasks.create_task(self._metering.run(self._tokens_used, ask_leader))
+            tasks.create_task(self._spending.run(partial(self.ask, 0, result=Receipt)))
             if self._profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             while True:
@@ -268,11 +275,13 @@ class Worker:
             elif self._now() - led_at > _LEADERLESS_S:
                 break
             await asyncio.sleep(_POLL_S)
+        await self._spending.catch_up(_CATCH_UP_S)
 
     async def report(self, partition: int) -> list[WorkerReport]:
         """Every partition's executors are asked, so a process answers for its first only."""
         if partition != min(self.executors):
             return []
+        await self._spending.catch_up(_CATCH_UP_S)
         now, kept = self._now(), self.partitions.values()
         routers = [executor.core.router for executor in self.executors.values()]
         full_in = [p.space.full_in_s for p in kept if p.space.full_in_s is not None]
@@ -291,6 +300,7 @@ class Worker:
             backfill_jobs_left=sum(p.backfill.jobs_left(p.replica.shards) for p in kept),
             background_jobs_waiting=sum(p.leader.background_jobs_waiting for p in kept),
             is_runner=self._profile.is_runner,
+            balances=self.funds.balances,
             vitals=self._vitals.report(now),
             alerts=[*self.alerts, *self.uplinks[0].alerts()],
         )
@@ -321,7 +331,9 @@ class Worker:
         shared = self._counters, self.load, self.stir, self.model_ids, self._shared_slots
         for number in range(len(self.uplinks), count):
             if number in (own or [profile.worker % count]):
-                self.executors[number] = executor = ExecutorHost(profile, config, *shared)
+                self.executors[number] = executor = ExecutorHost(
+                    profile, config, *shared, self._spending
+                )
                 if self._settings.are_usable:
                     executor.configure(config, is_committed=True)
             self.uplinks[number] = self._uplink(number)

@@ -41,7 +41,10 @@ def applied(settings: Settings, entries: Entries, *, shorten_retention: bool) ->
         )
     if _locks_out(settings.entries.keys, entries.keys):
         raise ConfigError("keys: the last operator's key cannot be removed")
-    return with_suspension(_changed(settings, entries), suspended=False)
+    changed = with_suspension(_changed(settings, entries), suspended=False)
+    if changed.is_spending_suspended:
+        return replace(changed, version=settings.version + 1, is_spending_suspended=False)
+    return changed
 
 
 def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> Reload:
@@ -78,7 +81,9 @@ def recovered(settings: Settings, cluster: bytes, keys: tuple[HashedKey, ...]) -
         )
     entries = replace(settings.entries, keys=kept)
     changed = with_suspension(_changed(settings, entries), suspended=True)
-    return replace(changed, version=settings.version + 1, cluster=cluster)
+    return replace(
+        changed, version=settings.version + 1, cluster=cluster, is_spending_suspended=True
+    )
 
 
 def differences(first: Entries, second: Entries) -> list[str]:

@@ -66,6 +66,8 @@ class Settings(Section, frozen=True):
     former_models: tuple[KnownModel, ...] = ()
     # Oldest first.
     issued_keys: tuple[IssuedKey, ...] = ()
+    # A recovered log may lack some of the day's spending, so paid models wait for `keelhaul apply`.
+    is_spending_suspended: bool = False
 
 
 def pack(value: object) -> bytes:

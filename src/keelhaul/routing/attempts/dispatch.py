@@ -13,6 +13,7 @@ from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
 from keelhaul.routing.culprits import works_on_step
 from keelhaul.routing.interface import TICK_S, Commit, Completion, Fail
+from keelhaul.routing.model_choice.paid import PaidModels
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
@@ -51,6 +52,7 @@ class Dispatcher:
         self._policy = policy
         self.economizes = False
         self.canaries = Canaries()
+        self.paid = PaidModels(state, policy)
         self.room = Room(state, self.preempt)
         self.sides = SideRequests(state, self.room)
         self.grading = Grading(state, self.sides, take)
@@ -98,6 +100,8 @@ class Dispatcher:
             permitted = fitting.permitted_models(step.job, step.index, self._state.models)
             may_wait = all(model.config.is_ordered for model in permitted)
         if may_wait and (shared_queue.places or self._is_full()):
+            if self._state.paid and self._overflow(now, step):
+                return
             self.withdraw(step)
             step.ticket = Ticket(step)
             step.priority = self._policy.priority(now, step)
@@ -106,6 +110,23 @@ class Dispatcher:
             self._serve_shared_queue(now)
         else:
             self.route(now, step)
+
+    @works_on_step
+    def _overflow(self, now: float, step: Step) -> bool:
+        """Whether the step has gone to a paid model, rather than wait in the shared queue."""
+        allowed = self.paid.narrow(now, step, eligible.wanted(now, step, self._state.models))
+        usable = eligible.usable(now, step, allowed)
+        if all(model.is_paid for model in usable):
+            self.route(now, step)
+            return True
+        is_plain = not (step.attempts or self._state.slow_checks.holds_back(step))
+        if not (is_plain and any(model.is_paid and model.open for model in usable)):
+            return False
+        if choice := self.paid.way_out(now, step, choices := self.choices(step, usable)):
+            self.withdraw(step)
+            step.options = tuple([record.option(step, each) for each in choices])
+            self._place(now, step, choice)
+        return choice is not None
 
     def retry(self, now: float, step: Step) -> None:
         """A failed attempt has used the step's turn, so it waits for another like any step."""
@@ -141,6 +162,9 @@ class Dispatcher:
         allowed = eligible.wanted(now, step, self._state.models)
         if not allowed:
             self._go_without_model(now, step)
+            return
+        if self._state.paid and not (allowed := self.paid.narrow(now, step, allowed)):
+            self._strand(step, {})
             return
         usable = eligible.usable(now, step, allowed)
         if step.job.task.is_background and usable:
@@ -221,7 +245,10 @@ class Dispatcher:
             self.postpone(step, until)
             return
         if may_improve and not self._policy.is_content(step):
-            usable = eligible.usable(now, step, fitting.suitable(step, self._state.models))
+            allowed = fitting.suitable(step, self._state.models)
+            if self._state.paid:
+                allowed = self.paid.narrow(now, step, allowed)
+            usable = eligible.usable(now, step, allowed)
             if job.task.is_background:
                 usable = self.room.for_second_attempt(now, step, usable)
             if choices := self.choices(step, usable):
@@ -337,7 +364,7 @@ class Dispatcher:
     def _is_full(self) -> bool:
         slots = 0
         for model in self._state.models:
-            if not model.config.listed_only:
+            if not (model.config.listed_only or model.is_paid):
                 # A step may decline a free slot, and `fill` lets others pass a few such steps.
                 if model.open and len(model.waiting) < QUEUE_LOOKAHEAD:
                     return False
@@ -397,6 +424,10 @@ class Dispatcher:
         """Turns change as an overload ages and deadlines pass, so the stalest are given again."""
         queue = self._state.shared_queue
         most = min(RESORTED_PER_TICK + len(queue.places) // 50, REROUTED_PER_TICK)
+        if self._state.paid:
+            for step in list(itertools.islice(queue.places, QUEUE_LOOKAHEAD)):
+                if step in queue.places:
+                    self._overflow(now, step)
         for step in list(itertools.islice(queue.places, most)):
             step.priority = self._policy.priority(now, step)
             queue.move(step, step.priority)
@@ -448,6 +479,8 @@ class Dispatcher:
             self.stop(now, step)
             step.drop_outputs()
         self._state.backlog_of(job.task).leave(job)
+        if self._state.paid:
+            self.paid.forget(job)
 
     def stop(self, now: float, step: Step) -> None:
         self.withdraw(step)

@@ -138,6 +138,7 @@ class Planner(Pacing):
                     self.prices.quote(choice.judge) + time_cost
                 ) * choice.judging_s
             choice.cost = price * (seconds + choice.stall_s) + time_cost * (seconds + choice.wait_s)
+            choice.cost += choice.fee
         return utility
 
 

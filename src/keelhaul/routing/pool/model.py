@@ -29,6 +29,7 @@ class ModelState:
     def __init__(self, model: Model, position: int) -> None:
         self.config = model
         self.name = model.name
+        self.is_paid = False
         # Where its weights are in the predictor's table.
         self.position = position
         # Its place in the configured order, from 0 for the weakest, and the margin that suggests.
@@ -97,7 +98,7 @@ class ModelState:
     def has_spare_slot(self) -> bool:
         """Whether it would take a side request."""
         is_quiet = self.taken < SPARE_BELOW * self.slots and not self.waiting
-        return is_quiet and self.config.side_requests and bool(self.open)
+        return is_quiet and self.config.side_requests and bool(self.open) and not self.is_paid
 
     def scale_of(self, tenant: str | None) -> Scale:
         return self.scale if tenant is None else self.own_scales.get(tenant, self.scale)

@@ -228,6 +228,8 @@ class Choice(msgspec.Struct, eq=False):
     judging_cost: float = math.inf
     # An output with no score that is shorter than this may be worth a stronger model's time.
     redo_tokens: float = 0.0
+    # What a paid model's money is worth.
+    fee: float = 0.0
 
     @property
     def confidence(self) -> float:

@@ -1,5 +1,7 @@
 """Refuses the jobs that no server could run, and asks the policy about the rest."""
 
+from collections.abc import Callable
+
 from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.refusal import Refusal
 from keelhaul.jobs.messages import CHARS_PER_TOKEN
@@ -22,7 +24,14 @@ OUTAGE_JOBS, OUTAGE_DOUBT_S = 32, 1.0
 FLOOD_JOBS_A_SLOT = 16
 
 
-def refusal(now: float, job: RoutedJob, state: RouterState, policy: Policy) -> Refusal | None:
+def refusal(
+    now: float,
+    job: RoutedJob,
+    state: RouterState,
+    policy: Policy,
+    overflows: Callable[[float, RoutedJob], bool],
+) -> Refusal | None:
+    """`overflows` says whether a paid model takes a job that the pool has no room for."""
     backlog = state.backlog
     over_share = backlog.tenants.crowds_others(now, job.tenant)
     if _is_full(backlog, job.tenant, MAX_JOBS):
@@ -39,6 +48,8 @@ def refusal(now: float, job: RoutedJob, state: RouterState, policy: Policy) -> R
         job.weight = backlog.tenants.worth(job.tenant)
         return None
     if verdict := policy.refusal(now, job, _restricted_wait_s(now, job, state)):
+        if state.paid and overflows(now, job):
+            return None
         verdict.over_share = over_share
     return verdict
 

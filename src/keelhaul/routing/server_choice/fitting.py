@@ -141,7 +141,7 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
     chosen = chosen or _roomiest(step, allowed)
     if not any(model.slots for model in chosen):
         usual = min(step.tokens, step.wanted_tokens)
-        chosen = [m for m in allowed if m in chosen or (m.slots and _usual_room(step, m) >= usual)]
+        chosen = [m for m in allowed if m in chosen or (m.slots and usual_room(step, m) >= usual)]
     return {model: _limit(step, model) for model in chosen}
 
 
@@ -171,7 +171,7 @@ def _most_prompt_tokens(step: Step) -> int:
     return step.prompt_chars * (MOST_TOKENS_PER_CHAR if is_dense else 1)
 
 
-def _usual_room(step: Step, model: ModelState) -> int:
+def usual_room(step: Step, model: ModelState) -> int:
     return min(
         room(step, model), model.config.context_tokens - _estimated_prompt_tokens(step, model)
     )

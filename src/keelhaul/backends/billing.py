@@ -1,0 +1,62 @@
+"""The most that a server can bill for a request, and what it did bill."""
+
+import unicodedata
+
+import msgspec
+
+from keelhaul.backends.dialect import USUAL
+from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.prompt import Prompt, chat_body, step_messages
+from keelhaul.backends.stream import Outcome, Stream
+from keelhaul.config.schema import Model
+from keelhaul.jobs.inputs import Inputs
+from keelhaul.jobs.messages import ImagePart, Message
+from keelhaul.money.purse import Tokens
+from keelhaul.routing.interface import Fault
+
+NOTHING = Tokens(0, 0)
+# What a chat template may add: to any prompt, and to explain tools or a format.
+_TEMPLATE_TOKENS, _TOOLS_TOKENS = 128, 1024
+# Most models count an image as under 5,000 tokens, but some cheap ones count ten times that.
+_IMAGE_TOKENS = 50_000
+# With these a server turns a request away, as with any 4xx. After another 5xx it may have run it.
+_TURNED_AWAY = (503, 529)
+_TIMED_OUT = 408
+_MOST_BELIEVED_TOKENS = 10**8
+
+
+def most_prompt_tokens(inputs: Inputs, model: Model) -> int:
+    """No token is shorter than a byte, and a message's JSON is longer than its template."""
+    prompt, step = Prompt("", inputs, 1), inputs.step
+    tokens = len(body := chat_body(prompt, model, USUAL))
+    if not body.isascii():
+        # Some tokenizers first spell out ligatures and the like.
+        tokens = max(tokens, len(unicodedata.normalize("NFKC", body.decode()).encode()))
+    if step.tools or step.response_format:
+        # Servers write schemas out again, with spaces and indents.
+        tokens += _TOOLS_TOKENS + len(msgspec.json.encode([step.tools, step.response_format]))
+    for turn in step_messages(prompt, USUAL) if inputs.request.sends_images(step) else ():
+        if isinstance(turn, Message) and isinstance(turn.content, tuple):
+            images = [part.image_url.url for part in turn.content if isinstance(part, ImagePart)]
+            tokens += sum(_IMAGE_TOKENS - len(url) for url in images)
+    # An adapter's request then has the same bound as its base's.
+    return tokens - len(msgspec.json.encode(model.asked_for)) + _TEMPLATE_TOKENS
+
+
+def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
+    """None if that is not known."""
+    if isinstance(outcome, AttemptError) and outcome.fault is Fault.UNREACHABLE:
+        return NOTHING
+    if (
+        300 <= stream.status < 500 and stream.status != _TIMED_OUT
+    ) or stream.status in _TURNED_AWAY:
+        return NOTHING
+    usage = stream.final_usage if isinstance(stream.final_usage, dict) else {}
+    prompt, output, total = (
+        count if type(count := usage.get(name)) is int and 0 < count < _MOST_BELIEVED_TOKENS else 0
+        for name in ("prompt_tokens", "completion_tokens", "total_tokens")
+    )
+    # Some gateways leave reasoning, or a cached prompt, out of all but the total.
+    hidden = max(total - prompt - output, 0)
+    thoughts = min(hidden, max(stream.prompt.max_tokens - output, 0))
+    return Tokens(prompt + hidden - thoughts, output + thoughts) if prompt and output else None
