@@ -9,7 +9,7 @@ import pytest
 import keelhaul
 
 ROOT = Path(keelhaul.__file__).parent
-CORES = {"admission", "jobs", "routing", "consensus", "leader", "executor", "settings"}
+CORES = {"admission", "jobs", "routing", "consensus", "leader", "executor", "settings", "money"}
 TOOLS = {"sim"}
 TOOL_COMMANDS = {"demo", "load", "sim"}
 EFFECTS = {

@@ -9,6 +9,7 @@ from typing import get_args
 
 from keelhaul.api.service import WorkerReport
 from keelhaul.api.shapes import ClusterStatus, NodeStatus
+from keelhaul.api.totals import latest_balance
 from keelhaul.config.schema import Config, Model
 from keelhaul.jobs.problem import TURNED_AWAY
 from keelhaul.routing.interface import ServerLoad
@@ -22,6 +23,7 @@ _LATE_SHARE = 0.1
 _FAILED_SHARE = 0.02
 _REFUSED_SHARE = 0.01
 _SLOW_SYNC_S, _SLOW_SYNC_SHARE = 0.25, 0.05
+_BUDGET_SPENT_SHARE = 0.9
 _DISK_FULL_SOON_S = 6 * 3600
 # A start or a fail-over moves each shard once or twice.
 _ELECTIONS_A_SHARD = 4
@@ -47,6 +49,7 @@ def find_alerts(
         for model in config.base_models:
             found += _about_servers(model, [s for s in status.servers if s.model == model.name])
         found += _about_quality(config, status)
+        found += _about_budgets(config, reports)
     return sorted(found, key=lambda alert: get_args(Severity).index(alert.severity))
 
 
@@ -228,6 +231,21 @@ def _about_quality(config: Config, status: ClusterStatus) -> Iterator[Alert]:
                 "were compared. Routing relies on the configured order and on feedback."
             )
             yield Alert("no_quality_signal", "notice", message, (model.name,))
+
+
+def _about_budgets(config: Config, reports: Sequence[WorkerReport]) -> Iterator[Alert]:
+    for name in [model.name for model in config.models if model.budget_per_day]:
+        if (balance := latest_balance(name, reports)) is None:
+            continue
+        if not balance.budget:
+            message = (
+                f"Model {name} is suspended, since a recovery may have lost some of its spending. "
+                "Check its bill, set `budget_per_day`, and run `keelhaul apply`."
+            )
+            yield Alert("spending_suspended", "ticket", message, (name,))
+        elif (share := balance.spent / balance.budget) > _BUDGET_SPENT_SHARE:
+            message = f"Model {name} has spent {share:.0%} of its `budget_per_day`."
+            yield Alert("budget_nearly_spent", "notice", message, (name,))
 
 
 def _subject(noun: str, names: Sequence[str]) -> str:

@@ -62,6 +62,10 @@ _MODEL_GAUGES = {
     "degraded": "1 if outputs have become worse than they were.",
     "changed": "1 if outputs have lately begun to read differently.",
 }
+_BUDGET_GAUGES = {
+    "spent": "What a paid model has cost the whole cluster in the last 24 hours.",
+    "budget_per_day": "The most that it may cost in any 24 hours.",
+}
 # Present from the start, so that an alert on their rate sees the first one.
 _FROM_ZERO = {"requests_refused": (*TURNED_AWAY, "internal")}
 
@@ -75,6 +79,7 @@ async def scrape(call: Call) -> web.Response:
         _peers(status.nodes),
         _alerts(status.alerts),
         _servers(status),
+        *_budgets(status.models),
         *_models(model_totals(service.config, reports)),
         *(_node(service.config, reports) if reports else ()),
         *_counters(reports),
@@ -133,6 +138,15 @@ def _servers(status: ClusterStatus) -> Metric:
     for labels, count in counts.items():
         family.add_metric(labels, count)
     return family
+
+
+def _budgets(models: list[ModelLoad]) -> Iterator[Metric]:
+    for name, meaning in _BUDGET_GAUGES.items():
+        family = GaugeMetricFamily(f"keelhaul_model_{name}", meaning, labels=["model"])
+        for model in models:
+            if model.budget_per_day is not None and model.spent is not None:
+                family.add_metric([model.name], getattr(model, name))
+        yield family
 
 
 def _models(models: list[ModelLoad]) -> Iterator[Metric]:

@@ -26,6 +26,10 @@ async def command(client: AsyncClient, as_json: bool) -> None:
         (_model_row(model, status) for model in status.models),
     )
     click.echo()
+    for model in status.models:
+        if model.budget_per_day is not None and model.spent is not None:
+            amounts = f"{model.spent:,.2f} of {model.budget_per_day:,.2f}"
+            click.echo(f"Model {harmless(model.name)} has spent {amounts} in the last 24 hours.")
     if waiting := sum(node.load.background_jobs_waiting for node in status.nodes if node.load):
         click.echo(f"Background jobs waiting: {waiting:,}")
     for warning in status.warnings:

@@ -64,6 +64,7 @@ function showCharts({ models }) {
 
 function showModels({ models }, recent) {
   const steps = sum(models.map(({ name }) => recent.count(`steps ${name}`)));
+  const hasBudgets = models.some((model) => model.budget_per_day != null);
   const rows = models.map((model) => [
     modelName(model.name),
     meter(model.running / model.slots, colourOf(model.name), `${whole(model.running)} of ${whole(model.slots)}`),
@@ -72,9 +73,16 @@ function showModels({ models }, recent) {
     price(model.price),
     percent(recent.count(`steps ${model.name}`) / steps),
     whole(recent.rate(`tokens ${model.name}`)),
+    ...(hasBudgets ? [spending(model)] : []),
   ]);
   const headings = ["model", "slots busy", ">waiting", ">predicted tokens", ">price", ">share of steps", ">tokens a second"];
+  if (hasBudgets) headings.push("spent in 24 hours");
   byId("models").replaceChildren(table(headings, rows));
+}
+
+function spending({ name, spent, budget_per_day: budget }) {
+  if (budget == null || spent == null) return "";
+  return meter(budget ? spent / budget : 1, colourOf(name), `${spent.toFixed(2)} of ${budget.toFixed(2)}`);
 }
 
 function showHeat({ models, servers }) {

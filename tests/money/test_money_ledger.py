@@ -1,0 +1,139 @@
+"""Purses and the ledger on a virtual clock."""
+
+from bisect import bisect_left
+from itertools import accumulate, count
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from keelhaul.config.schema import Cost, Model
+from keelhaul.money.amounts import UNITS, cost_of
+from keelhaul.money.ledger import DAY_S, Ledger
+from keelhaul.money.purse import Purse, Tokens
+
+# A thousand output tokens cost 1.
+PAID = Model("paid", cost=Cost(0.0, 1000.0), budget_per_day=10.0, id=1)
+
+
+class Books:
+    def __init__(self):
+        self.body, self.clock_s, self.models = b"", 0.0, [PAID]
+
+    def take(self, report):
+        ledger = Ledger(self.body, self.clock_s, self.models)
+        grants, self.body = ledger.take(report), ledger.pack()
+        return grants
+
+    def grants(self, purse, tokens, model=None):
+        purse.ask(request := object(), model or self.models[0], Tokens(0, tokens))
+        purse.hear(self.take(purse.report()))
+        return request if purse.covers(request) else None
+
+    def spend(self, purse, tokens):
+        purse.end(self.grants(purse, tokens), Tokens(0, tokens))
+        purse.hear(self.take(purse.report()))
+
+    def balance(self, name="paid", in_touch=()):
+        return Ledger(self.body, self.clock_s, self.models).balances(in_touch)[name]
+
+
+def most_billed_in_a_day(seed, books):
+    """For a week, reports are lost, late and repeated, processes die, and the clock loses time."""
+    rng, holders, now = Random(seed), count(1), 0.0
+    purses = [Purse(next(holders)) for _ in range(3)]
+    asking, in_transit, running, bills = {}, [], {}, []
+    while now < 7 * DAY_S:
+        now += (passed_s := rng.expovariate(1 / 200))
+        books.clock_s += passed_s * (rng.random() > 0.01)
+        purse, draw = rng.choice(purses), rng.random()
+        own = [request for request, (holder, _) in running.items() if holder is purse]
+        if draw < 0.003:
+            purses[purses.index(purse)] = Purse(next(holders))
+        elif draw < 0.3:
+            most = Tokens(0, rng.choice((100, 300, 2000)))
+            purse.ask((next(holders), most.output), PAID, most)
+        elif draw < 0.4 and own:
+            request = rng.choice(own)
+            purse.end(request, rng.choice((running.pop(request)[1], None)))
+        elif draw < 0.5 and in_transit:
+            books.take(rng.choice(in_transit[-20:]))
+        elif purse not in asking:
+            in_transit.append(report := purse.report())
+            asking[purse] = books.take(report) if rng.random() < 0.8 else None
+        else:
+            grants = asking.pop(purse)
+            for request in filter(purse.covers, purse.hear(grants if draw < 0.9 else None)):
+                billed = Tokens(0, rng.choice((request[1], request[1] * 9 // 10)))
+                running[request] = purse, billed
+                bills.append((now + rng.uniform(0, 500), cost_of(PAID.cost, *billed) / UNITS))
+    times, amounts = zip(*sorted(bills), strict=True)
+    totals = [0, *accumulate(amounts)]
+    return max(totals[n + 1] - totals[bisect_left(times, at - DAY_S)] for n, at in enumerate(times))
+
+
+def test_no_day_is_billed_more_than_the_budget_through_any_schedule_of_faults():
+    peaks = [most_billed_in_a_day(seed, Books()) for seed in range(30)]
+    assert 9.5 < max(peaks) <= 10 + 1e-9
+
+
+def test_those_schedules_catch_a_ledger_that_believes_late_reports():
+    class Credulous(Books):
+        sequence = count(1)
+
+        def take(self, report):
+            return super().take(replace(report, sequence=next(self.sequence)))
+
+    assert any(most_billed_in_a_day(seed, Credulous()) > 10.01 for seed in range(30))
+
+
+def test_money_returns_a_day_after_it_was_spent_and_no_sooner():
+    books, purse = Books(), Purse(1)
+    books.clock_s = 599.0
+    books.spend(purse, 10_000)
+    books.clock_s += DAY_S
+    assert not books.grants(purse, 1)
+    books.clock_s += 1200
+    assert books.grants(purse, 10_000)
+
+
+def test_a_request_counts_in_full_while_its_process_is_silent_and_truly_once_that_returns():
+    books, purse = Books(), Purse(1)
+    request = books.grants(purse, 8000)
+    assert (books.balance(in_touch=[1]).spent, books.balance().spent) == (0, 8 * UNITS)
+    books.clock_s = DAY_S
+    assert not books.grants(Purse(2), 3000)
+    purse.end(request, Tokens(0, 1000))
+    assert books.grants(purse, 9000) and not books.grants(purse, 1)
+
+
+def test_a_process_that_returns_after_days_is_not_charged_again():
+    books, purse = Books(), Purse(1)
+    books.spend(purse, 9000)
+    books.clock_s = 3 * DAY_S
+    assert books.grants(purse, 10_000)
+
+
+def test_a_lowered_budget_and_a_new_price_bind_processes_that_have_not_heard_of_them():
+    books, purse = Books(), Purse(1)
+    books.spend(purse, 4000)
+    books.models = [replace(PAID, budget_per_day=5.0)]
+    assert not books.grants(purse, 2000, PAID) and books.grants(purse, 500, PAID)
+    books.models = [replace(PAID, cost=Cost(0.0, 2000.0))]
+    assert not books.grants(purse, 1, PAID) and books.grants(purse, 1)
+
+
+@pytest.mark.parametrize("change", [{"name": "renamed"}, {"id": 2}])
+def test_neither_a_new_name_nor_a_new_id_brings_new_money(change):
+    books = Books()
+    books.spend(Purse(1), 9000)
+    books.models = [replace(PAID, **change)]
+    assert not books.grants(Purse(2), 2000) and books.grants(Purse(3), 1000)
+
+
+def test_a_report_with_no_news_needs_no_commit():
+    books, purse = Books(), Purse(1)
+    books.grants(purse, 1000)
+    before = books.body
+    purse.hear(books.take(purse.report()))
+    assert not books.grants(purse, 20_000) and books.body == before
