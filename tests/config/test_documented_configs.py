@@ -11,7 +11,10 @@ from keelhaul.config.load import load_config
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
 
 ROOT = Path(__file__).parents[2]
-PAGES = [ROOT / "docs" / f"{name}.md" for name in ("configuration", "model-servers", "operations")]
+PAGES = [
+    ROOT / "docs" / f"{name}.md"
+    for name in ("configuration", "model-servers", "operations", "paid-models")
+]
 EXAMPLES = {
     f"{page.name}-{number}": block
     for page in PAGES

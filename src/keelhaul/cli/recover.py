@@ -59,7 +59,8 @@ def _report(data: Path, recovery: Recovery) -> Iterator[str]:
         yield from (f"Partition {number}: {line}" for line in _findings(found))
     yield ""
     yield f'1. Start {name} with a file that lists it alone, and has cluster.id = "{cluster_id}".'
-    yield "   Its keys come from that file. Issued keys are suspended until `keelhaul apply`."
+    yield "   Its keys come from that file."
+    yield "   Issued keys and paid models are suspended until `keelhaul apply`."
     yield "2. Start the other nodes on empty folders, and add them with `keelhaul reconfigure`."
     yield "3. Run `keelhaul apply`, restart the runners, and have feed readers drop their cursors."
 
