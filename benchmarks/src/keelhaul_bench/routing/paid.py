@@ -41,7 +41,7 @@ from keelhaul_bench.routing.server import Request, Server
 from keelhaul_bench.routing.summary import run_and_summarise
 from keelhaul_bench.routing.trial import Pool
 
-DAY_S = 720.0
+DAY_S = 600.0
 COST = Cost(3.0, 15.0)
 # A paid request waits this long for its money to be committed.
 _COMMIT_S = 0.03
@@ -132,7 +132,7 @@ class Figures(NamedTuple):
 
 def _case(rng: Random, *, is_quiet: bool) -> Case:
     case = Case(measured_s=DAY_S, load=0.3, has_scores=rng.random() < 0.75)
-    peak, noon, hour_s = rng.uniform(0.4, 0.9), rng.random(), DAY_S / 24
+    peak, noon, hour_s = rng.uniform(0.5, 1.2), rng.random(), DAY_S / 24
     surges = [
         Surge(
             hour * hour_s, (hour + 1) * hour_s, peak * math.cos(math.pi * (hour / 24 - noon)) ** 2
@@ -195,7 +195,7 @@ def paid(worlds: int, first: int, processes: int) -> None:
 
         def measure(share: float, rule: str, is_quiet: bool) -> np.ndarray:
             days = [Day(number, share, rule, is_quiet) for number in range(first, first + worlds)]
-            return 100 * np.array(workers.map(play, days, chunksize=1)).T
+            return np.transpose(100 * np.array(workers.map(play, days, chunksize=1)))
 
         click.echo("| day | budget | rule | missed % | saved | lead | spent % | paid steps % |")
         click.echo("| --- " * 8 + "|")
