@@ -8,6 +8,9 @@ others' claims. `Machines` claimed a /24 with a UDP port, the stories claimed a 
 and the stand-in for the kubelet claimed nothing. With both tests forced onto one network, and the
 pods started while that node is down, both fail with the messages of that run.
 
+An earlier failure of `test_up_exits_0_only_if_no_node_failed` was of this kind. Its node could not
+listen on 127.40.101.2:7500, which lies in the block that the stories always took first.
+
 **What is not proved.** The run printed neither the pods' addresses nor their logs, and two draws
 agree only once in 32,258. We looked for a likelier cause and found none. Both draws used
 `SystemRandom`, so no seed was shared. No test listens on 0.0.0.0:7400, and the pods did not when we

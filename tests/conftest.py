@@ -17,3 +17,8 @@ def pytest_collection_finish():
     # A node freezes what it has imported too. Otherwise one full collection, through all the
     # libraries that the tests import, can use up the CPU time that some check is allowed.
     gc.freeze()
+
+
+def pytest_collection_modifyitems(items):
+    # A test that asks for a longer time-out starts first, so that no run ends with it alone.
+    items.sort(key=lambda item: item.get_closest_marker("timeout") is None)

@@ -144,6 +144,7 @@ def test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model(
     assert max(sum(began <= at < ended for began, ended in spans) for at, _ in spans) == 1
 
 
+# Not strict, since this batch is near that limit, and a fast machine ends it in time.
 @pytest.mark.heavy
 @pytest.mark.xfail(reason="Each time-out takes a record, and a leader makes about 21,000 a second.")
 async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off(tmp_path):
