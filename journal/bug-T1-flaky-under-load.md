@@ -27,3 +27,14 @@ The rest were later run with 12 workers on 2 cores, on a machine that was busy b
 
 No limit was changed for those, and they would still fail at six workers a core. `make test`, which uses one worker a core, passed
 on the same 2 cores in 52 minutes.
+
+## Later cases
+
+- `test_a_late_process_gives_its_busy_tenants_a_quarter_of_its_time` needed over half a core. With less, each of its two
+  tenants stayed under a quarter of the time, so neither was ever held back. It now has a scripted clock and tighter limits.
+  A first guess, that a tenant earned too much while another was being served, led to two changes that moved no number.
+  The same cause lets four equally busy tenants take 61% of a late process's time.
+- `test_a_caller_that_waits_gets_no_text_once_the_keys_are_in_doubt` took a stream's first, plain read for its wait.
+  The scripted service now counts only reads that may wait.
+- By reading, `free_ports` kept only a process's last eight claims, so a large cluster could lose the ports of a killed node
+  to another test. It keeps 32, and tests release them after each file.

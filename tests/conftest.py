@@ -2,6 +2,10 @@ import gc
 import os
 import sys
 
+import pytest
+
+from keelhaul.local.ports import release_ports
+
 # Tests of forming and of `cluster.plaintext` set it to "" for their own processes.
 os.environ["KEELHAUL_THROWAWAY"] = "1"
 
@@ -22,3 +26,10 @@ def pytest_collection_finish():
 def pytest_collection_modifyitems(items):
     # A test that asks for a longer time-out starts first, so that no run ends with it alone.
     items.sort(key=lambda item: item.get_closest_marker("timeout") is None)
+
+
+@pytest.fixture(autouse=True, scope="module")
+def _ports_are_released():
+    """Otherwise the workers' old claims would soon leave no long run of ports."""
+    yield
+    release_ports()

@@ -24,6 +24,7 @@ def test_a_planted_bug_fits_the_source(tmp_path, patch):
     subprocess.run([sys.executable, "-m", "ruff", "check", "--select", names, tmp_path], check=True)
 
 
+@pytest.mark.cluster
 @pytest.mark.heavy
 @pytest.mark.timeout(600)
 def test_a_planted_bug_is_caught(patch):

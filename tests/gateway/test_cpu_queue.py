@@ -2,8 +2,10 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 
 import pytest
+from support.virtual_loop import VirtualLoop
 
 from keelhaul.eventloop import cpu_queue
 from keelhaul.eventloop.cpu_queue import CpuQueue
@@ -27,24 +29,32 @@ async def must_wait(cpu, tenant):
 
 
 @pytest.mark.parametrize("tenants", ["a", "ab"])
-async def test_a_late_process_gives_its_busy_tenants_a_quarter_of_its_time(monkeypatch, tenants):
+def test_a_late_process_gives_its_busy_tenants_a_quarter_of_its_time(monkeypatch, tenants):
+    loop, cpu, spent = VirtualLoop(), CpuQueue(lambda: 0.2), dict.fromkeys(tenants, 0.0)
+    clocks = SimpleNamespace(monotonic=loop.time, thread_time=lambda: sum(spent.values()))
+    monkeypatch.setattr(cpu_queue, "time", clocks)
     monkeypatch.setattr(cpu_queue, "_BURST_S", 0.02)
-    cpu, spent = CpuQueue(lambda: 0.2), dict.fromkeys(tenants, 0.0)
+
+    async def request(tenant):
+        await asyncio.sleep(0)
+        spent[tenant] += 0.002
+        loop.now += 0.002
 
     async def poll(tenant):
         while True:
             await cpu.take_turn(tenant)
-            cpu_s = await cpu.measure(spend(0.002), lambda: tenant)
-            spent[tenant] += cpu_s
+            await cpu.measure(request(tenant), lambda: tenant)
 
-    began = time.monotonic()
-    crowd = [asyncio.create_task(poll(tenant)) for tenant in tenants * 10]
-    await asyncio.sleep(1)
-    assert not await must_wait(cpu, "calm")
-    for each in crowd:
-        each.cancel()
-    assert sum(spent.values()) < 0.25 * (time.monotonic() - began) + 0.15
-    assert min(spent.values()) > 0.05
+    async def crowd():
+        polls = [asyncio.create_task(poll(tenant)) for tenant in tenants * 10]
+        await asyncio.sleep(3)
+        assert not await must_wait(cpu, "calm")
+        assert all(each.cancel() for each in polls)
+
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        runner.run(crowd())
+    assert sum(spent.values()) < 0.25 * loop.now + 0.15
+    assert min(spent.values()) > 0.2 * loop.now / len(tenants)
 
 
 async def test_a_turn_begins_only_so_much_and_a_crowd_holds_up_nobody_else():

@@ -1,26 +1,11 @@
 import asyncio
 
 import pytest
+from support.virtual_loop import VirtualLoop
 
 from keelhaul.sim.servers.batch import Batch
 from keelhaul.sim.world import ModelSpec
 from keelhaul.sim.world.spec import FIRST_TOKEN_S
-
-
-class VirtualLoop(asyncio.SelectorEventLoop):
-    """Skips its waits, so that times are exact on a busy machine."""
-
-    def __init__(self):
-        super().__init__()
-        self.now = 0.0
-        self._selector.select = self._skip
-
-    def time(self):
-        return self.now
-
-    def _skip(self, timeout):
-        self.now += timeout
-        return []
 
 
 class Generation:

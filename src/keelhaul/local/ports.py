@@ -10,8 +10,7 @@ from keelhaul.config.addresses import join_address
 
 _LOWEST = 10_240
 _BLOCK = 16
-_TRIES = 200
-_CLAIMS_KEPT = 8
+_CLAIMS_KEPT = 32
 
 # A port looks free until its server starts, and again while that server is killed. So each block
 # is claimed by holding the UDP port at its start, which other runs on this machine respect.
@@ -22,7 +21,7 @@ def free_ports(count: int, host: str = "127.0.0.1", below: int = 32_768) -> rang
     """Consecutive free TCP ports, by default below those that outgoing connections take."""
     starts = range(_LOWEST, below - count + 1, _BLOCK)
     cause = "that many do not fit"
-    for start in random.SystemRandom().sample(starts, min(_TRIES, len(starts))):
+    for start in random.SystemRandom().sample(starts, len(starts)):
         ports = range(start, start + count)
         try:
             _claims.append(_claim(host, ports))
@@ -33,6 +32,12 @@ def free_ports(count: int, host: str = "127.0.0.1", below: int = 32_768) -> rang
             _claims.popleft().close()
         return ports
     raise OSError(f"Found no {count} consecutive free ports below {below} on {host}: {cause}.")
+
+
+def release_ports() -> None:
+    """Lets other runs have the ports that this process was given."""
+    while _claims:
+        _claims.pop().close()
 
 
 def require_free(host: str, port: int) -> None:
