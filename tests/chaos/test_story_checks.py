@@ -289,7 +289,11 @@ def leave_the_split(h):
 
 @spoils("answered_in_time")
 def answer_late(h):
-    first_call(h, "submit").end += 11
+    """By 11 s that no stall of the recorder explains."""
+    call = first_call(h, "submit")
+    late = call.end + 11
+    while call.end - h.timeline.recorder_stall_s(call.start, call.end) < late:
+        call.end += 0.01
 
 
 @spoils("errors_are_documented")
