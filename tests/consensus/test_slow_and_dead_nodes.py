@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import pytest
 from simulation.script import Script
 
@@ -5,7 +7,7 @@ from keelhaul.consensus.membership import leader_of_term
 from keelhaul.consensus.outbox import Gained, Lost
 from keelhaul.gateway.condition import Condition
 from keelhaul.jobs.records import Accepted
-from keelhaul.runtime.starvation import Starvation
+from keelhaul.runtime.starvation import Starvation, StolenTime
 
 
 def starve(cluster, node, seconds, longest_s):
@@ -137,6 +139,20 @@ def test_only_a_process_that_is_late_for_long_and_gets_little_cpu_is_starved(
     for tick in range(1, ticks + 1):
         starvation.observe(tick * gap_s, tick * gap_s * cpu_share, late_s=0.2)
     assert starvation.share > 0.7 if is_starved else starvation.share < 0.2
+
+
+def test_stolen_time_is_a_share_of_all_cores_and_is_forgotten_in_minutes(monkeypatch):
+    times = SimpleNamespace(steal=5000.0)
+    monkeypatch.setattr("psutil.cpu_times", lambda: times)
+    monkeypatch.setattr("psutil.cpu_count", lambda: 8)
+    stolen, shares = StolenTime(0.0), {}
+    for second in range(1, 400):
+        times.steal += 3.0 if 10 < second <= 20 else 0.0
+        stolen.observe(second)
+        shares[second] = stolen.share
+    assert shares[10] == 0
+    assert shares[20] == pytest.approx(3 / 8)
+    assert shares[60] > 0.15 > shares[180]
 
 
 def test_an_entry_that_takes_seconds_to_arrive_deposes_no_leader():

@@ -170,6 +170,7 @@ def test_a_leader_whose_disk_stuck_for_a_moment_stays():
 
 
 UNSERVED, STARVED = Means(served_models=0), Means(served_models=1, starved_share=0.9)
+ROBBED = Means(served_models=1, stolen_share=0.35)
 
 
 @pytest.mark.parametrize(
@@ -177,6 +178,7 @@ UNSERVED, STARVED = Means(served_models=0), Means(served_models=1, starved_share
     [
         *[(UNSERVED, 1, 2), (UNSERVED, 2, 1), (UNSERVED, 3, 1)],
         *[(STARVED, 1, 2), (STARVED, 2, 2), (STARVED, 3, 1)],
+        *[(ROBBED, 1, 2), (ROBBED, 2, 1), (Means(served_models=1, stolen_share=0.1), 1, 1)],
     ],
 )
 def test_a_leader_hands_over_for_what_it_lacks_only_if_enough_peers_have_it(poor, struck, moves):

@@ -239,8 +239,8 @@ class Caller:
         if link.closed:
             return
         with suppress(Problem, Interrupted):
-            unready, *_ = msgspec.msgpack.decode(await self._calls.call(link, requests.Health()))
-            if unready is None:
+            answer = await self._calls.call(link, requests.Health(is_brief=True))
+            if msgspec.msgpack.decode(answer)[0] is None:
                 if not well and not limit.expired():
                     limit.reschedule(self._now() + _LATE_S)
                 well.add(node)

@@ -5,6 +5,8 @@ Both run their timers late. Only the first gains from handing its shards to anot
 
 import math
 
+import psutil
+
 from keelhaul.admission.load import AIM_S
 from keelhaul.consensus.limits import TICK_S
 
@@ -15,6 +17,7 @@ _AVERAGED_S = 3.0
 _MOST_WEIGHT_S, _MOST_WEIGHT_IN_A_ROW_S = 0.5, 1.5
 # A node may look sound as soon as it no longer leads, so its worst is forgotten slowly.
 _REMEMBERED_S = 120.0
+_STEAL_READ_S = 3.0
 
 
 class Starvation:
@@ -36,3 +39,27 @@ class Starvation:
         self._last_gap_s = gap_s
         self._average += (is_starved - self._average) * weight_s / _AVERAGED_S
         self.share = max(self._average, self.share * math.exp(-gap_s / _REMEMBERED_S))
+
+
+class StolenTime:
+    """What a hypervisor withholds from this machine.
+
+    A leader that loses a third of its time in short spells is late, yet uses too much CPU to look
+    starved. Unlike lateness, this also shows on a follower, so nodes can be compared by it.
+    """
+
+    def __init__(self, now: float) -> None:
+        # The share of all cores' time, at its recent worst.
+        self.share = 0.0
+        self._read_at, self._stolen_s = now, _stolen_s_a_core()
+
+    def observe(self, now: float) -> None:
+        if (gap_s := now - self._read_at) >= _STEAL_READ_S:
+            before_s, self._stolen_s, self._read_at = self._stolen_s, _stolen_s_a_core(), now
+            remembered = self.share * math.exp(-gap_s / _REMEMBERED_S)
+            self.share = max((self._stolen_s - before_s) / gap_s, remembered)
+
+
+def _stolen_s_a_core() -> float:
+    # Only Linux reports it.
+    return getattr(psutil.cpu_times(), "steal", 0.0) / (psutil.cpu_count() or 1)
