@@ -26,12 +26,14 @@ def test_five_of_twelve_fail_and_one_node_takes_every_shard(shards, fault, bound
     assert cluster.moves == 2
 
 
-@pytest.mark.parametrize(("partitions", "down"), [(4, ()), (4, (0, 1, 5)), (12, (0, 3, 4, 8, 11))])
+@pytest.mark.parametrize(
+    ("partitions", "down"), [(4, ()), (4, (0, 1, 5)), (8, (0, 4, 6, 8, 10)), (12, (0, 3, 4, 8, 11))]
+)
 def test_the_leaders_of_different_partitions_spread_over_the_nodes(partitions, down):
     voters, up = range(12), set(range(12)) - set(down)
     leaders = [Placement(number, partitions).choose(voters, up) for number in range(partitions)]
     assert set(leaders) <= up
-    assert max(map(leaders.count, up)) <= (1 if partitions < len(up) else 3)
+    assert max(map(leaders.count, up)) == (1 if partitions < len(up) else 2)
 
 
 @pytest.mark.parametrize(("partitions", "returns"), [(1, False), (2, True)])

@@ -6,6 +6,7 @@ stays for as long as it is fit.
 """
 
 from collections.abc import Collection
+from itertools import cycle, islice
 
 
 class Placement:
@@ -18,8 +19,15 @@ class Placement:
 
     def choose(self, voters: Collection[int], candidates: Collection[int]) -> int | None:
         """The best leader among `candidates`. Every node that sees the same ones agrees."""
-        if (home := self.home(voters)) in candidates:
-            return home
-        homes = [] if home is None else sorted(voters)[: self.partitions]
-        pool = sorted([node for node in candidates if node not in homes] or candidates)
-        return pool[self.partition % len(pool)] if pool else None
+        if not candidates or self.partitions == 1:
+            return min(candidates, default=None)
+        homes = list(islice(cycle(sorted(voters)), max(self.partitions, self.partition + 1)))
+        loads = {node: homes.count(node) for node in sorted(candidates)}
+        # Nodes often fail together, so this allows for where the earlier partitions go.
+        for partition, home in enumerate(homes):
+            if home not in loads:
+                least = min(loads.values())
+                idlest = [node for node, load in loads.items() if load == least]
+                homes[partition] = idlest[partition % len(idlest)]
+                loads[homes[partition]] += 1
+        return homes[self.partition]
