@@ -61,6 +61,18 @@ def test_a_flood_is_its_own_tenants_problem(deadline_s):
     assert max(took_s(pool, task) for task in light) < 10
 
 
+def test_a_flood_of_long_steps_is_over_its_share_beside_one_that_holds_more_jobs():
+    pool = ScriptedPool()
+    pool.length = lambda attempt: 500 if attempt.task.request.tenant == "long" else 100
+    for second in range(90):
+        if second == 30:
+            pool.refusals.clear()
+        for tenant in ("long", "short"):
+            pool.run(0.5, 100, tenant=tenant, step=StepRequest(kind=tenant), deadline_s=30)
+    told = Counter((task.request.tenant, refusal.over_share) for task, refusal in pool.refusals)
+    assert told.keys() == {("long", True), ("short", True)}
+
+
 def test_under_overload_the_admitted_jobs_are_on_time_and_the_pool_is_full():
     pool = ScriptedPool()
     pool.run(60, 15, steps=3, deadline_s=20)

@@ -23,6 +23,8 @@ LATELY_S = 60.0
 LEAST_WORTH = 0.1
 # A refused job counts toward the concentration for about as long as it would have run.
 REFUSED_S = 30.0
+# A tenant that asks for this many times its share of the slots is over it, whatever others hold.
+FAR_OVER = 4.0
 REQUEST_RATE = 0.05
 # A step makes fewer than ten outputs.
 LEAST_TURNS = 0.1
@@ -108,7 +110,10 @@ class Tenants(Account):
         """Whether it is over its share. Another tenant has a share even between its jobs."""
         if len(self.jobs) == 1:
             return tenant in self.jobs and now - self._changed_at < LATELY_S
-        return self.is_over_share(tenant)
+        # One with long steps holds few jobs, and refusals keep it so, however much it asks for.
+        slots, jobs = max(self.share(tenant) * self._slots, 1.0), self.jobs[tenant]
+        is_far_over = jobs >= slots and jobs + self._refused.get(tenant, 0.0) > FAR_OVER * slots
+        return is_far_over or self.is_over_share(tenant)
 
     def charge(self, tenant: str) -> float:
         """What a turn costs. It is measured, since a bias in predictions would skew the shares."""
