@@ -11,6 +11,7 @@ from keelhaul_chaos.stories.checks.registry import covers
 from keelhaul_chaos.stories.record import NEVER, Life, parts_of
 
 LONGEST_STEP_S = 19
+REPORT_S = 1.0
 
 
 def _waited_to_be_added(h: History, life: Life) -> bool:
@@ -121,11 +122,24 @@ def cluster_views(h: History) -> Iterator[str]:
             if call.op == "cluster" and call.reply["states"].get(node) != "down":
                 yield f"{call} does not show {node} as down, which had been lost for 5 s"
         for node in call.reply.get("missing_nodes", []):
-            if timeline.settled(node, call.start, call.end):
+            if timeline.settled(node, call.start, call.end) and not was_slow(h, node, call):
                 yield f"{call} misses the sound node {node}"
         for node, state in call.reply.get("states", {}).items():
             if state != "up" and timeline.settled(node, call.start, call.end):
                 yield f"{call} shows the sound node {node} as {state}"
+
+
+def was_slow(h: History, node: str, call: Call) -> bool:
+    """Whether the call waited its second, while the node took longer than that even to answer
+    what needs no other node.
+    """
+    return call.end - call.start >= REPORT_S and any(
+        other.at == node
+        and other.start < call.end
+        and call.start < other.end
+        and other.end - other.start - h.timeline.recorder_stall_s(other.start, other.end) > REPORT_S
+        for other in h.calls["ready"] + h.calls["cluster"]
+    )
 
 
 @covers("P29")
