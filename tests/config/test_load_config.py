@@ -10,6 +10,8 @@ MODEL = '[[models]]\nname = "small"\nservers = ["http://127.0.0.1:9000/v1/"]\n'
 MINIMAL = NODE + MODEL
 PUBLIC = MINIMAL.replace("127.0.0.1:7400", "0.0.0.0:7400")
 SECRET = '[cluster]\nsecret = "sixteen-or-more-characters"\n'
+FOR_EACH = '[[workflows]]\nname = "w"\nsteps = [{for_each = {items = ["a", %s]}}]\n'
+ADAPTER = '[[models]]\nname = "tuned"\nbase = "small"\n'
 TENANT = '[[tenants]]\nname = "acme"\nweight = 3\n'
 TRIAL = '[[trials]]\nname = "old"\nshare = 0.6\nsplit = { small = 3 }\n'
 WORKFLOW = '[[workflows]]\nname = "w"\n[[workflows.steps]]\n'
@@ -104,6 +106,11 @@ def test_accepted_addresses(load, content):
         (MINIMAL + SECOND_NODE + "[cluster]\npartitions = 2", "it takes 2 ports"),
         (MINIMAL + "[cluster]\nworkers = 49", "cluster.workers: must be from 1 to 48"),
         (MINIMAL + "[cluster]\nretention_s = nan", "cluster.retention_s: must be above 0"),
+        (MINIMAL + FOR_EACH % "2027-01-08", "for_each.items[1]: JSON has no dates"),
+        (MINIMAL + FOR_EACH % "{at = 07:30:00}", "for_each.items[1].at: JSON has no dates"),
+        (MINIMAL + FOR_EACH % "nan", "for_each.items[1]: JSON has no nan"),
+        (MINIMAL + FOR_EACH % "[-inf]", "for_each.items[1][0]: JSON has no -inf"),
+        (MINIMAL + ADAPTER + "listed_only = false", "models[1].listed_only: is always true"),
         (MINIMAL.replace(":7400", ""), "nodes[0].api: "),
         (MINIMAL.replace("7400", "74000"), "the port must be from 1 to 65535"),
         (MINIMAL.replace('"a"', '"../a"'), "nodes[0].name: "),

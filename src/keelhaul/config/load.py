@@ -1,6 +1,8 @@
 """Turn a TOML file into a `Config` that has passed every check."""
 
+import datetime
 import difflib
+import math
 import os
 import re
 import tomllib
@@ -37,7 +39,7 @@ def load_config(path: Path, named: list[str] | None = None) -> Config:
     folder = anchored(path).parent
     try:
         document = _parse(_read_text(path))
-        _refuse_wide_numbers(document, "")
+        _refuse_unsendable(document, "")
         _refuse_unknown_names(document, type_info(Config), "")
         _convert(document)  # so that the next steps can rely on the shapes
         _refuse_unlisted_adapters(document)
@@ -96,16 +98,21 @@ def _convert(document: dict[str, Any]) -> Config:
         raise ConfigError(f"{key.rstrip('`')}: {cause}" if key else cause) from None
 
 
-def _refuse_wide_numbers(value: object, key: str) -> None:
-    """TOML allows 64 bits, and no message between nodes holds more, but Python reads any size."""
+def _refuse_unsendable(value: object, key: str) -> None:
+    """No message between nodes holds a number of over 64 bits, and a workflow's steps become JSON."""
     if isinstance(value, dict):
         for name, item in value.items():
-            _refuse_wide_numbers(item, f"{key}.{name}" if key else name)
+            _refuse_unsendable(item, f"{key}.{name}" if key else name)
     elif isinstance(value, list):
         for index, item in enumerate(value):
-            _refuse_wide_numbers(item, f"{key}[{index}]")
+            _refuse_unsendable(item, f"{key}[{index}]")
     elif isinstance(value, int) and not -(1 << 63) <= value < 1 << 63:
         raise ConfigError(f"{key}: is too large a number")
+    elif key.startswith("workflows[") and ".steps[" in key:
+        if isinstance(value, datetime.date | datetime.time):
+            raise ConfigError(f"{key}: JSON has no dates or times; put it in quotes")
+        if isinstance(value, float) and not math.isfinite(value):
+            raise ConfigError(f"{key}: JSON has no {value}")
 
 
 def _refuse_unknown_names(value: object, kind: Type, key: str) -> None:
