@@ -10,6 +10,7 @@ from support.scripted_server import (
     HEAD,
     answering,
     delta,
+    event,
     finish,
     framed,
     streamed,
@@ -40,6 +41,9 @@ def play(body):
     last = body["messages"][-1]
     if last["content"] == "Break off.":
         return [HEAD, framed(delta("The first words")), 0.5, END]
+    if last["content"] in ("END", "</s>"):
+        end = event({"choices": [{"finish_reason": "stop", "stop_reason": last["content"]}]})
+        return streamed(delta(reasoning_content="So."), delta("Hello"), end, usage(3, 5), DONE)
     if last["content"] == "Cut it.":
         return calling(['{"a": 1'], "length")
     if "response_format" in body:
@@ -84,6 +88,16 @@ def test_a_message_is_a_job_and_its_options_reach_the_server(m, client):
     ]
     job = m.call("n1", f"/v1/jobs/{reply.id}")[1]
     assert (job["output"], job["metadata"]) == ("Hello there.", {"user_id": "u"})
+
+
+@pytest.mark.parametrize(
+    ("matched", "ending"), [("END", ("stop_sequence", "END")), ("</s>", ("end_turn", None))]
+)
+def test_a_stop_sequence_is_named_if_the_caller_gave_it(client, matched, ending):
+    with client.messages.stream(**said(matched), stop_sequences=["END"]) as stream:
+        streamed_reply = stream.get_final_message()
+    for reply in client.messages.create(**said(matched), stop_sequences=["END"]), streamed_reply:
+        assert (reply.stop_reason, reply.stop_sequence) == ending
 
 
 def test_a_stream_has_the_text_and_the_counts(client):

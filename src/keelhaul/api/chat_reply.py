@@ -98,6 +98,7 @@ class Outcome:
     is_cut: bool
     usage: Usage
     reasoning: str | None = None
+    stop_sequence: str | None = None
 
     @classmethod
     def of(cls, job: Job, prompts: Sequence[PromptSize]) -> "Outcome":
@@ -105,8 +106,8 @@ class Outcome:
         answer, usage = _answering_step(job), _usage(job, prompts)
         calls = (answer and answer.tool_calls) or ()
         is_cut = answer is not None and answer.finish_reason == "length"
-        reasoning = answer.reasoning if answer else None
-        return cls(job.output or "", calls, job.truncated, is_cut, usage, reasoning)
+        reasoning, stop = (answer.reasoning, answer.stop_sequence) if answer else (None, None)
+        return cls(job.output or "", calls, job.truncated, is_cut, usage, reasoning, stop)
 
 
 def may_answer_with_earlier_calls(job: Job) -> bool:

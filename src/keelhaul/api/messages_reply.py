@@ -43,8 +43,8 @@ class AssistantMessage(msgspec.Struct, kw_only=True):
     role: Literal["assistant"] = "assistant"
     model: str | None
     content: list[_Block] = []
-    stop_reason: Literal["end_turn", "max_tokens", "tool_use"] | None = None
-    stop_sequence: None = None
+    stop_reason: Literal["end_turn", "max_tokens", "tool_use", "stop_sequence"] | None = None
+    stop_sequence: str | None = None
     usage: MessageUsage = msgspec.field(default_factory=MessageUsage)
 
 
@@ -90,8 +90,11 @@ class MessagesFormat:
         message.content += map(_tool_use, outcome.tool_calls)
         if outcome.truncated:
             message.stop_reason = "max_tokens"
+        elif outcome.tool_calls:
+            message.stop_reason = "tool_use"
         else:
-            message.stop_reason = "tool_use" if outcome.tool_calls else "end_turn"
+            message.stop_reason = "stop_sequence" if outcome.stop_sequence else "end_turn"
+            message.stop_sequence = outcome.stop_sequence
         fresh = max(usage.prompt_tokens - usage.cached_tokens, 0)
         message.usage = MessageUsage(fresh, usage.completion_tokens, usage.cached_tokens)
         return message
@@ -116,7 +119,7 @@ class MessagesFormat:
             if block["type"] != "text":
                 events += _block_events(index, block)
             events.append(_event("content_block_stop", index=index))
-        ending = {"stop_reason": message.stop_reason, "stop_sequence": None}
+        ending = {"stop_reason": message.stop_reason, "stop_sequence": message.stop_sequence}
         events.append(_event("message_delta", delta=ending, usage=message.usage))
         return b"".join(events) + _event("message_stop")
 

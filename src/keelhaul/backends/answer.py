@@ -273,8 +273,11 @@ class Answer:
             raise AttemptError(Fault.BROKEN, "the stream ended without a finish_reason")
         if self._refused:
             raise AttemptError(Fault.UNUSABLE, "the model sent a refusal in place of an output")
+        stop = None
         if self._stop_string is not None and self._ending == "stop":
-            checks.require_sound_stop(self._stop_string, stops_in(self._prompt.step.sampling))
+            stops = stops_in(self._prompt.step.sampling)
+            checks.require_sound_stop(self._stop_string, stops)
+            stop = self._stop_string if self._stop_string in stops else None
         usage = self._usage if isinstance(self._usage, dict) else {}
         prompt_tokens = _count(usage.get("prompt_tokens"))
         counted = _count(usage.get("completion_tokens"))
@@ -308,6 +311,7 @@ class Answer:
             reasoning_tokens=_reasoning_tokens(usage) or self._share_of_reasoning(tokens, text),
             reasoning=self._reasoning_before(text) if calls else None,
             has_logprobs=self._has_logprobs,
+            stop_sequence=None if is_cut else stop,
         )
 
     def _share_of_reasoning(self, tokens: int, text: str) -> int:

@@ -63,6 +63,8 @@ class StepResult(msgspec.Struct, frozen=True, gc=False):
     reasoning_tokens: int = 0
     # What led to `tool_calls`. Models that reason between calls need it back with them.
     reasoning: str | None = None
+    # The step's own stop string that ended it, if the server said so.
+    stop_sequence: str | None = None
 
     @property
     def chars(self) -> int:

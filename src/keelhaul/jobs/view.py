@@ -42,6 +42,7 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_de
     reasoning_tokens: int = 0
     # Only beside `tool_calls`.
     reasoning: str | None = None
+    stop_sequence: str | None = None
     name: str | None = None
     items: "list[Step] | None" = None
     rounds: "list[Step] | None" = None

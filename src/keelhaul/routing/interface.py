@@ -174,6 +174,7 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     reasoning: str | None = None
     # Whether any token came with them, though only those of the text make a score.
     has_logprobs: bool = False
+    stop_sequence: str | None = None
 
 
 class Fault(enum.Enum):

@@ -55,6 +55,7 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
         completion.cached_tokens or 0,
         completion.reasoning_tokens,
         completion.reasoning,
+        completion.stop_sequence,
     )
 
 
