@@ -99,7 +99,7 @@ def _convert(document: dict[str, Any]) -> Config:
 
 
 def _refuse_unsendable(value: object, key: str) -> None:
-    """No message between nodes holds a number of over 64 bits, and a workflow's steps become JSON."""
+    """Nodes send each other no number of over 64 bits, and a workflow's steps become JSON."""
     if isinstance(value, dict):
         for name, item in value.items():
             _refuse_unsendable(item, f"{key}.{name}" if key else name)

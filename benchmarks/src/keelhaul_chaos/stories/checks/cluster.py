@@ -8,7 +8,7 @@ from keelhaul_chaos.checks.pool import RELEASE_S
 from keelhaul_chaos.checks.timing import EXIT_S
 from keelhaul_chaos.stories.checks.history import History
 from keelhaul_chaos.stories.checks.registry import covers
-from keelhaul_chaos.stories.record import NEVER, Life, parts_of
+from keelhaul_chaos.stories.record import NEVER, Call, Life, parts_of
 
 LONGEST_STEP_S = 19
 REPORT_S = 1.0
