@@ -99,8 +99,10 @@ class RetrySpent(_Record, frozen=True, tag=3):
     memo: bytes = b""
 
     def is_more_than(self, known: "RetrySpent | None") -> bool:
-        failures, crashes = (0, ()) if known is None else (known.failures, known.crashes)
-        return self.failures > failures or len(self.crashes) > len(crashes)
+        known = known or RetrySpent(self.key_hash)
+        if (self.failures, len(self.crashes)) == (known.failures, len(known.crashes)):
+            return self.memo != known.memo
+        return self.failures > known.failures or len(self.crashes) > len(known.crashes)
 
 
 class Failed(_Record, frozen=True, tag=4):

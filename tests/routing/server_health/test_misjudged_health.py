@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 from support.scripted_pool import ScriptedPool, models
 
+from keelhaul.routing import create_router
 from keelhaul.routing.interface import TICK_S, Failure, Fault
 
 UNAVAILABLE = Failure(Fault.OVERLOADED, "HTTP 503", 503)
@@ -67,11 +68,44 @@ def test_other_jobs_failures_show_a_dead_engine_whose_front_end_never_exits(late
     assert len(ruined) == 4 and set(pool.failures) <= {poison}
 
 
-@pytest.mark.xfail(strict=True, reason="J61: it looks like a sound job that meets an outage first")
-def test_a_job_that_kills_engines_at_once_behind_lasting_front_ends_costs_four_servers():
+@pytest.mark.parametrize("seed", range(3))
+def test_a_job_that_kills_engines_at_once_behind_lasting_front_ends_costs_four_servers(seed):
+    def ruin(server, _):
+        fail_all(pool, server, ENGINE_DEAD)
+
+    pool = one_model(12, seed=seed)
+    poison, ruined = poisoned(pool, 120, 10, 0.0, ruin)
+    assert len(ruined) <= 4 and set(pool.failures) <= {poison}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_job_that_is_the_first_to_meet_many_broken_servers_finds_a_sound_one(seed):
+    pool = one_model(12, seed=seed)
+    pool.run(5, 10)
+    pool.run(5)
+    for server in list(pool.servers.values())[2:]:
+        server.fault = ENGINE_DEAD
+    first = pool.submit()
+    pool.run(3)
+    pool.run(20, 5, deadline_s=600)
+    assert first in pool.completed
+
+
+@pytest.mark.parametrize(("held", "most"), [("all", 4), ("only the sound", 5)])
+def test_the_servers_that_a_job_has_hung_still_count_at_the_next_router(held, most):
     pool = one_model(12)
-    _, ruined = poisoned(pool, 120, 10, 0.0, lambda server, _: fail_all(pool, server, ENGINE_DEAD))
-    assert len(ruined) <= 4
+    poison, ruined = poisoned(pool, 200, 0, 0, lambda server, _: setattr(server, "stuck", True))
+    pool.router.drop(pool.now, poison)
+    pool.perform()
+    pool.router = create_router(2)
+    slots = {url: 8 for url in pool.servers if held == "all" or url not in ruined}
+    pool.router.hold(pool.now, pool.models, slots)
+    pool.router.advance(pool.now, poison)
+    for _ in range(round(200 / TICK_S)):
+        pool.run(TICK_S)
+        for server in pool.servers.values():
+            server.stuck |= bool(server.streams)
+    assert (len(ruined), sum(server.stuck for server in pool.servers.values())) == (4, most)
 
 
 def test_the_first_job_to_meet_an_outage_goes_on_after_it():

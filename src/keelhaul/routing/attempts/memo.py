@@ -7,7 +7,9 @@ import math
 import zlib
 
 import msgspec
+from msgspec.structs import replace
 
+from keelhaul.routing.pool.crashes import Loss
 from keelhaul.routing.pool.limits import Fit
 from keelhaul.routing.pool.work import Step
 from keelhaul.routing.server_choice import fitting
@@ -28,10 +30,17 @@ class _Memo(msgspec.Struct, array_like=True):
     failed_on: dict[int, tuple[bool, bool]]
     # From its job's acceptance, since executors have their own clocks.
     first_denied_s: float = math.inf
+    # The lasting losses, on that same clock, each with the hash of its server's URL or else 0.
+    losses: list[tuple[int, Loss]] = []
 
 
-def write(step: Step) -> bytes:
-    history = step.history
+def write(now: float, step: Step) -> bytes:
+    history, accepted_at = step.history, step.job.task.accepted_at
+    losses = [(0, loss) for loss in history.lost_elsewhere] + [
+        (zlib.crc32(server.url.encode()), loss)
+        for server, loss in history.lost_on.items()
+        if loss.is_lasting and server.lost.get(step) is loss
+    ]
     memo = _Memo(
         step.tokens,
         history.default_tokens,
@@ -54,7 +63,12 @@ def write(step: Step) -> bytes:
             zlib.crc32(server.url.encode()): (until == math.inf, server in history.judged_by)
             for server, until in history.avoided.items()
         },
-        history.first_denied_at - step.job.task.accepted_at,
+        history.first_denied_at - accepted_at,
+        [
+            (url, replace(loss, at=loss.at - accepted_at))
+            for url, loss in losses
+            if loss.stands(now)
+        ],
     )
     return msgspec.msgpack.encode(memo)
 
@@ -72,6 +86,15 @@ def recall(state: RouterState, now: float, step: Step, written: bytes) -> None:
     history.default_tokens, history.stop_loops = memo.default_tokens, memo.stop_loops
     history.has_guessed_limit, step.tokens = memo.has_guessed_limit, max(step.tokens, memo.tokens)
     history.first_denied_at = step.job.task.accepted_at + memo.first_denied_s
+    servers = {zlib.crc32(url.encode()): s for url, s in state.servers.items() if memo.losses}
+    for url, loss in memo.losses:
+        loss.at += step.job.task.accepted_at
+        if (host := servers.get(url)) is None:
+            history.lost_elsewhere.append(loss)
+        else:
+            # Its request there is gone, so it must be allowed to ask that server again.
+            loss.is_confirmed = loss.was_working = True
+            host.lost[step] = history.lost_on[host] = loss
     for model in allowed:
         if model.name in memo.barred:
             history.barred.add(model)

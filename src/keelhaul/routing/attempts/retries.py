@@ -6,7 +6,13 @@ import math
 from keelhaul.routing.attempts import memo, record, requests
 from keelhaul.routing.attempts.dispatch import TOO_LONG, Dispatcher
 from keelhaul.routing.interface import Failure, Fault, SpendRetry
-from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, is_poison
+from keelhaul.routing.pool.crashes import (
+    CRASH_WINDOW_S,
+    ISOLATING_CRASHES,
+    MAX_CRASHES,
+    MOST_RECORDED_CRASHES,
+    is_poison,
+)
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Run, Step
 from keelhaul.routing.server_choice import eligible, fitting
@@ -22,8 +28,6 @@ VERDICT_S = 0.5
 # A suspect waits for a server that has just shown life, so this many of each model are probed.
 PROBED_FOR_SUSPECT = 2
 MESSAGE_CHARS = 300
-# Each record repeats the earlier crashes, and a long step may meet any number.
-MOST_RECORDED_CRASHES = 16
 
 # The faults that count toward MAX_FAILURES, with the code that the job then fails with.
 _CODES = {
@@ -108,7 +112,7 @@ class Retries:
     def _spend(self, now: float, step: Step, code: str, message: str, refunded: int = 0) -> bool:
         """Counts a failed attempt. False if that was the step's last."""
         step.history.spent += 1
-        step.history.problem, step.job.task.memo = (code, message), memo.write(step)
+        step.history.problem, step.job.task.memo = (code, message), memo.write(now, step)
         self._state.actions.append(SpendRetry(step.job.task))
         if is_last := step.history.spent - refunded >= MAX_FAILURES:
             self._dispatcher.give_up(now, step, code, message)
@@ -166,7 +170,10 @@ class Retries:
 
     def _await_verdicts(self, now: float, step: Step) -> float:
         """When a step that may be crashing servers can be retried: once their fate is known."""
-        pending = [loss.at for loss in step.open_losses(now) if not loss.is_lasting]
+        losses = step.open_losses(now)
+        if len(losses) == MAX_CRASHES - 1:
+            self._prefer_working_servers(now, step)
+        pending = [loss.at for loss in losses if not loss.is_lasting]
         if len(pending) + len(step.history.crashes) < ISOLATING_CRASHES:
             return now
         step.history.needs_life_after = max([step.history.needs_life_after, *pending])
@@ -176,6 +183,15 @@ class Retries:
                 if server.probed_at is None and server.alive_at < step.history.needs_life_after:
                     blame.probe(self._state, now, server)
         return now + VERDICT_S if pending else now
+
+    def _prefer_working_servers(self, now: float, step: Step) -> None:
+        """Only one that is at work can tell a step that breaks servers from an outage."""
+        if any(
+            server.is_streaming(now - VERDICT_S) and server not in step.history.avoided
+            for model in fitting.allowed_models(step, self._state.models)
+            for server in model.servers
+        ):
+            step.history.needs_output_until = now + CRASH_WINDOW_S
 
     def _backoff_until(self, now: float, step: Step, longest_s: float) -> float:
         """Backs off exponentially from the first failure, so a slow attempt's time counts."""

@@ -21,6 +21,8 @@ REFUSAL_WINDOW_S = 0.5
 # Suspects take turns, so a step is one only for this long, or for this many times its age at the
 # crash. Each further crash doubles that.
 SUSPECTED_S, SUSPECTED_AGES = 30.0, 4.0
+# Each record repeats the earlier crashes, and a long step may meet any number.
+MOST_RECORDED_CRASHES = 16
 _CHARS_SPREAD = 1.2
 
 
@@ -34,13 +36,18 @@ class Loss(msgspec.Struct, gc=False):
     # Set if the server crashed and no other suspect was there.
     alone: bool = False
     window_s: float = CRASH_WINDOW_S
-    # Whether the server sent output after this request came. If it then fails a later one too, it
-    # broke under this one, and the loss lasts as long as a silence.
+    # Whether the server sent output after this request came, or just before, having outlasted
+    # those of the step's earlier losses. Otherwise the step may only have met an outage first.
     was_working: bool = False
+    # Whether it has failed another job since, which makes the loss last as long as a silence.
     is_confirmed: bool = False
 
     def stands(self, now: float) -> bool:
         return now - self.at < (SILENCE_WINDOW_S if self.is_confirmed else self.window_s)
+
+    def explains(self, down_at: float) -> bool:
+        """Whether a server that is found down then is taken to have crashed under this request."""
+        return self.stands(down_at) if self.was_working else down_at - self.at < self.window_s
 
     @property
     def is_lasting(self) -> bool:

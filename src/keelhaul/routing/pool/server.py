@@ -148,13 +148,25 @@ class Server:
             return False
         if step.awaits_verdicts(now):
             # One that fails everyone has nothing more to lose, and may have recovered.
-            return step in self.lost and self.lost[step].is_confirmed
+            if step in self.lost:
+                return self.lost[step].is_confirmed
+            return step.may_have_met_an_outage(now) and self.has_outlasted(now, step)
+        if now < step.history.needs_output_until and not self.has_outlasted(now, step):
+            return False
         if step.history.suspected_until <= now:
             return True
         return self.alive_at >= step.history.needs_life_after and all(
             max(len(step.history.crashes), len(other.history.crashes)) < ISOLATING_CRASHES
             for other in self.suspects_beside(now, step)
         )
+
+    def has_outlasted(self, now: float, step: Step) -> bool:
+        """Whether it is at work, and has answered a request made since the step's last loss."""
+        lost_at = max((loss.at for loss in step.history.lost_on.values()), default=math.inf)
+        answered = [run.started_at for run in self.runs if run.last_heard_at is not None]
+        answered += [loss.at - loss.age_s for loss in self.lost.values() if loss.streamed_chars]
+        is_at_work = now - self.last_output_at() < SILENCE_S
+        return is_at_work and max([self.breaker.worked_at, *answered]) > lost_at
 
     def last_output_at(self) -> float:
         return max([self.heard_at, *[run.last_heard_at or -math.inf for run in self.runs]])

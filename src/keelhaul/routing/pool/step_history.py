@@ -61,6 +61,10 @@ class StepHistory(msgspec.Struct, eq=False):
     # A server that was dead already would count as one more crash, so the next must have shown life
     # after this time.
     needs_life_after: float = -math.inf
+    # Until this time, an answer to a probe does not count as life.
+    needs_output_until: float = -math.inf
+    # The losses that an earlier executor saw, on servers that this one cannot watch.
+    lost_elsewhere: list[Loss] = []
 
     # By model: room that differs from the estimate.
     fits: dict[ModelState, Fit] = {}

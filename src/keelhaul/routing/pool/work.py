@@ -166,9 +166,16 @@ class Step(msgspec.Struct, eq=False):
     def awaits_verdicts(self, now: float) -> bool:
         """Whether it may already have cost as many servers as one step is allowed."""
         crashes = len(self.history.crashes)
+        if self.history.lost_elsewhere:
+            crashes += sum(loss.stands(now) for loss in self.history.lost_elsewhere)
         if crashes + len(self.history.lost_on) < MAX_CRASHES:
             return False
         return len(self.open_losses(now)) >= max(MAX_CRASHES - crashes, 1)
+
+    def may_have_met_an_outage(self, now: float) -> bool:
+        """Whether the server that lost it last fails others too, and may have done so before."""
+        latest = max(self.open_losses(now), key=lambda loss: loss.at)
+        return latest.is_confirmed and not latest.was_working
 
     @property
     def votes(self) -> list[Vote]:

@@ -1,11 +1,13 @@
 """What failures show about servers: does this server fail everyone, or this job everywhere?"""
 
-from keelhaul.routing.interface import Failure, Fault, Probe
+from keelhaul.routing.attempts import memo
+from keelhaul.routing.interface import Failure, Fault, Probe, SpendRetry
 from keelhaul.routing.pool.breaker import WITNESSES
 from keelhaul.routing.pool.crashes import (
     CRASH_WINDOW_S,
     ISOLATING_CRASHES,
     MAX_CRASHES,
+    MOST_RECORDED_CRASHES,
     REFUSAL_WINDOW_S,
     SILENCE_WINDOW_S,
     Loss,
@@ -41,7 +43,7 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
     if run.last_heard_at is None and fault in _BREAKDOWNS:
         for loser, loss in server.lost.items():
             is_earlier = loser is not step and loss.at < run.started_at and loss.stands(now)
-            loss.is_confirmed |= is_earlier and loss.was_working
+            loss.is_confirmed |= is_earlier and loss.window_s != REFUSAL_WINDOW_S
     if (window_s := _window_s(failure)) is not None:
         _note_loss(state, now, run, _loss(run, now, window_s))
     elif fault is Fault.UNREACHABLE and server.probed_at is None:
@@ -98,7 +100,7 @@ def note_answer(state: RouterState, now: float, run: Run) -> None:
 
 def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
     """The server has gone down. Returns the steps that are suspected of causing that."""
-    losses = {s: loss for s, loss in server.lost.items() if loss.stands(probed_at)}
+    losses = {s: loss for s, loss in server.lost.items() if loss.explains(probed_at)}
     server.lost.clear()
     for run in server.runs:
         if not run.has_crashed:
@@ -131,7 +133,11 @@ def silence(now: float, run: Run) -> Failure:
 def note_silence(state: RouterState, now: float, run: Run) -> None:
     """The request has stalled, and so has all else on its server, which it may have hung."""
     heard_at = max(run.last_heard_at or run.started_at, run.host.heard_at)
+    known = len(run.step.history.lost_on)
     _note_loss(state, now, run, _loss(run, heard_at, SILENCE_WINDOW_S))
+    if known < len(run.step.history.lost_on) <= MOST_RECORDED_CRASHES:
+        run.task.memo = memo.write(now, run.step)
+        state.actions.append(SpendRetry(run.task, has_failed=False))
     if run.step.awaits_verdicts(now):
         run.task.obstacle = f"{MAX_CRASHES} servers hung or crashed under it, so no other gets it."
 
@@ -180,7 +186,9 @@ def _is_full(run: Run) -> bool:
 
 def _loss(run: Run, at: float, window_s: float = CRASH_WINDOW_S) -> Loss:
     was_working = window_s != REFUSAL_WINDOW_S and (
-        run.last_heard_at is not None or run.host.last_output_at() > run.started_at
+        run.last_heard_at is not None
+        or run.host.last_output_at() > run.started_at
+        or run.host.has_outlasted(run.started_at, run.step)
     )
     age_s = at - run.started_at
     return Loss(at, age_s, run.streamed_chars, window_s=window_s, was_working=was_working)
