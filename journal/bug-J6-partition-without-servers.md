@@ -8,10 +8,9 @@
 
 **Fix.** Each has slots on every server, if a server has as many as there are partitions. And where some model has fewer in all,
 [one process runs every job](bug-J6-more-partitions-than-slots.md), so a partition whose own servers are all down gets a slot on each of the
-others and takes turns there. This is only partly fixed: in a pool between those two, a partition still depends on its own servers.
+others and takes turns there. In other pools, partitions now [lend each other slots](lending-slots.md).
 
-**Test.** `test_a_partition_can_use_whichever_servers_are_up` in `tests/leader/test_slot_assignment.py`, and the test after it, whose second case
-is expected to fail. `test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model` in `tests/operations/test_jobs_beside_trouble.py`
+**Test.** `test_a_partition_can_use_whichever_servers_are_up` in `tests/leader/test_slot_assignment.py`, and the test after it. `test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model` in `tests/operations/test_jobs_beside_trouble.py`
 runs on real processes.
 
 **Cost.** Every partition watches and probes every server. That was not measured on a large pool.

@@ -74,8 +74,3 @@ Each was seen in one run, on a machine with more work than cores, and was not re
 Only read, met only in a storm, or not run at all: L34, L50, L54, W62, W82, W86 to W88, W90, W91, W93 to W95, S42, S46, S53, S57, S59, S60,
 S62 to S67, C46, C60 to C66, C68 to C71, C75 to C77, C83, J28, J35, J37, J40 to J46, J49 to J51, B50, B53, B55 to B57, B59, B61, B62 and B64 to B66.
 Also L55, L56, S68, S69, J47, J53 to J56, W101, B73 to B75, the last changes to L53, J52 and W96, those to the pacing of uploads, and B52 with a kill just after a hang-up.
-
-## 503 for a tenant that asks for more than its share
-
-`keelhaul chaos stories shares-apart --seed 1813` breaks P26, also on `00aed48`. An independent tester (a model) found it. Slot time is shared as the weights say, but the tenant that asks for far too much mostly gets 503 `busy`, and not 429.
-By reading, `Tenants.crowds_others` judges the jobs that a tenant holds at one router, and refusals keep those near its share. Counting what it offers may fix that. There is no test for it but that plan.

@@ -25,4 +25,4 @@ Tests, the demo and the older scenarios keep 16 tokens an event. The older figur
 594 and 604 µs against 581 and 586 (a first pair was disturbed). So the new checks cost a few percent of the reading, and the rest is within this machine's noise.
 
 **Limits.** Inputs are drawn from 500 sentences for each topic, so they compress better than real text, and they share no prefix. A server's writes fall on a grid of 10 ms, so the fastest
-model sometimes puts two events in one segment. A chat that is still streaming when the drain ends counts as unanswered.
+model sometimes puts two events in one segment.

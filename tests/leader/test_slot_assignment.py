@@ -139,17 +139,10 @@ def test_a_partition_can_use_whichever_servers_are_up(partitions):
         assert partition_slots(models, partition, partitions)[0].keys() == set(model.servers)
 
 
-@pytest.mark.parametrize(
-    "partitions",
-    [
-        8,
-        pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="Only shared slots are lent.")),
-    ],
-)
-def test_a_partition_uses_the_others_servers_while_its_own_are_down(partitions):
+def test_with_shared_slots_a_partition_uses_the_others_servers_while_its_own_are_down():
     (model,) = models = pool((6, 1))
-    own = partition_slots(models, 0, partitions)[0]
-    executors = Executors(0, partitions, lambda executor: None)
+    own = partition_slots(models, 0, 8)[0]
+    executors = Executors(0, 8, lambda executor: None)
     executors.configure(models)
     executors.connected(-1)
     executors.lead(0.0, 1)

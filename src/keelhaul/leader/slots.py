@@ -114,15 +114,24 @@ def assign(
     held: Sequence[Slots],
     down: Collection[str],
     weights: Sequence[float] = (),
+    jobs: int = 0,
+    widths: Sequence[int] = (),
 ) -> list[Slots]:
     """What each holder should have, given what it has. Earlier holders win a disputed slot.
 
-    Holders share each model's working slots by `weights`, or else equally. A server that is down
-    stays with its holder, which notices when it is well again.
+    Holders share each model's working slots by `weights`, or else equally, except that the slots
+    which their `jobs` leave idle go to those with wide jobs. A server that is down stays with its
+    holder, which notices when it is well again.
     """
     assigned: list[Slots] = [{} for _ in held]
     for capacity in pool if held else ():
-        shares = _assign_model(capacity, held, down, weights or [1] * len(held))
+        parts = weights or [1] * len(held)
+        if any(widths):
+            working = sum(count for url, count in capacity.items() if url not in down)
+            if 0 < working - jobs < len(held) * max(widths):
+                served = min((working - jobs) / sum(widths), 1.0)
+                parts = [max(jobs, 1) / len(held) + served * width for width in widths]
+        shares = _assign_model(capacity, held, down, parts)
         for slots, share in zip(assigned, shares, strict=True):
             slots.update(share)
     return assigned

@@ -78,6 +78,13 @@ def test_a_job_that_kills_engines_at_once_behind_lasting_front_ends_costs_four_s
     assert len(ruined) <= 4 and set(pool.failures) <= {poison}
 
 
+@pytest.mark.xfail(strict=True, reason="J61: it looks like a lone job among broken servers")
+def test_such_a_job_costs_four_servers_of_an_idle_pool():
+    pool = one_model(12)
+    _, ruined = poisoned(pool, 60, 0, 0.0, lambda server, _: fail_all(pool, server, ENGINE_DEAD))
+    assert len(ruined) <= 4
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_a_job_that_is_the_first_to_meet_many_broken_servers_finds_a_sound_one(seed):
     pool = one_model(12, seed=seed)

@@ -1,0 +1,189 @@
+"""Slots that one partition lends to another, whose servers are down or whose job is wide.
+
+A job never leaves its partition, so the slots must come to it. The borrower's leader asks again
+and again, and each answer replaces the last. A slot is granted only once the lender's request on it
+has ended, and counts as occupied until the borrower says that its own has.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+
+from keelhaul.leader.protocol import Slots
+
+# A borrower that gets no answer lets go well before its lender forgets the loan.
+_BORROWED_S, _LENT_S = 3.0, 8.0
+# Where fewer slots work than partitions need one, each has a slot for this long.
+_TURN_S = 2.0
+# For the jobs that may come, a lender to a wide job keeps this part of its slots, and this many
+# for each step that it has.
+_KEPT_PART, _KEPT_A_STEP = 0.25, 2
+
+
+class Situation(NamedTuple):
+    """A partition's own slots by model, whether lent or not, and what it needs them for."""
+
+    slots: Mapping[str, Slots]
+    down: Collection[str]
+    jobs: int
+    # See `Status.width`.
+    width: int
+    partitions: int
+
+    def working(self, model: str) -> Counter[str]:
+        return Counter({u: n for u, n in self.slots.get(model, {}).items() if u not in self.down})
+
+
+class Need(msgspec.Struct, frozen=True, array_like=True):
+    # For each model that has lost most of its slots: how many still work.
+    left: dict[str, int] = {}
+    # By model: the slots that wide jobs could use from each lender.
+    wanted: dict[str, int] = {}
+    has_jobs: bool = False
+
+    def __bool__(self) -> bool:
+        return bool(self.left or self.wanted)
+
+    @classmethod
+    def of(cls, own: Situation) -> "Need":
+        need = cls({}, {}, own.jobs > 0)
+        for model, slots in own.slots.items() if own.down or own.width else ():
+            working = own.working(model).total()
+            if 2 * working < sum(slots.values()):
+                need.left[model] = working
+            # Partitions get about as many jobs each, so beside a full one none has slots to spare.
+            elif own.jobs <= working < own.jobs + own.width:
+                lack = own.jobs + own.width - working
+                need.wanted[model] = math.ceil(lack / (own.partitions - 1))
+        return need
+
+
+class Plea(msgspec.Struct, frozen=True, array_like=True):
+    borrower: int
+    need: Need
+    # What this lender granted last, and those of its servers that take no work.
+    held: Slots
+    down: list[str]
+    # All of the borrower's requests on slots that it no longer holds.
+    overstays: Slots
+
+
+class Grant(msgspec.Struct, frozen=True, array_like=True):
+    slots: Slots
+    # Whether the lender has yet to hear that all of its slots are free.
+    is_open: bool
+
+
+@dataclass(slots=True)
+class _Lease:
+    plea: Plea
+    heard_at: float
+    # The slots that are set aside for the borrower, and those that it may be filling.
+    earmarked: Counter[str]
+    out: Counter[str]
+
+
+class Lending:
+    """One leader's side of the loans of its term."""
+
+    def __init__(self, partition: int, partitions: int) -> None:
+        # Those that are asked even with no need. The last leader may have borrowed from any.
+        self.creditors = set(range(partitions)) - {partition}
+        self._partition = partition
+        self._leases: dict[int, _Lease] = {}
+        self._borrowed: dict[int, tuple[float, Slots]] = {}
+
+    @property
+    def borrowed(self) -> Counter[str]:
+        return sum((Counter(slots) for _, slots in self._borrowed.values()), Counter())
+
+    @property
+    def lent(self) -> Counter[str]:
+        return sum((lease.earmarked for lease in self._leases.values()), Counter())
+
+    @property
+    def overstays(self) -> Counter[str]:
+        return sum((lease.out - lease.earmarked for lease in self._leases.values()), Counter())
+
+    def expire(self, now: float) -> bool:
+        """True if a loan has ended."""
+        count = len(self._leases) + len(self._borrowed)
+        self._leases = {p: x for p, x in self._leases.items() if now - x.heard_at < _LENT_S}
+        self._borrowed = {p: x for p, x in self._borrowed.items() if now - x[0] < _BORROWED_S}
+        return count != len(self._leases) + len(self._borrowed)
+
+    def plea(self, lender: int, need: Need, down: Collection[str], overstays: Slots) -> Plea:
+        _, held = self._borrowed.get(lender, (0.0, {}))
+        # The answer may be lost.
+        self.creditors.add(lender)
+        return Plea(self._partition, need, held, [url for url in held if url in down], overstays)
+
+    def take(self, now: float, lender: int, grant: Grant) -> bool:
+        """True if the grant differs from the last."""
+        _, held = self._borrowed.pop(lender, (0.0, {}))
+        if grant.slots:
+            self._borrowed[lender] = now, grant.slots
+        if not grant.is_open:
+            self.creditors.discard(lender)
+        return held != grant.slots
+
+    def hear(self, now: float, plea: Plea, own: Situation) -> bool:
+        """Sets slots aside for the borrower, or takes them back. True if anything has changed."""
+        filled = Counter(plea.held) + Counter(plea.overstays)
+        before = self.lent, self.overstays
+        if (lease := self._leases.get(plea.borrower)) is None:
+            # It may have slots from this partition's last leader.
+            mine = Counter({u: part[u] for part in own.slots.values() for u in filled if u in part})
+            lease = self._leases[plea.borrower] = _Lease(plea, now, mine & Counter(plea.held), mine)
+        lease.plea, lease.heard_at, lease.out = plea, now, lease.out & filled
+        had, lease.earmarked = lease.earmarked, Counter()
+        for model in own.slots.keys() & {*plea.need.left, *plea.need.wanted}:
+            working, lent = own.working(model), self.lent
+            free = working - lent
+            # A server that fails only the borrower stays there, so that it is not lent anew.
+            failing = had & Counter({url: free.pop(url, 0) for url in plea.down})
+            if model in plea.need.left:
+                count = self._relief(now, plea, model, working.total(), own)
+            else:
+                kept = max(_KEPT_PART * working.total(), _KEPT_A_STEP * (own.jobs + own.width))
+                count = min(plea.need.wanted[model], free.total() - math.ceil(kept))
+            lease.earmarked += failing + _choose(count, free & had, free - had)
+        return before != (self.lent, self.overstays)
+
+    def grant(self, borrower: int, overstays: Counter[str] | None) -> Grant:
+        """`overstays` are those of this partition's own executors, or None while unknown."""
+        if (lease := self._leases.get(borrower)) is None:
+            return Grant({}, is_open=True)
+        slots = lease.earmarked & lease.out
+        if overstays is not None:
+            slots |= lease.earmarked - overstays - self.overstays
+        lease.out |= slots
+        if not (is_open := bool(lease.out or lease.earmarked)):
+            del self._leases[borrower]
+        return Grant(dict(slots), is_open)
+
+    def _relief(self, now: float, plea: Plea, model: str, working: int, own: Situation) -> int:
+        """If every lender gives this many, all partitions have about as many as each other."""
+        left = plea.need.left[model]
+        if (count := (working - left) // own.partitions) or left or not plea.need.has_jobs:
+            return count
+        needs = {borrower: lease.plea.need for borrower, lease in self._leases.items()}
+        line = [p for p, need in needs.items() if need.has_jobs and need.left.get(model) == 0]
+        line = sorted(line + [self._partition] * (own.jobs > 0))
+        return (line.index(plea.borrower) + int(now / _TURN_S)) % len(line) < working
+
+
+def _choose(count: int, *sources: Counter[str]) -> Counter[str]:
+    """From each source in turn, and evenly over its servers."""
+    slots = [
+        url
+        for source in sources
+        for turn in range(min(count, max(source.values(), default=0)))
+        for url, most in source.items()
+        if turn < most
+    ]
+    return Counter(slots[:count])

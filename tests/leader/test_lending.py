@@ -1,0 +1,204 @@
+"""Slots go to the partition or executor that needs them, and none is ever used twice."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+from support.machines import Machines, machines_in
+from support.scripted_partition import pool
+from support.waiting import within
+
+from keelhaul.config.schema import Cluster
+from keelhaul.leader.executors import Executors
+from keelhaul.leader.protocol import Attach, Hold, Profile, Status
+from keelhaul.leader.slots import partition_slots
+
+TICK_S = 0.1
+
+
+class Runner:
+    """Keeps as many requests open as its steps and its slots allow."""
+
+    def __init__(self):
+        self.hold, self.running = Hold(0, {}, {}), Counter()
+        self.jobs = self.width = self.finished = 0
+
+    def status(self, now, dead):
+        down = sorted(dead & self.hold.slots.keys())
+        overstays = dict(self.running - Counter(self.hold.slots))
+        return Status(self.hold.version, down, overstays, True, echo=now, width=self.width)
+
+    def work(self, rng, dead):
+        ended = Counter(url for url in self.running.elements() if url in dead or rng.random() < 0.2)
+        self.running -= ended
+        self.finished += ended.total()
+        free = Counter(self.hold.slots) - Counter(self.hold.occupied) - self.running
+        usable = [url for url in free.elements() if url not in dead]
+        self.running.update(usable[: max(self.jobs + self.width - self.running.total(), 0)])
+
+
+class Partitions:
+    def __init__(self, servers, slots, count, runners=1, seed=1):
+        (self.model,) = pool((servers, slots))
+        self.now, self.rng, self.dead, self.cut_off = 0.0, Random(seed), set(), set()
+        self.leaders = [Executors(number, count, lambda _: None) for number in range(count)]
+        self.runners = [[Runner() for _ in range(runners)] for _ in range(count)]
+        # By borrower and lender: a plea that is on its way, or its answer.
+        self._calls = {}
+        for number, leader in enumerate(self.leaders):
+            leader.configure([self.model])
+            for place in range(runners):
+                leader.connected(-1 - place)
+            self.elect(number, 1)
+
+    def elect(self, number, term):
+        self._calls = {pair: call for pair, call in self._calls.items() if number not in pair}
+        leader = self.leaders[number]
+        leader.resign()
+        leader.lead(self.now, term)
+        for place, runner in enumerate(self.runners[number]):
+            profile, hold = Profile(f"r{place}", 0, True), runner.hold
+            status = runner.status(self.now, self.dead)
+            attach = Attach(term, profile, status, dict(hold.slots), [], False, hold.occupied)
+            leader.attach(self.now, -1 - place, attach)
+
+    def own(self, number):
+        return partition_slots([self.model], number, len(self.leaders))[0]
+
+    def running(self):
+        return [sum(runner.running.total() for runner in each) for each in self.runners]
+
+    def run(self, seconds, *, may_overfill=False):
+        for _ in range(round(seconds / TICK_S)):
+            self.now += TICK_S
+            for number in self.rng.sample(range(len(self.leaders)), len(self.leaders)):
+                self._tick(number)
+                used = sum((runner.running for each in self.runners for runner in each), Counter())
+                assert may_overfill or max(used.values(), default=0) <= self.model.slots
+            for pair in [pair for pair in self._calls if self.rng.random() < 0.7]:
+                self._deliver(*pair)
+
+    def _tick(self, number):
+        leader = self.leaders[number]
+        leader.tick(self.now)
+        leader.review(self.now)
+        for place, runner in enumerate(self.runners[number]):
+            for order in leader.outbox.pop(-1 - place, ()):
+                runner.hold = order if isinstance(order, Hold) else runner.hold
+            runner.work(self.rng, self.dead)
+            attached = leader.attached[-1 - place]
+            attached.heard_at, attached.jobs = self.now, dict.fromkeys(range(runner.jobs))
+            leader.hear(attached, runner.status(self.now, self.dead))
+        leader.review(self.now)
+        for lender, plea in leader.pleas().items():
+            self._calls.setdefault((number, lender), ("plea", plea))
+
+    def _deliver(self, borrower, lender):
+        kind, message = self._calls.pop((borrower, lender))
+        if self.cut_off & {borrower, lender}:
+            return
+        if kind == "plea":
+            self.leaders[lender].hear_plea(message)
+            self.leaders[lender].review(self.now)
+            self._calls[borrower, lender] = "grant", self.leaders[lender].grant(borrower)
+        elif self.rng.random() < 0.9:
+            self.leaders[borrower].borrow(lender, message)
+
+
+def starved(servers, slots, count, seed=1):
+    """Every partition has more jobs than slots, and the first one's servers are dead."""
+    partitions = Partitions(servers, slots, count, seed=seed)
+    for (runner,) in partitions.runners:
+        runner.jobs = servers * slots
+    partitions.run(1)
+    partitions.dead = set(partitions.own(0))
+    partitions.run(5)
+    return partitions
+
+
+@pytest.mark.parametrize(("servers", "slots", "count"), [(8, 1, 2), (16, 1, 4), (64, 4, 2)])
+def test_a_partition_whose_servers_are_dead_gets_its_part_of_the_rest(servers, slots, count):
+    partitions, each = starved(servers, slots, count), servers * slots // count
+    assert partitions.running() == [each * (count - 1) // count] * count
+    partitions.dead = set()
+    partitions.run(6)
+    assert partitions.running() == [each] * count
+    assert not any(leader.pleas() for leader in partitions.leaders)
+
+
+def test_partitions_take_turns_at_the_last_slot():
+    partitions = starved(8, 1, 4)
+    partitions.dead = set(partitions.model.servers[1:])
+    partitions.run(1)
+    before = [runner.finished for (runner,) in partitions.runners]
+    partitions.run(20)
+    assert all(r.finished > n for (r,), n in zip(partitions.runners, before, strict=True))
+
+
+@pytest.mark.parametrize(("count", "runners", "least"), [(1, 2, 30), (4, 1, 26), (2, 2, 26)])
+def test_a_wide_job_gets_the_slots_that_stand_idle_elsewhere(count, runners, least):
+    partitions = Partitions(2, 16, count, runners)
+    wide, other = partitions.runners[0][0], partitions.runners[-1][-1]
+    partitions.run(1)
+    wide.jobs, wide.width = 1, 29
+    partitions.run(2)
+    assert wide.running.total() >= least
+    other.jobs = 32
+    partitions.run(4)
+    assert other.running.total() >= 32 // (count * runners) - 1
+
+
+def test_a_borrowers_next_leader_gives_the_slots_back_without_overfilling_them():
+    partitions = starved(16, 1, 2)
+    partitions.dead = set()
+    partitions.elect(0, 2)
+    partitions.run(4)
+    assert partitions.running() == [8, 8]
+
+
+def test_a_lenders_next_leader_learns_of_the_loan():
+    partitions = starved(16, 1, 2)
+    partitions.elect(1, 2)
+    partitions.run(4, may_overfill=True)
+    partitions.run(2)
+    assert partitions.running() == [4, 4]
+
+
+def test_a_loan_ends_when_the_leaders_cannot_reach_each_other():
+    partitions = starved(16, 1, 2)
+    partitions.cut_off = {0}
+    partitions.run(10)
+    assert partitions.running() == [0, 8]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_slot_is_used_twice_however_needs_change(seed):
+    rng = Random(seed)
+    partitions = Partitions(*rng.choice([(9, 1, 3), (8, 2, 4), (3, 8, 3)]), 1 + seed % 2, seed)
+    for _ in range(40):
+        runner = rng.choice(rng.choice(partitions.runners))
+        runner.jobs, runner.width = rng.choice([(0, 0), (0, 0), (1, 20), (20, 0)])
+        if rng.random() < 0.3:
+            partitions.dead = {url for url in partitions.model.servers if rng.random() < 0.5}
+        partitions.run(rng.choice([0.1, 0.3, 1.5]))
+
+
+def test_real_partitions_finish_their_jobs_on_the_only_server_that_is_left(tmp_path):
+    cluster = Cluster(workers=1, partitions=2)
+    with Machines(tmp_path, models={"only": {"slots": 1}}, cluster=cluster) as m:
+        (model,) = m.models
+        # No server listens at this address.
+        model = replace(model, servers=(*model.servers, f"http://{m.host('away')}:7601/v1"))
+        m.start("n1", file=m.file(["n1"], models=(model,)))
+        m.wait_ready("n1")
+        m.completed("n1", 16, timeout_s=60)
+
+
+def test_a_real_wide_job_runs_on_most_slots_of_four_partitions(tmp_path):
+    options = {"models": {"only": {"slots": 32}}, "cluster": Cluster(workers=1, partitions=4)}
+    body = {"input": "Review.", "steps": [{"for_each": {"items": ["Take 90 s."] * 30}}]}
+    with machines_in(tmp_path, 1, **options) as m:
+        assert within(30, lambda: m.call("n1", "/v1/jobs", body)[0] == 202)
+        requests = m.servers["only"].requests
+        assert within(60, lambda: sum(each.method == "POST" for each in requests) >= 26)
