@@ -1,5 +1,6 @@
 """Open jobs that have been accepted can finish, whichever limit they run into."""
 
+import tracemalloc
 from collections import Counter
 from random import Random
 
@@ -9,7 +10,7 @@ from support.lone_leader import LoneLeader
 
 from keelhaul.admission import controller
 from keelhaul.jobs import growth_order
-from keelhaul.jobs.ledger import Ledger, held_bytes, open_steps
+from keelhaul.jobs.ledger import Ledger, held_bytes, is_waiting, open_steps
 from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Appended
@@ -18,6 +19,11 @@ from keelhaul.peers.requests import Accept, AddSteps
 
 LIMIT = 2_000_000
 TEXT = Random(0).randbytes(10_000).hex()
+
+
+def memory_of(history):
+    is_packed = is_waiting(history) and not history[0].record.is_background
+    return sum(len(e.record.body) if is_packed else held_bytes(e.record) for e in history)
 
 
 class Sessions(LoneLeader):
@@ -44,8 +50,8 @@ class Sessions(LoneLeader):
     def steps(self, job):
         return open_steps(self.ledger.live[job.key_hash])
 
-    async def append(self, job, *, close=False):
-        body = pack_steps((StepRequest(output=TEXT),))
+    async def append(self, job, *, close=False, text=TEXT):
+        body = pack_steps((StepRequest(output=text),))
         record = Appended(job.key_hash, job.nonce, self.steps(job), 1, close, body)
         return await self._is_taken(AddSteps(0, job.key_hash, job.job_id, record))
 
@@ -54,8 +60,7 @@ class Sessions(LoneLeader):
         while jobs := [job for job in jobs if job.key_hash in self.ledger.live]:
             taken = [await self.append(job, close=self.steps(job) + 1 == steps) for job in jobs]
             self.run(0.5)
-            entries = (entry for history in self.ledger.live.values() for entry in history)
-            self.most_bytes = max(self.most_bytes, sum(held_bytes(e.record) for e in entries))
+            self.most_bytes = max(self.most_bytes, sum(map(memory_of, self.ledger.live.values())))
             if not any(taken):
                 break
         return jobs
@@ -92,6 +97,29 @@ async def test_sessions_that_outgrow_a_limit_all_finish(sessions, monkeypatch, l
 async def test_sessions_that_outgrow_the_limit_on_packed_text_all_finish(sessions, monkeypatch):
     monkeypatch.setattr(controller, "_PACKED_BYTES", LIMIT // 2)
     assert not await sessions.take_turns(await sessions.fill("ab"), steps=4)
+
+
+async def test_a_session_counts_in_full_only_while_it_runs(sessions, monkeypatch):
+    monkeypatch.setattr(controller, "_UNPACKED_BYTES", LIMIT)
+    jobs, lines = [await sessions.begin("a") for _ in range(30)], "A line of code.\n" * 6000
+    for job in jobs * 3:
+        assert await sessions.append(job, text=lines)
+        sessions.run(0.1)
+    account = sessions.leader.account
+    waiting_bytes = account.total_text_bytes
+    slow = Appended(jobs[0].key_hash, jobs[0].nonce, 4, 1, False, pack_steps((StepRequest(),)))
+    assert sessions.leader.append(sessions.now, sessions.leader.find(slow.key_hash), slow)
+    assert account.total_text_bytes > waiting_bytes + 3 * len(lines)
+
+
+def test_packed_text_takes_only_its_own_size_in_memory():
+    steps = (StepRequest(output="A line of code.\n" * 60_000),)
+    tracemalloc.start()
+    try:
+        kept = [pack_steps(steps) for _ in range(20)]
+        assert tracemalloc.get_traced_memory()[0] < 500_000 + sum(map(len, kept))
+    finally:
+        tracemalloc.stop()
 
 
 async def test_a_tenant_at_its_share_finishes_beside_anothers_steady_work(sessions, monkeypatch):

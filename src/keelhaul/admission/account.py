@@ -16,7 +16,7 @@ class Account:
     def __init__(self) -> None:
         self.weights: Mapping[str, float] = {}
         self.jobs = Counter[str]()
-        # The size of the jobs' requests when unpacked.
+        # The size of the jobs' text: unpacked, except for open jobs that wait for steps.
         self.text_bytes = Counter[str]()
         # The large pieces of text that have come lately, whether or not its jobs have ended.
         self.new_text_bytes: dict[str, float] = {}
@@ -56,17 +56,18 @@ class Account:
             self._total_weight += self.weight(tenant)
         self.jobs[tenant] += 1
         self.total_jobs += 1
-        self.grow(tenant, text_bytes)
+        self.grow(tenant, text_bytes, text_bytes)
 
-    def grow(self, tenant: str, text_bytes: int) -> None:
+    def grow(self, tenant: str, text_bytes: int, new_bytes: int = 0) -> None:
+        """`new_bytes` is the text that has just come. The rest was only packed or unpacked."""
         self._active_at[tenant] = self._age_s
         if text_bytes:
             self.text_bytes[tenant] += text_bytes
             self.total_text_bytes += text_bytes
-        if text_bytes >= _LARGE_BYTES:
-            self.new_text_bytes[tenant] = self.new_text_bytes.get(tenant, 0.0) + text_bytes
-            usual = self.piece_bytes.get(tenant, text_bytes)
-            self.piece_bytes[tenant] = usual + _SMOOTHING * (text_bytes - usual)
+        if new_bytes >= _LARGE_BYTES:
+            self.new_text_bytes[tenant] = self.new_text_bytes.get(tenant, 0.0) + new_bytes
+            usual = self.piece_bytes.get(tenant, new_bytes)
+            self.piece_bytes[tenant] = usual + _SMOOTHING * (new_bytes - usual)
 
     def age(self, elapsed_s: float) -> None:
         self._age_s += elapsed_s

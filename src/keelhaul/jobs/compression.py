@@ -34,8 +34,14 @@ def _dictionary() -> ZstdCompressionDict:
     return ZstdCompressionDict(_DICTIONARY)
 
 
-compress = _Contexts(lambda: ZstdCompressor(level=1, dict_data=_dictionary()).compress).run
-compress_harder = _Contexts(lambda: ZstdCompressor(level=3, dict_data=_dictionary()).compress).run
+def _compressor(level: int) -> Callable[[bytes], bytes]:
+    run = ZstdCompressor(level=level, dict_data=_dictionary()).compress
+    # Its result keeps a buffer as large as the input, so a frame that is kept must be a copy.
+    return lambda content: bytes(memoryview(run(content)))
+
+
+compress = _Contexts(lambda: _compressor(1)).run
+compress_harder = _Contexts(lambda: _compressor(3)).run
 _with_dictionary = _Contexts(lambda: ZstdDecompressor(dict_data=_dictionary()).decompress).run
 _plain = _Contexts(lambda: ZstdDecompressor().decompress).run
 

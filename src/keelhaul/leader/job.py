@@ -40,8 +40,10 @@ class LiveJob(msgspec.Struct, eq=False):
     affinity: int = 0
     # Why it was refused. None if judging it raised an error.
     refusal: Refusal | None = None
-    # What it counts for in its tenant's share: its outputs too.
+    # Its size with its outputs: unpacked, packed, and as last counted in its tenant's share.
     held_bytes: int = 0
+    packed_bytes: int = 0
+    counted_bytes: int = 0
     # The connection of the executor that has it.
     executor: int | None = None
     handout: int = 0
@@ -90,5 +92,6 @@ class LiveJob(msgspec.Struct, eq=False):
         size = expanded_bytes(record.body)
         job = cls(record, record.nonce, shard, accepted_at, timeout_s, deadline_s, size, stage)
         job.total_steps, job.is_open = record.open_steps, record.open_steps > 0
-        job.held_bytes = size + record.object_bytes
+        job.counted_bytes = job.held_bytes = size + record.object_bytes
+        job.packed_bytes = len(record.body)
         return job
