@@ -118,6 +118,14 @@ class Retries:
             self._dispatcher.give_up(now, step, code, message)
         return not is_last
 
+    def may_have_hung(self, now: float, run: Run) -> None:
+        """The step's next executor must know of this server too."""
+        known = len(lost_on := run.step.history.lost_on)
+        blame.note_silence(self._state, now, run)
+        if known < len(lost_on) <= MOST_RECORDED_CRASHES:
+            run.task.memo = memo.write(now, run.step)
+            self._state.actions.append(SpendRetry(run.task, has_failed=False))
+
     def fell_silent(self, now: float, run: Run) -> None:
         """`run` was closed for silence. It may only have been slow, so this is not counted."""
         failure = blame.silence(now, run)

@@ -196,7 +196,7 @@ class Watchdog:
         elif not run.stalled:
             run.stalled = True
             if now - server.heard_at >= SUSPECT_S:
-                blame.note_silence(self._state, now, run)
+                self._retries.may_have_hung(now, run)
             step.history.avoided[server] = math.inf
             others_stalled = all(other.stalled for other in step.runs)
             if others_stalled and step.ticket is None and len(step.runs) < MAX_LIVE_ATTEMPTS:

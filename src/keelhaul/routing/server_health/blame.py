@@ -1,13 +1,11 @@
 """What failures show about servers: does this server fail everyone, or this job everywhere?"""
 
-from keelhaul.routing.attempts import memo
-from keelhaul.routing.interface import Failure, Fault, Probe, SpendRetry
+from keelhaul.routing.interface import Failure, Fault, Probe
 from keelhaul.routing.pool.breaker import WITNESSES
 from keelhaul.routing.pool.crashes import (
     CRASH_WINDOW_S,
     ISOLATING_CRASHES,
     MAX_CRASHES,
-    MOST_RECORDED_CRASHES,
     REFUSAL_WINDOW_S,
     SILENCE_WINDOW_S,
     Loss,
@@ -133,11 +131,7 @@ def silence(now: float, run: Run) -> Failure:
 def note_silence(state: RouterState, now: float, run: Run) -> None:
     """The request has stalled, and so has all else on its server, which it may have hung."""
     heard_at = max(run.last_heard_at or run.started_at, run.host.heard_at)
-    known = len(run.step.history.lost_on)
     _note_loss(state, now, run, _loss(run, heard_at, SILENCE_WINDOW_S))
-    if known < len(run.step.history.lost_on) <= MOST_RECORDED_CRASHES:
-        run.task.memo = memo.write(now, run.step)
-        state.actions.append(SpendRetry(run.task, has_failed=False))
     if run.step.awaits_verdicts(now):
         run.task.obstacle = f"{MAX_CRASHES} servers hung or crashed under it, so no other gets it."
 
