@@ -28,6 +28,7 @@ from keelhaul.jobs import packing
 from keelhaul.jobs.records import Accepted, Entry, Facts, StepDone, Summary
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, Option, StepResult
+from keelhaul.jobs.view import Rendered
 from keelhaul.leader import protocol
 from keelhaul.peers import requests
 from keelhaul.runtime.guests import Guest
@@ -163,7 +164,7 @@ class Runner:
         self.acks.append(time.monotonic() - sent_at)
         self.totals["accepted"] += 1
         if random.random() < self.plan["reads"]:
-            read = requests.Read(job.key_hash, job.job_id, job.tenant, 30.0)
+            read = READ(job.key_hash, job.job_id, job.tenant, 30.0)
             self.call(self.reader(), read, partial(self.check, job.key_hash))
 
     def reader(self):
@@ -175,12 +176,17 @@ class Runner:
         if error := reply.exception():
             self.totals["refused" if getattr(error, "code", "") == "busy" else "failed"] += 1
         else:
-            is_right = self.jobs[key_hash[-1]].answer in bytes(reply.result())
+            job = decode_job(reply.result())
+            text = job.json or packing.expand(packing.unpack_history(job.records)[-1].record.body)
+            is_right = self.jobs[key_hash[-1]].answer in text
             self.totals["right" if is_right else "wrong"] += 1
 
 
 HAS_SHARD = "shard" in inspect.signature(requests.Accept).parameters
 ACCEPT = partial(requests.Accept, keyed=True, **({"shard": 0} if HAS_SHARD else {}))
+UNPACKS = "unpacks_itself" in inspect.signature(requests.Read).parameters
+READ = partial(requests.Read, **({"unpacks_itself": True} if UNPACKS else {}))
+decode_job = msgspec.msgpack.Decoder(Rendered).decode
 
 
 async def offer(runners, most, totals):

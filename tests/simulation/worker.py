@@ -26,7 +26,7 @@ from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Orders, Profile
 from keelhaul.peers.calls import Call, CallMessage, Calls
-from keelhaul.peers.requests import Accept, JobsRequest, ReadArchive
+from keelhaul.peers.requests import JobsRequest, ReadArchive
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Failure, Fault, Refusal, Send
 from keelhaul.telemetry.counters import Counters
@@ -177,8 +177,7 @@ class Worker:
     def _serve(self, encoded):
         if isinstance(request := _decode_request(encoded), ReadArchive):
             self._cluster.counters["reads of a peer's archive"] += 1
-        at_once = self.path.accept_at_once(request) if isinstance(request, Accept) else None
-        return at_once or self.path.serve(request)
+        return self.path.serve_peer(request, self.path.serve)
 
     def _disk_trouble(self):
         return "The disk is failing." if self.process.node.disk_failures else ""

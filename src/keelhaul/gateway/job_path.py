@@ -5,7 +5,7 @@ It opens no socket or file itself, so the fault simulator runs this very assembl
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any
 
@@ -26,6 +26,7 @@ from keelhaul.gateway.leader_requests import LeaderRequests
 from keelhaul.gateway.listing import list_jobs, room_for_lists
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import shard_of
+from keelhaul.gateway.parked_wait import ParkedWait
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.results import Results
 from keelhaul.gateway.text_window import TextWindow
@@ -78,15 +79,21 @@ class JobPath:
         self._lists = room_for_lists()
         self.front = Front(replica, jobs, caller, condition, read_barrier)
 
-    def accept_at_once(self, request: requests.Accept) -> Awaitable[Any] | None:
-        """A short cut for `serve`, which must be called if this returns None."""
-        if len(self._replica.shards) > 1 or len(request.record.body) >= TextWindow.SMALL_BYTES:
-            return None
+    def serve_peer(
+        self, request: requests.Request, serve: Callable[[Any], Coroutine[Any, Any, Any]]
+    ) -> Awaitable[Any]:
+        """What `serve` would give, but with no task for the most frequent requests."""
+        at_once: Awaitable[Any] | None = None
         try:
-            return self._leading.accept_at_once(request)
+            if type(request) is requests.Accept:
+                is_small = len(request.record.body) < TextWindow.SMALL_BYTES
+                if is_small and len(self._replica.shards) == 1:
+                    at_once = self._leading.accept_at_once(request)
+            elif type(request) is requests.Read and request.wait_s:
+                at_once = ParkedWait.of(self.front, request, serve)
         except Exception as error:
             _log.error("a request raised an error", exc_info=error)
-            return None
+        return at_once or serve(request)
 
     async def serve(self, request: requests.JobsRequest) -> Any:
         began_at = asyncio.get_running_loop().time()

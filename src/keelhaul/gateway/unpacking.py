@@ -7,8 +7,11 @@ from keelhaul.eventloop.cpu_queue import BYTE_S, CpuQueue, FreeKind
 from keelhaul.jobs.history import JobState, unpacked_bytes
 from keelhaul.jobs.kept import Kept
 from keelhaul.jobs.ledger import acceptance, held_bytes
+from keelhaul.jobs.packing import unpack_history
 from keelhaul.jobs.records import Appended, Entry, Failed, StepDone, ends_job
 from keelhaul.jobs.sizes import RECORD_OBJECT_BYTES, parsed_bytes
+from keelhaul.jobs.view import Rendered
+from keelhaul.peers.requests import Read
 
 _MUCH_BYTES = 64 << 10
 # A job with fewer entries is unpacked anew for each reader.
@@ -76,6 +79,14 @@ class Unpacking:
         if not known.job.ended:
             self._kept.put(asyncio.get_running_loop().time(), key_hash, known, known.size)
         return known.job
+
+
+async def unpacked(cpu: CpuQueue, read: Read, answer: Rendered) -> Rendered:
+    """Finishes a read that `unpacks_itself`. Runners can be added, and a node's CPU cannot."""
+    if not answer.records:
+        return answer
+    job = await Unpacking(cpu).unpack(unpack_history(answer.records))
+    return job.render(with_request=read.with_request, from_step=read.from_step)
 
 
 def _first_shown(history: list[Entry], from_step: int) -> int:

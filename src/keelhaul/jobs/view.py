@@ -165,3 +165,5 @@ class Rendered(msgspec.Struct, frozen=True, array_like=True, gc=False):
     finished_steps: int = 0
     # The servers in the steps that were left out, in the order in which those would show them.
     servers_left_out: tuple[str, ...] = ()
+    # In place of all that: an ended job as it is stored, for the process that asked to unpack.
+    records: bytes = b""
