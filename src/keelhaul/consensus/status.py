@@ -1,6 +1,7 @@
 """What the rest of a node may read of its replica. Nothing here changes it."""
 
 import math
+from operator import attrgetter
 
 from keelhaul.consensus.catch_up import CatchUp
 from keelhaul.consensus.elections import Elections
@@ -11,6 +12,8 @@ from keelhaul.consensus.membership import Membership, leader_of_term
 from keelhaul.consensus.messages import NO_SERIAL, DurableState, Heartbeat
 from keelhaul.consensus.shard import Shard
 from keelhaul.consensus.writes import SLOW_SYNC_S, Writes
+
+_NEWEST_PROTOCOL = attrgetter("memberships.newest.protocol")
 
 
 class ReplicaStatus:
@@ -107,7 +110,7 @@ class ReplicaStatus:
 
         It may be committed without this node's knowledge, and be followed by the new records.
         """
-        return max(self.membership.protocol, *[shard.membership.protocol for shard in self.shards])
+        return max(self._detector.membership.protocol, *map(_NEWEST_PROTOCOL, self.shards))
 
     @property
     def others(self) -> list[int]:
