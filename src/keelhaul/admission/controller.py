@@ -32,6 +32,8 @@ _BYTES_A_JOB = 2 << 10
 # Jobs grow after they are admitted, so one tenant's can pass those limits. Tenants that hold under
 # the first share of them may then still have the second between them.
 _LITTLE, _KEPT_FOR_LITTLE = 0.02, 0.1
+# While less than this part of them is in use, even a tenant that has it all is within its share.
+_ROOM_FOR_ALL = 0.25
 # The part of a limit on memory within which a new open job must fit, so that it has room to grow.
 _NEW_OPEN_PART = 0.75
 # The same for an append that is likely to free memory soon: one that closes its job, or that would
@@ -188,6 +190,8 @@ class Controller:
         account = self._account
         total = account.total_text_bytes + _BYTES_A_JOB * account.total_jobs
         used = max(storage.packed_bytes / _PACKED_BYTES, total / _UNPACKED_BYTES)
+        if used < _ROOM_FOR_ALL and not storage.is_congested:
+            return None
 
         def share_of(name: str) -> float:
             size = account.text_bytes[name] + _BYTES_A_JOB * account.jobs[name]

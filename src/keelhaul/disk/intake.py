@@ -31,6 +31,8 @@ class Intake:
 
     def admit(self, message: Message, is_needed: Callable[[], bool]) -> Message | None:
         """What is left of the message."""
+        if not self._refused_until and type(message) is Heartbeat and self._plainly_fits(message):
+            return message
 
         def fits(size: int, replaced: int = 0) -> bool:
             if not size or self._has_room(size, replaced, False):
@@ -51,7 +53,9 @@ class Intake:
         """Without a look at each entry. None counts for more than twice its encoding."""
         if isinstance(message, Transfer):
             return False
-        size = sum([len(append.packed) for append in message.appends if append.has_entries])
+        size = 0
+        for append in message.appends:
+            size += append.has_entries and len(append.packed)
         return not size or self._has_room(2 * size, 0, False)
 
     def _sizes(self, message: Heartbeat | Transfer) -> tuple[int, int]:

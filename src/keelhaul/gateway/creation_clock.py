@@ -19,6 +19,8 @@ class CreationClock:
         """Also call this often when idle, so that a machine's partitions stay in step."""
         wall, now = time.time(), time.monotonic()
         floors = self._last + _SLOW_RATE * (now - self._read_at), after
-        later = [math.nextafter(at, math.inf) for at in floors if at < wall + MOST_CLOCK_ERROR_S]
-        self._last, self._read_at = max([wall, *later]), now
+        self._last, self._read_at = wall, now
+        for at in floors:
+            if self._last <= at < wall + MOST_CLOCK_ERROR_S:
+                self._last = math.nextafter(at, math.inf)
         return self._last

@@ -51,8 +51,7 @@ class LiveJob(msgspec.Struct, eq=False):
     is_unasked: bool = False
     # The one that had it last. An open job goes back there, to the servers that have it cached.
     last_executor: int | None = None
-    # The steps whose outputs are committed, and those on their way through the log.
-    done: set[StepId] = set()
+    # Those on their way through the log. The ledger says which are committed.
     outputs: dict[StepId, Output] = {}
     # See `ledger.finished_steps`. The second counts what is only proposed.
     finished_steps: int = 0
