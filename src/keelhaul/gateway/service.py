@@ -39,6 +39,7 @@ from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
 from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.summing import add_up, report_rows
+from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
 from keelhaul.jobs.problem import OUTGROWN, Problem, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
@@ -134,10 +135,10 @@ class NodeService(Generic[_Worker]):
         from_step: int = 0,
     ) -> Rendered:
         partition, job = self._locate(job_id, tenant)
-        read = requests.Read(
-            job.key_hash, job_id, tenant, wait_s, after_version, with_request, from_step=from_step
-        )
-        return await self._ask(partition, read, Rendered, wait_s=wait_s)
+        wanted = job.key_hash, job_id, tenant, wait_s, after_version, with_request
+        read = requests.Read(*wanted, from_step=from_step, unpacks_itself=True)
+        answer = await self._ask(partition, read, Rendered, wait_s=wait_s)
+        return await unpacked(self.cpu, read, answer)
 
     def watch(self, job_id: str, tenant: str | None, *, awaits: bool = False) -> Watcher:
         partition, job = self._locate(job_id, tenant)

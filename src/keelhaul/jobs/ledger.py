@@ -93,9 +93,6 @@ class History(list[Entry]):
     def done(self) -> Collection[StepId]:
         return self._done if self.next_step < 0 else range(self.next_step)
 
-    def has(self, step: StepId) -> bool:
-        return step != self.next_step and step in self.done
-
     def add(self, entry: Entry) -> None:
         self.append(entry)
         self.size += entry.size

@@ -36,6 +36,8 @@ class LiveJob(msgspec.Struct, eq=False):
     deadline_s: float
     request_bytes: int
     stage: JobStage
+    # The tenant whose share it counts toward, unless it is a background job.
+    payer: str | None = None
     # Jobs that share this number go to one executor, whose servers have their prompts cached.
     affinity: int = 0
     # Why it was refused. None if judging it raised an error.
@@ -53,11 +55,13 @@ class LiveJob(msgspec.Struct, eq=False):
     last_executor: int | None = None
     # Those on their way through the log. The ledger says which are committed.
     outputs: dict[StepId, Output] = {}
+    # No step with this id or a higher one has had an output, which spares a look at the ledger.
+    first_unseen: StepId = 0
     # See `ledger.finished_steps`. The second counts what is only proposed.
     finished_steps: int = 0
     proposed_steps: int = 0
     # The latest that was proposed for each step that has no output yet.
-    setbacks: dict[StepId, RetrySpent] = {}
+    setbacks: dict[StepId, RetrySpent] | None = None
     # The record that ends the job is on its way, so no other may follow.
     ending: bool = False
     # What its executor last said of it.
@@ -92,5 +96,6 @@ class LiveJob(msgspec.Struct, eq=False):
         job = cls(record, record.nonce, shard, accepted_at, timeout_s, deadline_s, size, stage)
         job.total_steps, job.is_open = record.open_steps, record.open_steps > 0
         job.counted_bytes = job.held_bytes = size + record.object_bytes
+        job.payer = None if record.is_background else record.tenant
         job.packed_bytes = len(record.body)
         return job
