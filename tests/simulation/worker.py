@@ -6,7 +6,7 @@ Only the sockets, the archive, the load signal and the model servers are stand-i
 import asyncio
 import itertools
 from random import Random
-from types import SimpleNamespace
+from types import MethodType, SimpleNamespace
 
 import msgspec
 
@@ -20,6 +20,8 @@ from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.condition import Condition
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.job_path import JobPath
+from keelhaul.gateway.parked_wait import ParkedWait
+from keelhaul.gateway.unpacking import unpacked
 from keelhaul.leader import sizing
 from keelhaul.leader.drafts import Addressee, Drafts
 from keelhaul.leader.executors import LOCAL
@@ -46,6 +48,12 @@ _decode_request = msgspec.msgpack.Decoder(JobsRequest).decode
 
 def _raise(error):
     raise error
+
+
+async def read_for_a_runner(front, read):
+    read = msgspec.structs.replace(read, unpacks_itself=True)
+    parked = ParkedWait.of(front, read, front.read) if read.wait_s else None
+    return await unpacked(CpuQueue(), read, await (parked or front.read(read)))
 
 
 class Worker:
@@ -89,6 +97,7 @@ class Worker:
             )
             caller.own = replica.membership.members[process.me].name, self.path.serve
             self.front, own = self.path.front, Addressee(self._name, 0, self._name)
+            self.front.read_for_a_runner = MethodType(read_for_a_runner, self.front)
             self.front.drafts = DraftFeed(self._ask, lambda: (own, caller.term), CpuQueue())
 
     async def _ask(self, request):

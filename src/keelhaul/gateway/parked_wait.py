@@ -48,12 +48,18 @@ class ParkedWait(asyncio.Future[Rendered]):
         return super().cancel(msg)
 
     def _park(self, signals: Waiters, most_s: float) -> None:
-        self._signals, self._timer = signals, self.get_loop().call_later(most_s, self._look)
-        signals.add(self._read.key_hash, self._look)
+        self._signals = signals
+        self._timer: asyncio.Handle = self.get_loop().call_later(most_s, self._look)
+        signals.add(self._read.key_hash, self._wake)
 
     def _unpark(self) -> None:
         self._timer.cancel()
-        self._signals.discard(self._read.key_hash, self._look)
+        self._signals.discard(self._read.key_hash, self._wake)
+
+    def _wake(self) -> None:
+        """Not at once, since an error in the midst of replication would stop the node."""
+        self._timer.cancel()
+        self._timer = self.get_loop().call_soon(self._look)
 
     def _look(self) -> None:
         self._unpark()
