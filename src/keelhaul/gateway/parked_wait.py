@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from keelhaul.gateway.front import COMMIT_NEWS_S, Front
 from keelhaul.gateway.local_jobs import Waiters
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import Rendered
 from keelhaul.peers.requests import Read
 
@@ -69,14 +70,11 @@ class ParkedWait(asyncio.Future[Rendered]):
         elif left_s > 0 and not self._front.closing and (signals := self._front.awaited(read)):
             self._park(signals, left_s)
         else:
-            rest = self._usual(replace(read, wait_s=max(left_s, _LEAST_WAIT_S)))
-            self._usual_task = self.get_loop().create_task(rest)
-            self._usual_task.add_done_callback(self._end_as)
+            rest = replace(read, wait_s=max(left_s, _LEAST_WAIT_S))
+            self._usual_task = self.get_loop().create_task(self._read_as_usual(rest))
 
-    def _end_as(self, task: asyncio.Task[Rendered]) -> None:
-        if task.cancelled():
-            self.cancel()
-        elif (error := task.exception()) is not None and not self.done():
-            self.set_exception(error)
-        elif not self.done():
-            self.set_result(task.result())
+    async def _read_as_usual(self, read: Read) -> None:
+        try:
+            self.set_result(await self._usual(read))
+        except Problem as problem:
+            self.set_exception(problem.with_traceback(None))
