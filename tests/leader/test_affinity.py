@@ -48,6 +48,25 @@ def test_a_conversation_keeps_its_executor_and_conversations_spread(job):
     assert len(set(homes)) == 3
 
 
+@pytest.mark.parametrize("job", [chat, keyed, document])
+def test_a_live_conversation_stays_in_the_process_where_it_began(job):
+    partition = three_executors()
+    holders = partition.leader.executors.holders
+    for conversation in range(12):
+        for turn in range(3):
+            watcher = holders[(conversation + turn) % 3].profile if turn < 2 else None
+            placed = partition.submit(**job(conversation, turn), watcher=watcher)
+            assert placed.executor == holders[conversation % 3].connection
+            partition.run(0.1, answering=True)
+
+
+def test_chats_that_all_arrive_in_one_process_are_still_spread():
+    partition = three_executors()
+    own = partition.leader.executors.holders[0]
+    counts = Counter(partition.submit(watcher=own.profile).executor for _ in range(180))
+    assert 60 < counts[own.connection] < 80 and min(counts.values()) > 45
+
+
 def test_tenants_do_not_share_a_key():
     partition, homes = three_executors(), set()
     for tenant in range(20):

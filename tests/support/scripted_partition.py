@@ -116,9 +116,9 @@ class ScriptedPartition:
         body = pack_request(JobRequest(text, asked, tenant=tenant, **options))
         return Accepted(key_hash, new_job_id(key_hash), tenant, 0.0, body)
 
-    def submit(self, *arguments, **options):
+    def submit(self, *arguments, watcher=None, **options):
         record = self.record(*arguments, **options)
-        job = self.leader.offer(self.now, 0, record, affinity(unpack_request(record.body)))
+        job = self.leader.offer(self.now, 0, record, affinity(unpack_request(record.body)), watcher)
         self.pump()
         return job
 

@@ -7,6 +7,7 @@ from keelhaul.admission.load import LoadSignal
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.submission import Partitions
+from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.money.funds import Funds
 from keelhaul.peers.requests import Request
@@ -15,6 +16,7 @@ _T = TypeVar("_T")
 
 
 class Host(Partitions, Protocol):
+    profile: Profile
     layout: ClusterLayout
     load: LoadSignal
     cpu: CpuQueue

@@ -28,7 +28,7 @@ class ParkedWait(asyncio.Future[Rendered]):
         super().__init__()
         self._front, self._read, self._usual = front, read, usual
         self._until = self.get_loop().time() + read.wait_s
-        self._usual_task: asyncio.Task[Rendered] | None = None
+        self._usual_task: asyncio.Task[None] | None = None
 
     @classmethod
     def of(cls, front: Front, read: Read, usual: UsualRead) -> "ParkedWait | None":

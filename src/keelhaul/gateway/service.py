@@ -106,7 +106,14 @@ class NodeService(Generic[_Worker]):
         partition = partition_of(key_hash, worker.generations.partitions)
         keyed = key is not None and not isinstance(key, DrawnKey)
         send = partial(
-            submission.submit, worker, context, key_hash, request, keyed=keyed, follows=follows
+            submission.submit,
+            worker,
+            context,
+            key_hash,
+            request,
+            keyed=keyed,
+            follows=follows,
+            own=worker.profile,
         )
         is_taken = partial(submission.is_taken, worker, context, key_hash)
         # The two priorities are refused for different reasons, so the intake keeps them apart.

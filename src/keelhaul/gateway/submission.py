@@ -17,6 +17,7 @@ from keelhaul.jobs.records import Accepted, generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sizes import MAX_OBJECT_BYTES, object_bytes, too_many_values
 from keelhaul.jobs.view import Rendered
+from keelhaul.leader.protocol import Profile
 from keelhaul.membership.generations import Generations
 from keelhaul.peers.requests import Accept, IsTaken, LookBack, Read, ReadRepeat
 
@@ -40,10 +41,13 @@ async def submit(
     *,
     keyed: bool,
     follows: int = 0,
+    own: Profile | None = None,
 ) -> tuple[Rendered, bool]:
-    """The key hash's job, and whether this call created it."""
+    """The key hash's job, and whether this call created it. `own` is this process."""
     record, own_ids = _record(key_hash, request), set[str]()
     accept = Accept(0, record, keyed, affinity(request), follows, request.continues_a_session)
+    if request.live:
+        accept = replace(accept, watcher=own)
 
     async def offer(known: Generations, inherited: int) -> _Named:
         """The leader knows nothing of an `inherited` deletion, so to it that one is named 0."""

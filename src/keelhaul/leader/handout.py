@@ -64,7 +64,7 @@ class Handout:
 
         Asking costs the client a round trip, so one that has room for a chain is not asked.
         """
-        executor = self.executors.next_in_turn(job.affinity)
+        executor = self.executors.next_in_turn(job.affinity, job.watcher)
         if executor is None and job.executor is None:
             executor = self.executors.overloaded()
         if executor is None:

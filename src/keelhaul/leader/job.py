@@ -9,7 +9,7 @@ from keelhaul.jobs.records import Accepted, Appended, RetrySpent
 from keelhaul.jobs.spans import Unsettled
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.leader.drafts import Subscriptions
-from keelhaul.leader.protocol import Output
+from keelhaul.leader.protocol import Output, Profile
 from keelhaul.routing.interface import Refusal
 
 _NOTHING_HEARD = Unsettled()
@@ -40,6 +40,8 @@ class LiveJob(msgspec.Struct, eq=False):
     payer: str | None = None
     # Jobs that share this number go to one executor, whose servers have their prompts cached.
     affinity: int = 0
+    # The process that submitted it, if it is live. Its text costs least if it runs there.
+    watcher: Profile | None = None
     # Why it was refused. None if judging it raised an error.
     refusal: Refusal | None = None
     # Its size with its outputs: unpacked, packed, and as last counted in its tenant's share.

@@ -91,7 +91,7 @@ class Worker:
         # Those that are open.
         self.partitions: dict[int, Partition] = {}
         self._workers = workers
-        self._profile = profile
+        self.profile = profile
         self._config, self._settings = config, settings
         self._counters = counters
         self._now = asyncio.get_running_loop().time
@@ -139,7 +139,7 @@ class Worker:
             ask_leader = partial(self.ask, 0, result=UsageNews)
             tasks.create_task(self._metering.run(self._tokens_used, ask_leader))
             tasks.create_task(self._spending.run(partial(self.ask, 0, result=Receipt)))
-            if self._profile.worker == 0:
+            if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             while True:
                 uplink = self.uplinks[number := await self._added.get()]
@@ -151,7 +151,7 @@ class Worker:
                         share_labels(self.executors[number].core, self.uplinks, self.ask)
                     )
                 tasks.create_task(uplink.mesh.dial())
-                if self._profile.is_runner:
+                if self.profile.is_runner:
                     tasks.create_task(uplink.to_others.keep_probing())
 
     async def keep(self, data: Path, own: OwnIdentity, vouched_for: range, number: int) -> None:
@@ -207,7 +207,7 @@ class Worker:
         if number in self.kept and number not in self.partitions:
             raise unavailable("This node is starting, and waits for its disk.")
         uplink = self.uplinks[number]
-        return uplink.to_others if self._profile.is_runner else uplink.to_own_node
+        return uplink.to_others if self.profile.is_runner else uplink.to_own_node
 
     def drafts(self, number: int) -> DraftFeed:
         uplink = self.uplinks[number]
@@ -239,7 +239,7 @@ class Worker:
     ) -> _T:
         if (partition := self.partitions.get(number)) and not isinstance(request, ForLeader):
             return cast(_T, await serve_own(self.cpu, partition.serve, request))
-        if self._profile.is_runner and isinstance(request, Health):
+        if self.profile.is_runner and isinstance(request, Health):
             return msgspec.msgpack.decode(await self.uplinks[number].health(), type=result)
         return await _pass_on(self.caller(number), request, result, wait_s)
 
@@ -256,7 +256,7 @@ class Worker:
     async def compare_files(self, digests: dict[str, bytes], salt: bytes) -> Odd | None:
         if (first := self.partitions.get(0)) is None:
             return None
-        return await first.documents.compare_files(self._profile.machine, digests, salt)
+        return await first.documents.compare_files(self.profile.machine, digests, salt)
 
     async def hand_over(self) -> None:
         """Give up leadership, slots and waiting jobs, as far as others can take them."""
@@ -286,8 +286,8 @@ class Worker:
         routers = [executor.core.router for executor in self.executors.values()]
         full_in = [p.space.full_in_s for p in kept if p.space.full_in_s is not None]
         report = WorkerReport(
-            node=self._profile.machine,
-            worker=self._profile.worker,
+            node=self.profile.machine,
+            worker=self.profile.worker,
             shards_led=sum(len(p.leader.shards) for p in kept),
             jobs_in_flight=sum(len(executor.core.runs) for executor in self.executors.values()),
             servers=[load for router in routers for load in router.server_loads(now)],
@@ -299,7 +299,7 @@ class Worker:
             backfill_jobs_copied=sum(p.backfill.jobs_copied for p in kept),
             backfill_jobs_left=sum(p.backfill.jobs_left(p.replica.shards) for p in kept),
             background_jobs_waiting=sum(p.leader.background_jobs_waiting for p in kept),
-            is_runner=self._profile.is_runner,
+            is_runner=self.profile.is_runner,
             balances=self.funds.balances,
             vitals=self._vitals.report(now),
             alerts=[*self.alerts, *self.uplinks[0].alerts()],
@@ -322,7 +322,7 @@ class Worker:
                 partition.recount(known)
 
     def _add_partitions(self) -> None:
-        profile, config, count = self._profile, self._config(), self.generations.opened
+        profile, config, count = self.profile, self._config(), self.generations.opened
         own = partitions_served(profile, self._workers, count)
         self.kept = range(profile.worker, 0 if profile.is_runner else count, self._workers)
         if profile.worker == 0 and shares_slots(config.models, count):
@@ -357,7 +357,7 @@ class Worker:
             self.load.observe(now - due_at, lag)
 
     def _uplink(self, number: int) -> Uplink:
-        profile, executor = self._profile, self.executors.get(number)
+        profile, executor = self.profile, self.executors.get(number)
         guest = Guest(profile, number, executor is not None, self.layout)
         report: Callable[[], Awaitable[object]] = partial(self.report, number)
         return Uplink(guest, self._config, executor, report, is_kept_here=number in self.kept)
