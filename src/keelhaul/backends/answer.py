@@ -44,7 +44,7 @@ _LOOP_CHECK_GROWTH = 1.5
 # Enough for a stream's opening, its reasoning and its content. Some have no two events alike.
 _ENVELOPE_TRIES = 6
 # Learning an envelope costs more than a stream of a few long events could gain.
-ENVELOPE_FROM_EVENTS = 16
+ENVELOPE_FROM_EVENTS, _LONG_EVENT_CHARS = 16, 32
 
 
 class Answer:
@@ -151,7 +151,7 @@ class Answer:
                 self._refuse_developer()
         chars = self.chars
         self._add(chunks)
-        learns &= self.chunk_count >= ENVELOPE_FROM_EVENTS
+        learns &= self.chunk_count >= max(ENVELOPE_FROM_EVENTS, self.chars // _LONG_EVENT_CHARS)
         if learns and self._envelope_tries and self.chars > chars and not self.done:
             self._envelope_tries -= 1
             self._envelope = runs.Envelope.of_last(events) or self._envelope

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
+from keelhaul.admission.load import LoadSignal
 from keelhaul.backends import billing, llama_cpp, ollama
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
@@ -51,7 +52,10 @@ class ModelClient:
         self._streams: dict[Attempt, Stream] = {}
         # What each request to a paid model was billed for, if that is known. The caller takes them.
         self.bills: dict[Attempt, Tokens | None] = {}
-        self._sweeps, self._relays, self._intervals = Sweeps(), Relays(), Intervals()
+        # That of the process.
+        self.load = LoadSignal()
+        self._relays = Relays(lambda: self.load.is_high)
+        self._sweeps, self._intervals = Sweeps(), Intervals()
         # Whether an attempt's text is likely to be wanted as it comes.
         self.will_be_watched: Callable[[Attempt], bool] = lambda attempt: attempt.task.is_live
         self._judging: dict[Attempt, asyncio.Task[None]] = {}

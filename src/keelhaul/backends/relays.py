@@ -5,6 +5,7 @@ at one moment shares the wake-up, and lets each read and write carry several tok
 """
 
 import asyncio
+from collections.abc import Callable
 
 from keelhaul.backends.stream import Stream
 from keelhaul.eventloop.ticks import until_tick_s
@@ -15,7 +16,8 @@ MOST_READ_AT_ONCE = 16
 
 
 class Relays:
-    def __init__(self) -> None:
+    def __init__(self, is_short_of_cpu: Callable[[], bool]) -> None:
+        self._is_short_of_cpu = is_short_of_cpu
         self._streams: dict[Stream, None] = {}
         self._is_gathering = False
 
@@ -23,7 +25,7 @@ class Relays:
         self._streams[stream] = None
         if not self._is_gathering and len(self._streams) > MOST_READ_AT_ONCE:
             self._gather(True)
-            asyncio.get_running_loop().call_later(until_tick_s(GATHER_S), self._relay)
+            self._relay_later()
         else:
             stream.gather(self._is_gathering)
 
@@ -35,9 +37,14 @@ class Relays:
         for stream in self._streams:
             stream.gather(on)
 
+    def _relay_later(self) -> None:
+        # Smooth text is given up before any job is refused.
+        period_s = 2 * GATHER_S if self._is_short_of_cpu() else GATHER_S
+        asyncio.get_running_loop().call_later(until_tick_s(period_s), self._relay)
+
     def _relay(self) -> None:
         if len(self._streams) > MOST_READ_AT_ONCE // 2:
-            asyncio.get_running_loop().call_later(until_tick_s(GATHER_S), self._relay)
+            self._relay_later()
         else:
             self._gather(False)
         for stream in list(self._streams):

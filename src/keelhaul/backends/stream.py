@@ -23,6 +23,8 @@ MAX_ERROR_BYTES = 16 << 10
 # Once the outcome is known, how long to wait for the rest: `[DONE]`, or an error's body.
 TAIL_S = 1.0
 TOKEN_GAP_S = 0.8
+# A watched stream that gave text this lately needs no sweep.
+_RELAYED_S = 0.05
 
 Outcome = Completion | AttemptError
 
@@ -127,6 +129,8 @@ class Stream(Exchange):
     def sweep(self, now: float) -> None:
         """Decode what has gathered, and end a request that gets no further."""
         if (connection := self.connection) is not None:
+            if self.draft and now - (self.attempt.last_heard_at or 0.0) < _RELAYED_S:
+                return
             chars = self._answer.chars
             connection.collect(now)
             if connection.body and self.connection is connection:
@@ -215,7 +219,8 @@ class Stream(Exchange):
         attempt, chars = self.attempt, self._answer.chars
         if chars > self._chars or self._has_held_tokens(connection):
             self._chars, attempt.streamed_chars = chars, max(chars, attempt.streamed_chars + 1)
-            attempt.model_id = self._true_id(self._answer.model_id)
+            model_id = self._answer.model_id
+            attempt.model_id = self._true_id(model_id) if self._listed_id else model_id
             attempt.last_heard_at = connection.heard_at
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at

@@ -9,9 +9,13 @@ DraftOutbox = defaultdict[Addressee, list[Piece]]
 
 
 class Audience:
+    __slots__ = ("_chars", "_numbers", "_outbox", "_pieces", "_subscriptions", "latest")
+
     def __init__(self, outbox: DraftOutbox) -> None:
-        # The latest attempt at the step that is shown, as far as it has got.
+        # Names the latest attempt at the step that is shown. Its text is joined only when wanted.
         self.latest: Draft | None = None
+        self._pieces: list[str] = []
+        self._chars = 0
         self._outbox = outbox
         self._subscriptions = Subscriptions()
         # The subscribers' numbers by process, or None if that must be worked out again.
@@ -22,7 +26,9 @@ class Audience:
         self._numbers = None
         if (held := self.latest) is not None:
             start = subscriber.offset if held.source == subscriber.source else 0
-            if text := held.text[start : start + MOST_CHARS_A_PIECE]:
+            if start < self._chars:
+                self._pieces = ["".join(self._pieces)]
+                text = self._pieces[0][start : start + MOST_CHARS_A_PIECE]
                 piece = [subscriber.number], held.step, held.attempt, start, text, held.source
                 self._outbox[subscriber.to].append(piece)
 
@@ -34,11 +40,11 @@ class Audience:
         """`attempt` names the text's source, and has none itself."""
         step, number, source, held = attempt.step, attempt.attempt, attempt.source, self.latest
         if offset == 0:
-            self.latest = Draft(step, number, 0, text, source)
-        elif held is not None and held.source == source and offset == len(held.text):
-            held.text += text
-        else:
+            self.latest, self._pieces = attempt, []
+        elif held is None or held.source != source or offset != self._chars:
             return
+        self._pieces.append(text)
+        self._chars = offset + len(text)
         text = text[:MOST_CHARS_A_PIECE]
         for to, numbers in (self._numbers or self._group()).items():
             self._outbox[to].append((numbers, step, number, offset, text, source))

@@ -15,8 +15,8 @@ from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, Addressee, Drafts, Subscr
 from keelhaul.peers.requests import Read, Subscribe, WantedDrafts
 
 _RENEW_S = 3.0
-# Renewals that fall due within this time go together.
-_RENEWAL_GRAIN_S = 0.1
+# How often renewals are looked for. Any that are within this part of their time go along.
+_RENEWAL_GRAIN_S, _EARLY_PART = 0.1, 1 / 6
 _MOST_A_REQUEST = 256
 # Whoever follows the job itself meets the same trouble, and decides when to give up.
 _RETRY_S = 0.2
@@ -165,7 +165,8 @@ class DraftFeed:
 
     def _take_due(self) -> list[Watcher]:
         now, renewals, due = self._loop.time(), self._renewals, list[Watcher]()
-        while len(due) < _MOST_A_REQUEST and renewals[soonest := next(iter(renewals))] <= now:
+        until = now + _EARLY_PART * _RENEW_S * (next(iter(renewals.values())) <= now)
+        while len(due) < _MOST_A_REQUEST and renewals[soonest := next(iter(renewals))] <= until:
             renewals[soonest] = now + _RENEW_S
             renewals.move_to_end(soonest)
             due.append(soonest)
