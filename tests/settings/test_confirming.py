@@ -1,13 +1,16 @@
 """When a process gives up on confirming its keys."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
+from support.virtual_loop import VirtualLoop
 
 from keelhaul.config.schema import Config, Model
-from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.jobs.problem import Lag, Problem, unavailable
 from keelhaul.jobs.records import Document
 from keelhaul.leader.protocol import Profile
+from keelhaul.runtime import cluster_settings
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.settings.changes import first_settings
 from keelhaul.settings.copy import News
@@ -50,3 +53,31 @@ async def test_one_failed_question_refuses_no_request_and_two_do():
     assert await confirmed(failures=1)
     with pytest.raises(Problem):
         await confirmed(failures=2)
+
+
+class LateNodes(Nodes):
+    async def ask_first_partition(self, request):
+        return News({SETTINGS: Document(SETTINGS, 1, 1, BODY)}, 5.5)
+
+
+@pytest.mark.parametrize(("late_for_s", "wait_s", "lag"), [(0.1, 2, None), (3, 0.5, Lag.HOPELESS)])
+def test_a_process_whose_news_has_long_been_late_gives_up_soon(
+    monkeypatch, late_for_s, wait_s, lag
+):
+    loop = VirtualLoop()
+    monkeypatch.setattr(cluster_settings, "time", SimpleNamespace(monotonic=loop.time))
+    monkeypatch.setattr(cluster_settings, "next_tick", asyncio.sleep)
+
+    async def refusal():
+        profile = Profile("runner", 0, is_runner=True)
+        settings = ClusterSettings(FILE, profile, is_exposed=False, on_change=lambda: None)
+        following = asyncio.create_task(settings.follow(b"id", LateNodes(0)))
+        await asyncio.sleep(late_for_s)
+        with pytest.raises(Problem) as raised:
+            await settings.confirm()
+        assert following.cancel()
+        return raised.value
+
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        assert runner.run(refusal()).lag is lag
+    assert loop.now == pytest.approx(late_for_s + wait_s)

@@ -18,7 +18,7 @@ from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import check_rules
 from keelhaul.config.schema import Config
 from keelhaul.eventloop.ticks import next_tick
-from keelhaul.jobs.problem import Problem, conflict, in_doubt, invalid, unavailable
+from keelhaul.jobs.problem import Lag, Problem, conflict, in_doubt, invalid, unavailable
 from keelhaul.jobs.records import Document
 from keelhaul.leader.protocol import Profile
 from keelhaul.peers.requests import Amend, ReadDocuments, Request
@@ -36,6 +36,7 @@ _OWN_NODE_S = 1.5
 _MOST_OPEN_QUESTIONS = 8
 # How long a request waits for the settings to be confirmed, as after a pause or in a fail-over.
 _PATIENCE_S = 2.0
+_LAGGING_S = 1.0
 _UNCONFIRMED = "This machine cannot confirm its keys and settings with a majority of the nodes."
 
 
@@ -128,12 +129,16 @@ class ClusterSettings:
         """Returns once the settings are current, or raises 503."""
         # A further worker is about to join, and its machine may already be ready.
         is_worth_waiting = self._sources is not None or self._profile.worker > 0
+        # News that has been late for this long will stay so. The caller may have spent 9 of its
+        # 10 s on a slow read, so it neither waits long nor tries again.
+        stale_s = time.monotonic() - (math.inf if self._stale_since is None else self._stale_since)
+        lag = Lag.HOPELESS if self.are_usable and stale_s > _LAGGING_S else None
         with suppress(TimeoutError):
-            async with asyncio.timeout(_PATIENCE_S):
+            async with asyncio.timeout(2 * _ASK_S if lag else _PATIENCE_S):
                 while is_worth_waiting and not (self.is_current or self._refusal):
                     await self._heard.wait()
         if not self.is_current:
-            raise unavailable(self.trouble(), self._refusal[1] if self._refusal else None)
+            raise unavailable(self.trouble(), self._refusal[1] if self._refusal else lag)
 
     async def catch_up(self) -> None:
         """Waits for the usual news, so that callers with no key can cause no messages."""
