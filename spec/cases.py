@@ -87,6 +87,10 @@ def generations(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "generations.pml", 1_000_000)
 
 
+def bucket(name, switches, breaks=None, *, large=False):
+    return Case(name, switches, breaks, large, "bucket.pml", 1_000_000)
+
+
 def growth(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "growth.pml")
 
@@ -145,6 +149,10 @@ MUST_HOLD = [
     growth("a disk from before a growth", ""),
     growth("its later partitions", "PARTITIONS"),
     versions("an upgrade", ""),
+    bucket("uploads by two leaders", "LATE"),
+    bucket("late erasures of two jobs", "LATE DELETABLE=2", large=True),
+    bucket("no loss without conditions", "LATE DELETABLE=2 NO_CONDITIONS ONLY_LOSS", large=True),
+    bucket("a rehearsal beside the bucket", "RESTORE", large=True),
     generations("a key moves twice", ""),
     generations("a key stays, and then moves", "MIDDLE_HOME=0"),
     generations("a key moves, and then stays", "LAST_HOME=1"),
@@ -217,6 +225,14 @@ MUST_FAIL = [
     versions("old links stay", "NO_GATE", MISREADS),
     versions("old links close at the commit", "GATE_AT_COMMIT", MISREADS),
     versions("only new links are refused", "GATE_ONLY_AT_THE_GREETING", MISREADS),
+    bucket("writes have no conditions", "LATE NO_CONDITIONS", "text_stays_erased"),
+    bucket("uploads are not announced", "NO_ANNOUNCEMENT", "text_stays_erased"),
+    bucket("the archive is read at once", "READS_AT_ONCE", "text_stays_erased"),
+    bucket("an upload is not read back", "NO_READING_BACK", "live_jobs_are_kept"),
+    bucket("a copy goes before the commit", "DROPS_BEFORE_THE_COMMIT", "live_jobs_are_kept"),
+    bucket("unlisted objects are swept", "SWEEPS_THE_UNLISTED ONLY_LOSS", "live_jobs_are_kept"),
+    bucket("a rehearsal owns the bucket", "RESTORE LEADERS=1 NO_OWNERS", "live_jobs_are_kept"),
+    bucket("expiry leaves no marker", "RESTORE LEADERS=1 NO_MARKER", "restored_jobs_are_kept"),
     generations("no fence", "NO_FENCE", COMES_BACK),
     generations("the fence stops only arrivals", "FENCE_ONLY_ON_ARRIVAL", COMES_BACK),
     generations("a replica before the fence", "ANY_REPLICA_WILL_DO", COMES_BACK),

@@ -42,5 +42,5 @@ def in_utc(at: float) -> str:
 def _last_job(shard: Shard, archive: Path) -> list[Row]:
     with suppress(OSError, Damaged), read_only(archive) as remains:
         if (job := remains.last_jobs().get(shard.number)) is not None:
-            return remains.page(shard.number, job.index - 1, 0)[0]
+            return list(remains.copy_page(shard.number, job.index - 1, 0).rows[:1])
     return []

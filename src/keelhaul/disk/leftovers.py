@@ -103,7 +103,7 @@ class Leftovers:
             ):
                 continue
             if not await self._thread.run(
-                partial(self._disk.archive.newest_indexes, [job.key_hash])
+                partial(self._disk.archive.likely_indexes, [job.key_hash])
             ):
                 return True
         return False

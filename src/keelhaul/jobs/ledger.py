@@ -22,6 +22,7 @@ from keelhaul.jobs.records import (
     ENTRY_OVERHEAD_BYTES,
     Accepted,
     Appended,
+    BucketRecord,
     Deleted,
     Document,
     Entry,
@@ -36,6 +37,7 @@ from keelhaul.jobs.records import (
 )
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.step_ids import StepId
+from keelhaul.jobs.uploads import Uploads
 
 # A smaller background job counts as this size, so that the limit on bytes also limits their number.
 LEAST_BACKGROUND_BYTES = 4096
@@ -54,6 +56,7 @@ class LedgerImage(msgspec.Struct, array_like=True):
     last_expiry: Expired = Expired(-1.0)
     last_created_at: float = 0.0
     documents: dict[str, Document] = {}
+    uploads: Uploads = msgspec.field(default_factory=Uploads)
 
 
 class History(list[Entry]):
@@ -162,6 +165,7 @@ class Ledger:
         # The latest of any job. Jobs may be committed in another order than they were created.
         self.last_created_at = image.last_created_at
         self.documents = dict(image.documents)
+        self.uploads = image.uploads.copy()
 
     def apply_all(self, after: int, entries: list[Entry]) -> None:
         """As `apply` for each in turn, with a short cut for a plain job's next step."""
@@ -212,12 +216,16 @@ class Ledger:
                 self._end(index, record.key_hash)
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.key_hash, entry.time_s))
+            self.uploads.note_deletion(record.row)
         elif isinstance(record, Labelled):
             tenant, verdict = record.tenant, record.verdict
             self._add_row(Row(index, record.key_hash, entry.time_s, tenant=tenant, facts=verdict))
         elif isinstance(record, Expired):
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
+            self.uploads.expire(record.through_s)
+        elif isinstance(record, BucketRecord):
+            self.uploads.apply(record, entry.time_s)
         elif isinstance(record, Document):
             last = self.documents.get(record.name)
             if record.revision == (last.revision if last else 0) + 1:
@@ -266,7 +274,7 @@ class Ledger:
             live = dict(live.items())
         rows, after = self.rows_since(archived), max(archived, self.rows_after)
         times = self.expired_through_s, self.last_ended_s, self.last_expiry, self.last_created_at
-        return LedgerImage(live, rows, after, *times, documents=dict(self.documents))
+        return LedgerImage(live, rows, after, *times, dict(self.documents), self.uploads.copy())
 
     def _end(self, index: int, key_hash: bytes) -> None:
         history = self.live.pop(key_hash)

@@ -132,6 +132,8 @@ class Appended(_Record, frozen=True, tag=7):
 
 class Deleted(_Record, frozen=True, tag=5):
     key_hash: bytes
+    # The index of the row that it deletes. 0 before format 4.
+    row: int = 0
 
 
 class Facts(_Record, frozen=True, tag=1):
@@ -201,6 +203,38 @@ class Document(_Record, frozen=True, tag=14):
     body: bytes
 
 
+class Uploading(_Record, frozen=True, tag=20):
+    """The rows through this index are about to be read for the bucket."""
+
+    through: int
+
+
+class Upload(_Record, frozen=True, tag=21):
+    """The bucket holds the jobs and verdicts in (after, through], and they have been read back."""
+
+    # The cluster's id at the time, the partition and the shard.
+    origin: tuple[bytes, int, int]
+    key: bytes
+    after: int
+    through: int
+    last_ended_s: float = 0.0
+    parts: int = 0
+    size: int = 0
+
+
+class Erased(_Record, frozen=True, tag=22):
+    """These deleted rows have left the bucket."""
+
+    rows: tuple[int, ...]
+
+
+class Adopted(_Record, frozen=True, tag=23):
+    """This cluster may change the uploads of those that it was recovered from."""
+
+    cluster: bytes
+
+
+BucketRecord = Uploading | Upload | Erased | Adopted
 Record = (
     Accepted
     | StepDone
@@ -212,6 +246,7 @@ Record = (
     | Expired
     | Reconfigured
     | Document
+    | BucketRecord
 )
 
 ENTRY_OVERHEAD_BYTES = 64

@@ -19,6 +19,7 @@ def first_checkpoint(shard: Shard, archive: Archive, term: int, alone: Membershi
     held = archive.archived().get(shard.number, Coverage())
     image, ended_s = _reconciled(shard, archive, held), archive.last_ended_s(shard.number)
     image.last_ended_s = max(image.last_ended_s, ended_s)
+    _add_uploads(image.uploads, archive, shard.number)
     index, time_s = max(held.through, shard.log.last_index), max(shard.log.last.time_s, ended_s)
     # Only archives that were set aside are still judged by it, as old cursors are refused.
     lineage = Lineage((*shard.lineage.spans, (shard.committed[0], term - 1, index)), index)
@@ -29,7 +30,7 @@ def _reconciled(shard: Shard, archive: Archive, held: Coverage) -> LedgerImage:
     """The ledger at the end of the log, without the jobs that have ended in the archive."""
     through, tail = held.through, list(enumerate(shard.log.after(shard.commit), shard.commit + 1))
     keys = {*shard.ledger.live, *filter(None, (_key_of(entry) for _, entry in tail))}
-    newest = {k: index for k, index in archive.newest_indexes(keys).items() if index > shard.commit}
+    newest = {k: index for k, index in archive.likely_indexes(keys).items() if index > shard.commit}
     ledger, accepted_at = Ledger(shard.ledger.image(through)), {}
     # Which jobs ended through that index is for the archive to say.
     for index, entry in tail:

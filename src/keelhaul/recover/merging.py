@@ -62,11 +62,12 @@ class Merger:
             stand_ins: dict[tuple[int, int], Row] = {}
             while after < end:
                 try:
-                    rows, after = self._archive.page(number, after, _PAGE_BYTES, stand_ins)
+                    page = self._archive.copy_page(number, after, _PAGE_BYTES, stand_ins)
                 except DamagedRow as damage:
                     if (lost := self._archive.stand_in(number, damage.index)) is None:
                         raise
                     stand_ins[number, damage.index] = lost
                 else:
+                    after = page.through
                     stand_ins = {at: row for at, row in stand_ins.items() if row.index > after}
-                    yield from (row for row in rows if row.is_lost)
+                    yield from (row for row in page.rows if row.is_lost)

@@ -35,6 +35,27 @@ class DamagedRow(Damaged):
         self.index = index
 
 
+class BucketError(StorageError):
+    """The bucket cannot be reached, refuses, or does not hold what it should."""
+
+
+class Missing(BucketError):
+    pass
+
+
+class Changed(BucketError):
+    """An object is not of the version that was expected."""
+
+
+class InBucket(BucketError):
+    """A read needs the bucket, and its thread may not wait for that."""
+
+    def __init__(self, key_hashes: dict[bytes, int]) -> None:
+        super().__init__("the jobs are in the bucket")
+        # For a look-up: those that need it, each with the last index at which it may be there.
+        self.key_hashes = key_hashes
+
+
 class UnknownFormat(StorageError):
     """An intact file in a format that this release cannot read. It must be left as it is."""
 

@@ -20,7 +20,7 @@ from keelhaul.storage.archive import frames, tally
 from keelhaul.storage.archive.directory import NUMBER_MASK, Run
 from keelhaul.storage.archive.segment import Info, Segment, SegmentFolder, info_of
 from keelhaul.storage.archive.view import View
-from keelhaul.storage.errors import Damaged, is_damage
+from keelhaul.storage.errors import BucketError, Damaged, is_damage
 
 _log = logging.getLogger(__name__)
 MANIFEST_FILE = "manifest"
@@ -141,7 +141,7 @@ class Contents:
         last, (row, before) = segments[-1].info, self.gone_sums.get(shard, (0, b""))
         tick, tallies = int(last.last_ended_s // TICK_S), [before]
         for segment in segments:
-            with suppress(Damaged):
+            with suppress(Damaged, BucketError):
                 if segment.info.last_ended_s >= tick * TICK_S:
                     tallies += segment.tallies()[1]
         self.gone_sums[shard] = max(row, last.last_index), tally.merged(tallies, first_tick=tick)

@@ -94,7 +94,7 @@ def count_jobs(archive: Paged) -> int:
 def _rows(archive: Paged, shard: int, held: Coverage) -> Iterator[Row]:
     after = 0
     while after < held.whole_through:
-        rows, after = archive.page(shard, after, _PAGE_BYTES)
+        _, rows, after, *_ = archive.copy_page(shard, after, _PAGE_BYTES)
         yield from rows
 
 

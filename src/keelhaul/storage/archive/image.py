@@ -1,5 +1,6 @@
 """An SQLite database in a sealed file of compressed pages, which are read as queries need them."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from itertools import islice
 from pathlib import Path
@@ -31,11 +32,11 @@ def write_image(
         draft.finish(msgspec.msgpack.encode((note, bounds)))
 
 
-class Image:
-    def __init__(self, path: Path, mark: int | None = None) -> None:
-        self.file = SealedFile(path, mark)
-        self.note, self._bounds = _decode_footer(self.file.footer)
-        self._decompress = zstandard.ZstdDecompressor().decompress
+class PagedDatabase(ABC):
+    page_count: int
+
+    @abstractmethod
+    def page(self, number: int) -> bytes: ...
 
     def connect(self) -> apsw.Connection:
         name = f"/{id(self)}"
@@ -45,22 +46,14 @@ class Image:
         connection.execute(f"PRAGMA temp_store = MEMORY; PRAGMA cache_size = {_CACHED_PAGES}")
         return connection
 
-    def pages(self) -> Iterator[bytes]:
-        return (self._decompress(block) for step in self.steps() for block in step)
-
-    def steps(self) -> Iterator[list[memoryview]]:
-        """All its blocks, as the disk has them."""
-        for first in range(0, len(self._bounds) - 1, _PAGES_A_STEP):
-            yield self.file.blocks(self._bounds[first : first + _PAGES_A_STEP + 1], from_disk=True)
-
     # What SQLite asks of a file.
 
     def xRead(self, size: int, offset: int) -> bytes:
         page, start = divmod(offset, PAGE_BYTES)
-        return self._decompress(self.file.block(*self._bounds[page : page + 2]))[start:][:size]
+        return self.page(page)[start:][:size]
 
     def xFileSize(self) -> int:
-        return (len(self._bounds) - 1) * PAGE_BYTES
+        return self.page_count * PAGE_BYTES
 
     def xFileControl(self, *_: object) -> bool:
         return False
@@ -72,10 +65,29 @@ class Image:
         pass
 
 
+class Image(PagedDatabase):
+    def __init__(self, path: Path, mark: int | None = None) -> None:
+        self.file = SealedFile(path, mark)
+        self.note, self._bounds = _decode_footer(self.file.footer)
+        self.page_count = len(self._bounds) - 1
+        self._decompress = zstandard.ZstdDecompressor().decompress
+
+    def page(self, number: int) -> bytes:
+        return self._decompress(self.file.block(*self._bounds[number : number + 2]))
+
+    def pages(self) -> Iterator[bytes]:
+        return (self._decompress(block) for step in self.steps() for block in step)
+
+    def steps(self) -> Iterator[list[memoryview]]:
+        """All its blocks, as the disk has them."""
+        for first in range(0, self.page_count, _PAGES_A_STEP):
+            yield self.file.blocks(self._bounds[first : first + _PAGES_A_STEP + 1], from_disk=True)
+
+
 class _Vfs(apsw.VFS):
     def __init__(self) -> None:
         self.name = "images"
-        self.opening: dict[str, Image] = {}
+        self.opening: dict[str, PagedDatabase] = {}
         super().__init__(self.name, "")
 
     def xFullPathname(self, name: str) -> str:

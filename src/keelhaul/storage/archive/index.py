@@ -108,6 +108,24 @@ SELECT id FROM rows INDEXED BY losses WHERE loss AND id > ?2 AND {_KEPT} ORDER B
 COUNT = f"SELECT count(*) FROM rows WHERE {_KEPT}"
 ALL_KEYS = f"SELECT json_group_array(hex(key)) FROM rows WHERE {_KEPT}"
 DELETED_KEYS = f"{ALL_KEYS} AND kind = {RowKind.DELETION}"
+INDEXES = f"SELECT json_group_array(id) FROM rows WHERE {_KEPT}"
+# Of the rows at the indexes ?2 that ended after ?3.
+KEYS_AT = f"""
+SELECT key, id FROM rows WHERE id IN (SELECT value FROM json_each(?2)) AND ended_s > ?3 AND {_KEPT}
+"""
+# Whether any row past ?2 is of a kind that is uploaded.
+HAS_TEXT_AFTER = f"""
+SELECT 1 FROM rows WHERE id > ?2 AND kind != {RowKind.DELETION} AND NOT loss AND {_KEPT} LIMIT 1
+"""
+# This takes only the rows' indexes.
+ADDRESSES = f"SELECT {_ADDRESS} FROM rows WHERE id IN (SELECT value FROM json_each(?))"
+KEPT_ADDRESSES = f"{ADDRESSES.replace('?', '?2')} AND {_KEPT} ORDER BY id"
+
+
+@cache
+def within_range(sql: str) -> str:
+    """The same query for an upload. There, ?1 is the range (after, through] of rows that count."""
+    return sql.replace(_KEPT, "+id > ?1 ->> 0 AND +id <= ?1 ->> 1")
 
 
 @cache
@@ -126,7 +144,7 @@ def listing(failed: bool | None, *, by_tenant: bool, by_workflow: bool, by_tag: 
     lists = " UNION ALL ".join(
         f"""
         SELECT * FROM (
-            SELECT created_at, job_id, failed, tenant, workflow FROM {source}
+            SELECT created_at, job_id, failed, tenant, workflow, key, id FROM {source}
             WHERE failed {outcome} {filters} AND {time} BETWEEN ?7 AND ?5 AND id > ?8 AND {_KEPT}
                 AND (+created_at, job_id) < (?5, ?6) AND ended_s > ?9
             ORDER BY {time} DESC, job_id DESC LIMIT ?10

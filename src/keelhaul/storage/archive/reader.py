@@ -4,6 +4,8 @@ import math
 import random
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -18,8 +20,10 @@ from keelhaul.storage.archive.contents import Contents
 from keelhaul.storage.archive.index import Address, filter_term, key_term
 from keelhaul.storage.archive.remains import Stray
 from keelhaul.storage.archive.segment import Segment
-from keelhaul.storage.archive.view import Version, job_of
-from keelhaul.storage.errors import Damaged, DamagedRow
+from keelhaul.storage.archive.stub import encode_stub, may_wait
+from keelhaul.storage.archive.view import Version, job_of, versions_in
+from keelhaul.storage.bucket.upload import FIRST_START
+from keelhaul.storage.errors import Damaged, DamagedRow, InBucket
 
 MAX_PAGE_ROWS = 2048
 # A page is read again for each damaged row that is found in it, so it ends after this many.
@@ -27,6 +31,8 @@ MOST_STAND_INS = 256
 _FEED_BYTES = 4 << 20
 _DELETIONS_A_CALL = 256
 _SEGMENTS_A_CALL = 32
+# Of uploads. Each costs a request.
+_PARTS_A_CALL = 8
 
 # By shard and index: rows for a read to use in place of damaged ones.
 StandIns = Mapping[tuple[int, int], Row]
@@ -54,6 +60,7 @@ class Wanted(msgspec.Struct, frozen=True):
     limit: int
     max_bytes: int
     tenant: str | None = None
+    ends_at_a_stub: bool = False
 
 
 class Reader:
@@ -145,7 +152,7 @@ class Reader:
             rows = {
                 row.key_hash: row
                 for segment, addresses in by_segment.items()
-                for row in _read(segment, sorted(addresses), stand_ins)
+                for row in self._read(segment, sorted(addresses), stand_ins)
             }
             return rows, len(taken), len(kept)
 
@@ -158,6 +165,30 @@ class Reader:
     def newest_indexes(self, key_hashes: Collection[bytes]) -> dict[bytes, int]:
         """The index of each key hash's newest row, even one that is damaged or has just expired."""
         return {key: version.address.row for key, version in self._newest(key_hashes).items()}
+
+    def likely_indexes(self, key_hashes: Collection[bytes]) -> dict[bytes, int]:
+        """The same without the bucket. If only a stub's terms show one, it gets the stub's last."""
+        view = self._contents.view
+        found = dict(sorted((each.key_hash, each.address.row) for each in view.versions(key_hashes)))
+        for segment, own in view.uploaded(key_hashes).items():
+            for key_hash in () if segment.lacks_terms else own:
+                if found.get(key_hash, 0) <= segment.info.after:
+                    found[key_hash] = segment.info.last_index
+        return found
+
+    def copy_page(
+        self, shard: int, after: int, max_bytes: int, stand_ins: StandIns = NO_STAND_INS
+    ) -> RowRange:
+        """As `page`, for another archive. A stub comes as it is, so this takes no bucket."""
+
+        def read() -> RowRange:
+            segment = self._contents.view.holding(shard, after + 1)
+            if segment is not None and segment.info.uploads:
+                return self._copy_stub(segment, after)
+            wanted = Wanted(index.ROWS_AFTER, MAX_PAGE_ROWS, max_bytes, ends_at_a_stub=True)
+            return RowRange(shard, *self._page(shard, after, wanted, stand_ins), after)
+
+        return despite_removals(read)
 
     def page(
         self, shard: int, after: int, max_bytes: int, stand_ins: StandIns = NO_STAND_INS
@@ -242,9 +273,13 @@ class Reader:
                 if not is_kept or info.first_created_at > min(start[0], info.last_created_at):
                     continue
                 ceiling = math.nextafter(info.last_created_at, math.inf)
-                if asked >= _SEGMENTS_A_CALL and ceiling < start[0]:
+                # The caller may have enough without the bucket.
+                if (asked >= _SEGMENTS_A_CALL or info.uploads) and ceiling < start[0]:
                     return Listing(_summaries([j for j in found if j[0] >= ceiling]), (ceiling, ""))
                 found += segment.query(sql, tenant, workflow, key, *start, floor, *expiry, limit)
+                if info.uploads:
+                    query = partial(segment.uploaded().query, sql, tenant, workflow, key)
+                    found += self._undeleted(segment, partial(query, *start, floor, *expiry), limit)
                 found, asked = sorted(found, key=lambda job: job[:2])[::-1][:limit], asked + 1
                 if len(found) == limit:
                     floor = found[-1][0]
@@ -258,10 +293,52 @@ class Reader:
     def _newest(self, key_hashes: Collection[bytes]) -> dict[bytes, Version]:
         while True:
             view, hidden = self._contents.view, self._contents.hidings
-            versions = sorted(view.versions(key_hashes), key=lambda each: each.address.row)
+            candidates = view.candidates(key_hashes)
+            versions = [v for s, own in candidates.items() for v in versions_in(s, own, s.query)]
             # Otherwise this may have missed both a deletion and the row that it erased.
             if hidden == self._contents.hidings and view is self._contents.view:
-                return {version.key_hash: version for version in versions}
+                break
+        newest, stubs = _by_key(versions), dict[Segment, list[bytes]]()
+        for segment in sorted(candidates, key=lambda each: each.info.after):
+            if segment.info.uploads and (last := segment.info.last_index):
+                later = {key for key, version in newest.items() if version.address.row >= last}
+                if (own := candidates[segment] - later) and last > self.expired(segment.info.shard):
+                    stubs[segment] = list(own)
+        if stubs and not may_wait():
+            raise InBucket({key: s.info.last_index for s, own in stubs.items() for key in own})
+        for segment, wanted in stubs.items():
+            versions += versions_in(segment, wanted, segment.uploaded().query)
+        # A row that has just left the bucket has its deletion here by now.
+        later_view = self._contents.view
+        return _by_key(versions + later_view.versions(key_hashes)) if stubs else newest
+
+    def _undeleted(self, stub: Segment, listed: Callable[[int], list[Any]], limit: int) -> list[Any]:
+        """At least the first `limit` jobs of a listing that no deletion hides."""
+        most = limit
+        while True:
+            jobs = listed(most)
+            deleted = self._contents.view.deleted_among(stub, [job[5:] for job in jobs])
+            if most - len(deleted) >= limit or len(jobs) < most:
+                return [job for job in jobs if job[6] not in deleted]
+            most = limit + 4 * len(deleted)
+
+    def _read(self, segment: Segment, addresses: list[Address], stand_ins: StandIns) -> list[Row]:
+        if not segment.info.uploads or not (far := [a for a in addresses if a.start >= FIRST_START]):
+            return _read(segment, addresses, stand_ins)
+        rows = segment.uploaded().read(far)
+        deleted = self._contents.view.deleted_among(segment, [(r.key_hash, r.index) for r in rows])
+        rows += _read(segment, [at for at in addresses if at.start < FIRST_START], stand_ins)
+        return sorted([row for row in rows if row.index not in deleted], key=lambda row: row.index)
+
+    def _copy_stub(self, segment: Segment, after: int) -> RowRange:
+        info, start = segment.info, max(after, self.expired(segment.info.shard))
+        if info.last_index <= start:
+            return RowRange(info.shard, [], info.through, after)
+        ((found,),) = segment.query(index.ROWS_AFTER, start, info.through, -1)
+        # It cannot be cut before a damaged row. The other node goes on asking for a lost one.
+        rows = _read(segment, _decode_addresses(found), NO_STAND_INS, may_lose=True)
+        stub = encode_stub(segment.as_stub(info.uploads, segment.packed_terms()))
+        return RowRange(info.shard, rows, info.through, after, stub=stub)
 
     def _page(
         self, shard: int, after: int, wanted: Wanted, stand_ins: StandIns
@@ -280,13 +357,19 @@ class Reader:
             if segment.info.after >= through:
                 break
             most = wanted.limit - len(rows)
-            ((found,),) = segment.query(wanted.sql, start, through, most, *values)
-            addresses = _decode_addresses(found)
+            answers = segment.query(wanted.sql, start, through, most, *values)
+            if is_far := bool(segment.info.uploads) and wanted.sql != index.DELETIONS_AFTER:
+                if asked or wanted.ends_at_a_stub:
+                    return rows, max(after, segment.info.after)
+                answers += segment.uploaded().query(wanted.sql, start, through, most, *values)
+            addresses = sorted([at for (found,) in answers for at in _decode_addresses(found)])
             sizes = [address.length for address in addresses]
             if asked == _SEGMENTS_A_CALL or (rows and sizes and sizes[0] > room):
                 return rows, segment.info.after
-            taken = addresses[: fitting(sizes, room)]
-            rows += _read(segment, taken, stand_ins)
+            taken = addresses[: min(most, fitting(sizes, room))]
+            if is_far:
+                taken = _in_few_parts(taken)
+            rows += self._read(segment, taken, stand_ins)
             if len(taken) < len(addresses) or len(taken) == most:
                 return rows, taken[-1].row if taken else after
             room -= sum(sizes)
@@ -313,7 +396,18 @@ def despite_removals(read: Callable[[], _T]) -> _T:
             last_failure = failure.args
 
 
-def _read(segment: Segment, addresses: list[Address], stand_ins: StandIns) -> list[Row]:
+def _by_key(versions: list[Version]) -> dict[bytes, Version]:
+    return {each.key_hash: each for each in sorted(versions, key=lambda each: each.address.row)}
+
+
+def _in_few_parts(addresses: list[Address]) -> list[Address]:
+    parts = list(dict.fromkeys(at.start // FIRST_START for at in addresses))[:_PARTS_A_CALL]
+    return list(takewhile(lambda at: at.start // FIRST_START in parts, addresses))
+
+
+def _read(
+    segment: Segment, addresses: list[Address], stand_ins: StandIns, *, may_lose: bool = False
+) -> list[Row]:
     shard = segment.info.shard
     known = {at.row: stand_ins[shard, at.row] for at in addresses if (shard, at.row) in stand_ins}
     while True:
@@ -323,7 +417,7 @@ def _read(segment: Segment, addresses: list[Address], stand_ins: StandIns) -> li
         except DamagedRow as damage:
             if (found := segment.describe(damage.index)) is None:
                 raise
-            if (row := found[2]).is_lost:
+            if (row := found[2]).is_lost and not may_lose:
                 damage.args = (f"{damage}, in {row.job_id or 'the feedback on a job'}",)
                 raise
             known[row.index] = row
@@ -338,5 +432,5 @@ def _terms(
 def _summaries(found: list[Any]) -> list[JobSummary]:
     return [
         JobSummary(job_id, "failed" if failed else "completed", tenant, created_at, workflow)
-        for created_at, job_id, failed, tenant, workflow in found
+        for created_at, job_id, failed, tenant, workflow, *_ in found
     ]

@@ -30,7 +30,7 @@ class Remains(Protocol):
 class Paged(Protocol):
     def archived(self) -> dict[int, Coverage]: ...
     def last_jobs(self) -> dict[int, Row]: ...
-    def page(self, shard: int, after: int, max_bytes: int) -> tuple[list[Row], int]: ...
+    def copy_page(self, shard: int, after: int, max_bytes: int) -> RowRange: ...
     def stand_in(self, shard: int, row: int) -> Row | None: ...
     def close(self) -> None: ...
 
@@ -78,7 +78,7 @@ class PagedRemains:
 
     def _page(self, shard: int, after: int, size: int) -> RowRange:
         try:
-            return RowRange(shard, *self._source.page(shard, after, size), after)
+            return self._source.copy_page(shard, after, size)
         except DamagedRow as damage:
             if size or damage.index == after + 1:
                 raise
@@ -111,7 +111,8 @@ class Stray:
                 low, high = max(after, ending.after), min(through, ending.through)
                 found = sorted(({row.index: row for row in rows} | self._survey[1]).items())
                 if low < high:
-                    yield RowRange(shard, [row for n, row in found if low < n <= high], high, low)
+                    own = [row for n, row in found if low < n <= high]
+                    yield RowRange(shard, own, high, low, stub=ending.stub)
 
     def rows(self, shard: int, after: int, through: int) -> list[Iterator[Row]]:
         if shard != self.shard:

@@ -8,23 +8,28 @@ make either again.
 import math
 import re
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import lru_cache
+from itertools import compress
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from keelhaul.jobs.coverage import RowRange
+from keelhaul.jobs.records import Upload
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import frames, index, tally, text
+from keelhaul.storage.archive.directory import NUMBER_MASK
 from keelhaul.storage.archive.image import Image, write_image
 from keelhaul.storage.archive.index import Address, Index, Loss, MemoryIndex
+from keelhaul.storage.archive.stub import Stub, UploadedRows, decode_stub, unpack_terms
 from keelhaul.storage.archive.text import Ending, Extent
-from keelhaul.storage.errors import Damaged
+from keelhaul.storage.errors import BucketError, Damaged
 
 # A segment is sealed once it reaches any of these.
 SPAN_S = 300.0
@@ -67,6 +72,9 @@ class Info(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Whether the directory leads to all of it.
     is_listed: bool = False
     directory_bytes: int = 0
+    # Where its jobs are, if it is a stub. `rows` then counts only what is in its own text.
+    uploads: tuple[Upload, ...] = ()
+    lacks_sums: bool = False
 
     @property
     def name(self) -> str:
@@ -105,6 +113,7 @@ class SegmentFolder:
         self.sealed_index = lru_cache(_OPEN_INDEXES)(
             lambda name, mark: Index(Image(path / f"{name}.index", mark).connect())
         )
+        self.stub_terms = lru_cache(4)(Segment.stub_terms)
 
 
 class Segment:
@@ -114,6 +123,8 @@ class Segment:
     memory: MemoryIndex | None = None
     # All its key hashes, if they are at hand.
     keys: set[bytes] | None = None
+    # Whether it is a stub, and has been found unable to say which keys its uploads hold.
+    lacks_terms = False
     _journal_bytes = _weight = 0
     _due_at = math.inf
     _has_dropped = False
@@ -165,7 +176,7 @@ class Segment:
         """Whether later rows belong in another segment."""
         info = self.info
         return (
-            bool(info.index_mark)
+            bool(info.index_mark or info.uploads)
             or info.end >= TEXT_BYTES
             or self._weight >= JOURNAL_BYTES
             or info.last_ended_s - info.first_ended_s >= SPAN_S
@@ -178,7 +189,8 @@ class Segment:
 
     @property
     def used_bytes(self) -> int:
-        return self.info.end * bool(self.info.rows) + self.info.index_bytes + self._journal_bytes
+        info = self.info
+        return info.end * bool(info.rows or info.uploads) + info.index_bytes + self._journal_bytes
 
     @property
     def room_to_seal(self) -> int:
@@ -202,6 +214,8 @@ class Segment:
 
     def tallies(self) -> tuple[int, list[bytes]]:
         """The index through which they count, and its sums."""
+        if self.info.lacks_sums:
+            raise BucketError("some jobs there have yet to be counted")
         with self.index() as opened, opened.lock:
             return self.info.through, opened.tallies()
 
@@ -211,6 +225,39 @@ class Segment:
 
     def read(self, addresses: Sequence[Address]) -> list[Row]:
         return text.read(self.path("rows"), self.info.mark, self.info.shard, addresses)
+
+    def possible_among(self, key_hashes: Collection[bytes]) -> list[bytes]:
+        """Those that it may hold, for as long as the directory cannot say."""
+        if not self.info.uploads:
+            keys = self.keys
+            return [each for each in key_hashes if keys is None or each in keys]
+        if (terms := self._folder.stub_terms(self)) is None:
+            return list(key_hashes)
+        wanted = np.array([index.key_term(each) & ~NUMBER_MASK for each in key_hashes], np.uint64)
+        is_there = terms.searchsorted(wanted) < terms.searchsorted(wanted, "right")
+        return list(compress(key_hashes, is_there))
+
+    def uploaded(self) -> UploadedRows:
+        """`query` and `read` know only the rows that are on this disk."""
+        info = self.info
+        return UploadedRows(info.shard, info.uploads, info.after, info.through)
+
+    def as_stub(self, uploads: Sequence[Upload], terms: bytes | None) -> Stub:
+        info = self.info
+        ended_s = info.first_ended_s, info.last_ended_s
+        created_at = info.first_created_at, info.last_created_at
+        sums = None if info.lacks_sums else tally.merged(self.tallies()[1])
+        return Stub(info.after, info.last_index, tuple(uploads), ended_s, created_at, sums, terms)
+
+    def packed_terms(self) -> bytes | None:
+        """Those of a stub's uploads."""
+        batch = next(text.batches(self.path("rows"), self.info.mark), None)
+        terms = decode_stub(batch.ending.stub).terms if batch and batch.ending else None
+        self.lacks_terms = terms is None
+        return terms
+
+    def stub_terms(self) -> np.ndarray | None:
+        return None if (packed := self.packed_terms()) is None else unpack_terms(packed)
 
     def image(self) -> Image:
         return Image(self.path("index"), self.info.index_mark)
@@ -239,7 +286,7 @@ class Segment:
             parts.append(frame := frames.pack(mark, end, encoded := text.encode_row(row)))
             columns += index.describe(row, end, len(frame), encoded, loss)
             end += len(frame)
-        ending = Ending(start, run.after, run.through, run.term, sums, loss)
+        ending = Ending(start, run.after, run.through, run.term, sums, loss, run.stub)
         last = frames.pack(mark, end, msgspec.msgpack.encode(ending), frames.Kind.END)
         parts[-1:] = [b"".join([*parts[-1:], last])]
         entry = self._entry(run.rows, ending, end + len(last), columns)
@@ -278,7 +325,7 @@ class Segment:
     def free_empty_text(self) -> None:
         """Leaves only an empty batch, from which an index could still be made."""
         info = self.info
-        if not info.rows and not info.to_erase and self.memory is None:
+        if not (info.rows or info.to_erase or info.uploads) and self.memory is None:
             sums = tally.merged(self.tallies()[1])
             ending = Ending(0, info.after, info.through, info.term, sums, Loss.NONE)
             frame = frames.pack(info.mark, 0, msgspec.msgpack.encode(ending), frames.Kind.END)
@@ -332,7 +379,9 @@ class Segment:
         files.sync(self._folder.path)
 
     def _entry(self, rows: Sequence[Row], ending: Ending, end: int, columns: list[Any]) -> _Entry:
-        info = self.info
+        info, sums = self.info, ending.tally
+        if ending.stub:
+            info, sums = _of_stub(info, ending)
         earlier = [self.describe(row.index) for row in rows if row.index <= ending.after]
         replaced = [found[0] for found in earlier if found]
         ended = [row.ended_s for row in rows]
@@ -354,7 +403,7 @@ class Segment:
             to_erase=(*info.to_erase, *((at.start, at.length) for at in replaced)),
         )
         dropped = [*self._dropped, *(at.row for at in replaced)]
-        return _Entry(ending.start, info, dropped, columns, ending.tally)
+        return _Entry(ending.start, info, dropped, columns, sums)
 
     def _apply(self, entry: _Entry, size: int) -> None:
         assert self.memory is not None
@@ -397,6 +446,23 @@ def remove_files(folder: Path, info: Info) -> None:
     # The text goes first, since a start would take text with no index for a segment.
     for kind in "rows", "journal", "index":
         (folder / f"{info.name}.{kind}").unlink(missing_ok=True)
+
+
+def _of_stub(info: Info, ending: Ending) -> tuple[Info, bytes]:
+    """Also its sums, which hold only if the batch has all of the stub's range."""
+    stub = decode_stub(ending.stub)
+    is_whole = ending.after <= stub.after and stub.last_index <= ending.through
+    sums = stub.tally if is_whole else None
+    return replace(
+        info,
+        last_index=min(stub.last_index, ending.through),
+        first_ended_s=stub.ended_s[0],
+        last_ended_s=stub.ended_s[1],
+        first_created_at=stub.created_at[0],
+        last_created_at=stub.created_at[1],
+        uploads=stub.uploads,
+        lacks_sums=sums is None,
+    ), sums or b""
 
 
 def _with_image(info: Info, image: Image) -> Info:

@@ -47,6 +47,8 @@ class Ending(NamedTuple):
     tally: bytes
     # That of its lost rows, if it has any.
     loss: int
+    # See `RowRange.stub`. Only a file's first batch may have one.
+    stub: bytes = b""
 
 
 class Batch(NamedTuple):

@@ -6,6 +6,7 @@ from collections.abc import Generator, Iterator
 from contextlib import closing
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from keelhaul.storage.archive import directory, rollups
@@ -74,6 +75,8 @@ class Upkeep:
                     yield
             except Damaged:
                 contents.folder.suspects.add(segment)
+            if segment.info.uploads:
+                segment.packed_terms()
 
     def repair(self) -> None:
         """Makes again what has failed a read. Raises if some segment is too damaged for that."""
@@ -105,8 +108,8 @@ class Upkeep:
         is_due = segment.is_finished if segment.memory else is_stale or not info.is_listed
         if not is_due or not self.has_room(segment.room_to_seal):
             return False
-        if not info.is_listed:
-            self._list(segment)
+        if not info.is_listed and not self._list(segment) and not (segment.memory or is_stale):
+            return False
         with removing(contents.folder.path) as may_remove:
             # A backup may have begun before those rows were deleted.
             if is_stale and may_remove:
@@ -119,14 +122,19 @@ class Upkeep:
                 segment.free_empty_text()
         return segment.info is not info
 
-    def _list(self, segment: Segment) -> None:
+    def _list(self, segment: Segment) -> bool:
         contents, number = self._contents, segment.info.number
         with segment.index() as opened:
             terms = opened.terms()
+        if segment.info.uploads:
+            if (uploaded := segment.stub_terms()) is None:
+                return False
+            terms = np.concatenate([terms, uploaded])
         run = directory.write_run(contents.derived, number, terms, contents.folder.give_way)
         segment.info = replace(segment.info, is_listed=True, directory_bytes=run.file.size)
         contents.publish(runs=(*contents.view.runs, run))
         segment.keys = None
+        return True
 
     def _derive(self) -> Generator[bool, None, None]:
         contents = self._contents
@@ -140,7 +148,10 @@ class Upkeep:
         for path in unwanted:
             path.unlink(missing_ok=True)
         for path, group in wanted.items():
-            is_sealed = not any(each.memory or each in contents.folder.suspects for each in group)
+            is_sealed = not any(
+                each.memory or each.info.lacks_sums or each in contents.folder.suspects
+                for each in group
+            )
             if path not in present and is_sealed and self.has_room(group[0].room_to_seal):
                 rollups.write(path, group, contents.folder.give_way)
                 yield True

@@ -2,14 +2,14 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
 
 import msgspec
 
 from keelhaul.storage.archive import directory, index
 from keelhaul.storage.archive.directory import NUMBER_MASK, Run
-from keelhaul.storage.archive.index import SHARED_KEY_BYTES, Address, key_term
+from keelhaul.storage.archive.index import SHARED_KEY_BYTES, Address, RowKind, key_term
 from keelhaul.storage.archive.segment import Segment
 from keelhaul.storage.errors import Damaged
 
@@ -33,6 +33,7 @@ class View:
         self.by_number = {each.info.number & NUMBER_MASK: each for each in self.segments}
         # The directory cannot rule these out.
         self.unlisted = [each for each in self.segments if not each.info.is_listed]
+        self.has_stubs = any(each.info.uploads for each in self.segments)
         self.by_shard: dict[int, list[Segment]] = {}
         for segment in self.segments:
             # One with an empty range only records a gap or a term, and another may grow past it.
@@ -49,7 +50,7 @@ class View:
 
     def may_hold(self, key_hash: bytes) -> bool:
         for segment in self.unlisted:
-            if (keys := segment.keys) is None or key_hash in keys:
+            if (keys := segment.keys) is None or key_hash in keys or segment.info.uploads:
                 return True
         try:
             return directory.may_have(self.runs, key_term(key_hash))
@@ -61,22 +62,36 @@ class View:
         return {segment for _, segment in self._listed(terms)}.union(self.unlisted)
 
     def versions(self, key_hashes: Collection[bytes]) -> list[Version]:
-        """Even those that have expired."""
+        """Those on this disk, even if they have expired."""
+        return [
+            version
+            for segment, own in self.candidates(key_hashes).items()
+            for version in versions_in(segment, own, segment.query)
+        ]
+
+    def deleted_among(self, segment: Segment, rows: Sequence[Sequence[Any]]) -> set[int]:
+        """Takes the key hashes and indexes of uploaded rows, which the bucket loses only later."""
+        if not any(s.info.has_deletions for s in self.after(segment.info.shard, segment.info.after)):
+            return set()
+        deleted = last_deletions(self.versions({key_hash for key_hash, _ in rows}))
+        return {row for key_hash, row in rows if row < deleted.get(key_hash, 0)}
+
+    def candidates(self, key_hashes: Collection[bytes]) -> dict[Segment, set[bytes]]:
+        """The segments that may hold some of them."""
         by_term, wanted = defaultdict(list), defaultdict[Segment, set[bytes]](set)
         for key_hash in key_hashes:
             by_term[key_term(key_hash)].append(key_hash)
         for term, segment in self._listed(by_term):
             wanted[segment].update(by_term[term])
         for segment in self.unlisted:
-            keys = segment.keys
-            if some := [each for each in key_hashes if keys is None or each in keys]:
+            if some := segment.possible_among(key_hashes):
                 wanted[segment].update(some)
-        return [
-            Version(bytes.fromhex(in_hex), kind, created_at, segment, Address(*address))
-            for segment, own in wanted.items()
-            for (found,) in segment.query(index.BY_KEYS, index.as_json([k.hex() for k in own]))
-            for in_hex, kind, created_at, *address in msgspec.json.decode(found)
-        ]
+        return wanted
+
+    def uploaded(self, key_hashes: Collection[bytes]) -> dict[Segment, set[bytes]]:
+        """The stubs whose uploads may hold some of them."""
+        found = self.candidates(key_hashes) if self.has_stubs else {}
+        return {segment: own for segment, own in found.items() if segment.info.uploads}
 
     def _listed(self, terms: Collection[int]) -> Iterator[tuple[int, Segment]]:
         try:
@@ -86,6 +101,23 @@ class View:
         except Damaged:
             self.is_suspect = True
             raise
+
+
+def versions_in(
+    segment: Segment, key_hashes: Iterable[bytes], query: Callable[..., list[Any]]
+) -> list[Version]:
+    return [
+        Version(bytes.fromhex(in_hex), kind, created_at, segment, Address(*address))
+        for (found,) in query(index.BY_KEYS, index.as_json([each.hex() for each in key_hashes]))
+        for in_hex, kind, created_at, *address in msgspec.json.decode(found)
+    ]
+
+
+def last_deletions(versions: Iterable[Version]) -> dict[bytes, int]:
+    deletions = [
+        (each.key_hash, each.address.row) for each in versions if each.kind == RowKind.DELETION
+    ]
+    return dict(sorted(deletions))
 
 
 def job_of(segments: list[Segment], verdict_key: bytes, before: int) -> tuple[Segment, int] | None:

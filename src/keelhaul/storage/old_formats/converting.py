@@ -5,6 +5,7 @@ import math
 import shutil
 import time
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from itertools import compress
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from keelhaul.jobs.view import JobSummary
 from keelhaul.storage import files
 from keelhaul.storage.archive import NO_STAND_INS, Archive, Listing, ShardSums, StandIns, index
 from keelhaul.storage.archive.reader import Wanted, despite_removals, fitting
+from keelhaul.storage.errors import InBucket
 from keelhaul.storage.old_formats import queries
 from keelhaul.storage.old_formats.catalog import (
     Catalog,
@@ -152,6 +154,11 @@ class Converting(Archive):
     def newest_indexes(self, key_hashes: Collection[bytes]) -> dict[bytes, int]:
         old = despite_removals(lambda: self._newest_places(key_hashes))
         return super().newest_indexes(key_hashes) | {at.key_hash: at.row for at in old}
+
+    def likely_indexes(self, key_hashes: Collection[bytes]) -> dict[bytes, int]:
+        with suppress(InBucket):
+            return self.newest_indexes(key_hashes)
+        return super().likely_indexes(key_hashes)
 
     def find_all(
         self, key_hashes: Collection[bytes], max_bytes: int, stand_ins: StandIns = NO_STAND_INS

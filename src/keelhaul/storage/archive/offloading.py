@@ -1,0 +1,62 @@
+"""Works out the stub for a segment. This waits for the bucket, so it holds no lock."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from keelhaul.jobs.aggregates import aggregate
+from keelhaul.jobs.records import Upload
+from keelhaul.jobs.row import Row
+from keelhaul.storage.archive import index, tally
+from keelhaul.storage.archive.index import Loss, MemoryIndex
+from keelhaul.storage.archive.segment import Info, Segment
+from keelhaul.storage.archive.stub import Stub, UploadedRows, pack_terms
+from keelhaul.storage.archive.view import View
+
+
+class Replacement(NamedTuple):
+    # The segment as it was when this was worked out.
+    info: Info
+    stub: Stub
+    # The indexes of its rows that no upload has.
+    own_rows: list[int]
+
+
+def compared(view: View, segment: Segment, uploads: Sequence[Upload]) -> Replacement | None:
+    """None if the uploads have a row that the segment lacks for no known reason."""
+    info = segment.info
+    uploaded = UploadedRows(info.shard, uploads, info.after, info.through)
+    uploaded.require_whole()
+    here, there = _numbers(segment.query(index.INDEXES)), _numbers(uploaded.query(index.INDEXES))
+    only_there = index.as_json(np.setdiff1d(there, here, assume_unique=True).tolist())
+    extra = uploaded.query(index.KEYS_AT, only_there, uploaded.expired_s)
+    if len(view.deleted_among(segment, extra)) < len(extra):
+        return None
+    with segment.index() as opened:
+        stub = segment.as_stub(uploads, pack_terms(opened.terms()))
+    return Replacement(info, stub, np.setdiff1d(here, there, assume_unique=True).tolist())
+
+
+def completed(segment: Segment, page: Callable[[int], tuple[list[Row], int]]) -> Replacement:
+    """Reads all of a stub's rows. As in any backfill, new sums leave out the deleted jobs."""
+    info, memory, tallies = segment.info, MemoryIndex(), []
+    after = info.after
+    while after < info.through:
+        rows, through = page(after)
+        rows = [row for row in rows if row.index <= info.through]
+        columns = [each for row in rows for each in index.describe(row, 0, 0, b"", Loss.NONE)]
+        memory.add(columns, b"")
+        tallies.append(tally.tally_of(aggregate(rows)))
+        # Only a segment that has been given up leaves a page empty, and nothing replaces that.
+        after = through if through > after else info.through
+    stub = segment.as_stub(info.uploads, pack_terms(memory.terms()))
+    if stub.tally is None:
+        stub = replace(stub, tally=tally.merged(tallies))
+    return Replacement(info, stub, _numbers(segment.query(index.INDEXES)).tolist())
+
+
+def _numbers(answers: list[Any]) -> np.ndarray:
+    return np.array([n for (found,) in answers for n in msgspec.json.decode(found)], np.int64)

@@ -1,0 +1,122 @@
+"""The few requests that are made of a bucket. Each blocks, and any thread may make it."""
+
+import re
+import secrets
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from datetime import timedelta
+from typing import Any
+
+from keelhaul.config.schema import ArchiveSettings
+from keelhaul.storage.errors import BucketError, Changed, Missing
+
+_CAUSE_CHARS = 200
+
+
+class Bucket:
+    def __init__(self, store: Any, credentials: Sequence[str] = ()) -> None:
+        """`store` is one of obstore's. No error shows the `credentials`."""
+        self._store = store
+        self._credentials = credentials
+
+    @classmethod
+    def of(cls, settings: ArchiveSettings) -> "Bucket":
+        # A process with no bucket is spared the library's memory.
+        from obstore.store import S3Store
+
+        name, _, prefix = settings.url.removeprefix("s3://").partition("/")
+        second = timedelta(seconds=1)
+        # Since it is given the keys and the endpoint, it looks for neither anywhere else.
+        store = S3Store(
+            name,
+            prefix=prefix.strip("/") or None,
+            endpoint=settings.endpoint or f"https://s3.{settings.region}.amazonaws.com",
+            region=settings.region,
+            access_key_id=settings.access_key,
+            secret_access_key=settings.secret_key,
+            client_options={"allow_http": True, "timeout": 60 * second},
+            retry_config={"max_retries": 3, "retry_timeout": 10 * second},
+        )
+        return cls(store, (settings.secret_key, settings.access_key))
+
+    def get(self, name: str) -> tuple[bytes, str]:
+        """Its content and its version."""
+        with self._errors(name):
+            found = self._store.get(name)
+            version = found.meta["e_tag"]
+            return bytes(found.bytes()), version
+
+    def ranges(self, name: str, extents: Sequence[tuple[int, int]]) -> list[bytes]:
+        """Takes offsets and lengths. Those that are close together cost one request."""
+        starts, lengths = zip(*extents, strict=True)
+        with self._errors(name):
+            return list(map(bytes, self._store.get_ranges(name, starts=starts, lengths=lengths)))
+
+    def create(self, name: str, content: bytes) -> None:
+        """Never replaces an object, so a try that lands late undoes nothing. Reads it back."""
+        # An earlier try of this very request may have made it.
+        with suppress(Changed):
+            self._put(name, content, "create")
+        if self.get(name)[0] != content:
+            raise BucketError(f"{name} does not read back as it was written")
+
+    def replace(self, name: str, content: bytes, version: str) -> None:
+        """Raises `Changed` unless the object is still of that version."""
+        self._put(name, content, {"e_tag": version})
+
+    def names(self, folder: str) -> Iterator[str]:
+        """All that are below it, in order."""
+        with self._errors(folder):
+            for page in self._store.list(folder, chunk_size=1000):
+                yield from [each["path"] for each in page]
+
+    def delete(self, names: Sequence[str]) -> None:
+        if names:
+            with suppress(Missing), self._errors(names[0]):
+                self._store.delete(names)
+
+    def try_out(self) -> None:
+        """Raises unless it allows each kind of request, and honours the conditions of writes."""
+        name = f"{(folder := f'check-{secrets.token_hex(8)}')}/object"
+        self.create(name, b"first")
+        try:
+            version = self.get(name)[1]
+            self.replace(name, b"second", version)
+            for condition in "create", {"e_tag": version}:
+                with suppress(Changed):
+                    self._put(name, b"third", condition)
+            if self.ranges(name, [(1, 2)]) != [b"ec"]:
+                raise BucketError(
+                    "it ignores If-Match or If-None-Match, so deleted text could come back"
+                )
+            if list(self.names(folder)) != [name]:
+                raise BucketError("it does not list an object that it holds")
+        finally:
+            self.delete([name])
+
+    def _put(self, name: str, content: bytes, condition: object) -> None:
+        with self._errors(name):
+            self._store.put(name, content, mode=condition, use_multipart=False)
+
+    @contextmanager
+    def _errors(self, name: str) -> Iterator[None]:
+        from obstore import exceptions
+
+        try:
+            yield
+        except FileNotFoundError as error:
+            is_absent = "NoSuchBucket" in str(error)
+            raise Missing("it does not exist" if is_absent else f"{name} is missing") from None
+        except (exceptions.AlreadyExistsError, exceptions.PreconditionError):
+            raise Changed(f"{name} was changed meanwhile") from None
+        except (exceptions.BaseError, OSError) as error:
+            raise BucketError(self._cause(str(error))) from None
+
+    def _cause(self, error: str) -> str:
+        """The server's code or else the innermost message. The rest may repeat the request."""
+        found = re.findall(r"<Code>(\w+)</Code>", error)
+        found = found or re.findall(r'message: "(.*)"|source: (TimedOut)', error)
+        cause = "".join(found[-1]) if found else error.partition("\n")[0].rpartition(" - ")[2]
+        for credential in self._credentials:
+            cause = cause.replace(credential, "...")
+        return cause[:_CAUSE_CHARS]

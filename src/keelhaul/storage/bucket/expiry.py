@@ -1,0 +1,41 @@
+"""Removing expired uploads. Nothing else removes one that a log may name.
+
+A marker comes first. By it a cluster that was recovered from an older backup tells an upload that
+has expired from one that is missing.
+"""
+
+from contextlib import suppress
+from itertools import islice, takewhile
+
+from keelhaul.jobs.records import Upload
+from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.bucket.upload import folder_of, require_whole
+from keelhaul.storage.errors import Missing
+
+EVERYTHING = 10**19
+
+
+def remove(bucket: Bucket, folder: str, before: int) -> None:
+    """Those that begin before an index, also if they were abandoned."""
+    bucket.create(marker := f"{folder}/expired/{before:020}", b"expired")
+    bucket.delete([name for name in bucket.names(f"{folder}/expired") if name < marker])
+    names = takewhile(f"{folder}/uploads/{before:020}".__gt__, bucket.names(f"{folder}/uploads"))
+    while some := list(islice(names, 1000)):
+        bucket.delete(some)
+
+
+def last_removed(bucket: Bucket, kept: list[Upload]) -> Upload | None:
+    """The last of these that another history of the shard has let expire."""
+    folder = f"{folder_of(*kept[0].origin)}/expired"
+    marker = max(bucket.names(folder), default="")
+    marked = list(takewhile(lambda each: f"{folder}/{each.after:020}" < marker, kept))
+    last = None
+    for upload in marked:
+        # A cluster that went on from an old disk has used those indexes again.
+        with suppress(Missing):
+            require_whole(bucket, upload)
+            break
+        if upload.origin != kept[0].origin:
+            break
+        last = upload
+    return last
