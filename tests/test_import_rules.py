@@ -91,6 +91,7 @@ def test_only_its_drivers_and_proposers_can_change_a_replica():
         *("disk/opening", "disk/group_commit", "disk/archiver", "disk/audit"),
         *("disk/checkpoints", "runtime/partition_peers", "membership/coordinator"),
         *("leader/leader", "leader/timekeeping", "runtime/document_log"),
+        *("disk/offloader", "disk/uploader"),
         *("gateway/job_path", "gateway/leader_requests", "gateway/read_barrier"),
     }
 

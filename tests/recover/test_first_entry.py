@@ -19,7 +19,8 @@ def recovered(records, rows, newest):
     shard.commit_through(1)
     archive = Mock(
         archived=lambda: {0: Coverage(rows[1], (), rows[0])},
-        newest_indexes=lambda _: newest,
+        uploads=lambda _: set(),
+        likely_indexes=lambda _: newest,
         last_ended_s=lambda _: 7.0,
     )
     checkpoint = first_checkpoint(shard, archive, 9, membership)

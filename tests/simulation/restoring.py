@@ -64,7 +64,8 @@ def _archive(number, rows, held):
     newest = {row.key_hash: index for index, row in sorted(rows.items())}
     return SimpleNamespace(
         archived=lambda: {number: held},
-        newest_indexes=lambda keys: {key: newest[key] for key in keys if key in newest},
+        uploads=lambda _: set(),
+        likely_indexes=lambda keys: {key: newest[key] for key in keys if key in newest},
         last_ended_s=lambda _: rows[max(rows)].ended_s if rows else -1.0,
     )
 

@@ -307,7 +307,7 @@ class _Archiver:
         self._process = process
         self._archive = process.node.disk.archive
 
-    async def find(self, key_hash):
+    async def find(self, key_hash, after=0):
         await asyncio.sleep(self._process.disk_delay_s() / 2)
         found = self._archive.find(key_hash)
         await asyncio.sleep(self._process.disk_delay_s() / 2)

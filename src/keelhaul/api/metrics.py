@@ -25,6 +25,7 @@ from keelhaul.config.schema import Config
 from keelhaul.jobs.problem import TURNED_AWAY
 from keelhaul.routing.interface import ModelLoad
 from keelhaul.telemetry.alerts import Alert
+from keelhaul.telemetry.bucket import bucket_total
 from keelhaul.telemetry.counters import BUCKETS_S, model_and_tenant
 
 _COUNTERS = {
@@ -169,6 +170,13 @@ def _node(config: Config, reports: list[WorkerReport]) -> Iterator[Metric]:
     yield _gauge(
         "backfill_jobs_left", "Ended jobs still to copy, roughly.", load.backfill_jobs_left
     )
+    if bucket := bucket_total(report.bucket for report in reports):
+        yield _gauge(
+            "bucket_bytes", "Text in the bucket, of the logs led here.", bucket.stored_bytes
+        )
+        yield _gauge(
+            "bucket_erasures_due", "Deleted jobs that are still there.", bucket.erasures_due
+        )
     yield _gauge("disk_free_bytes", "Free space under the data folder.", load.disk_free_bytes)
     full_in_s = float("inf") if load.disk_full_in_s is None else load.disk_full_in_s
     yield _gauge("disk_full_in_seconds", "When the disk fills at this rate.", full_in_s)

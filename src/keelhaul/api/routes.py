@@ -134,6 +134,8 @@ ROUTES = (
           body=WantedPartitions, reply=Growth, refusals=(409, 504)),
     Route("POST", "/v1/cluster/finalize", membership.finalize, "operator", "End an upgrade",
           reply=Upgrade, refusals=(409, 504)),
+    Route("POST", "/v1/cluster/adopt-bucket", membership.adopt_bucket, "operator",
+          "Take over the bucket after a recovery", successes=(204,), refusals=(504,)),
     Route("GET", "/v1/settings", settings.read, "operator", "The settings' version and salt",
           reply=SettingsVersion),
     Route("PUT", "/v1/settings", settings.apply, "operator", "Replace the settings",

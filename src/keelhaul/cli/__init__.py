@@ -23,7 +23,8 @@ class _Commands(click.Group):
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name in _own_commands():
-            return cast(click.Command, importlib.import_module(f"{__name__}.{cmd_name}").command)
+            module = importlib.import_module(f"{__name__}.{cmd_name.replace('-', '_')}")
+            return cast(click.Command, module.command)
         for entry_point in entry_points(group="keelhaul.commands", name=cmd_name):
             return cast(click.Command, entry_point.load())
         if cmd_name in _BENCHMARK_COMMANDS:
@@ -35,7 +36,8 @@ class _Commands(click.Group):
 
 
 def _own_commands() -> list[str]:
-    return [each.name for each in pkgutil.iter_modules(__path__) if not each.name.startswith("_")]
+    names = [each.name for each in pkgutil.iter_modules(__path__)]
+    return [name.replace("_", "-") for name in names if not name.startswith("_")]
 
 
 @click.group(cls=_Commands)

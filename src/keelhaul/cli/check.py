@@ -13,6 +13,8 @@ from keelhaul.config.load import ConfigError, load_config
 from keelhaul.config.rules import is_loopback
 from keelhaul.config.schema import Config, split_address, with_adapters_filled_in
 from keelhaul.config.tls import renew_certificates
+from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.errors import BucketError
 
 URLS_SHOWN = 3
 _OFFLINE_S = 2.0
@@ -41,7 +43,7 @@ class Report(msgspec.Struct, kw_only=True):
 )
 @click.option("--json", "as_json", is_flag=True, help="Print the findings as JSON.")
 def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
-    """Validate a config file and try its model servers.
+    """Validate a config file, and try its model servers and its bucket.
 
     Each server is asked for its models and for an answer of a few tokens. Exits 1 on any error.
     """
@@ -62,12 +64,22 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
         if not offline:
             models = tuple(with_adapters_filled_in(config.models))
             report.servers = uvloop.run(inspect_servers(models, timeout_s))
+            report.errors += _bucket_errors(config)
     report.ok = not report.errors and not any(finding.errors for finding in report.servers)
     if as_json:
         click.echo(msgspec.json.format(msgspec.json.encode(report)))
     else:
         _show(report)
     raise SystemExit(0 if report.ok else 1)
+
+
+def _bucket_errors(config: Config) -> list[str]:
+    try:
+        if config.archive is not None:
+            Bucket.of(config.archive).try_out()
+    except BucketError as error:
+        return [f"archive: the bucket cannot be used: {error}"]
+    return []
 
 
 def _contents(config: Config) -> str:
@@ -77,6 +89,7 @@ def _contents(config: Config) -> str:
         "server": sum(len(model.servers) for model in config.models),
         "key": len(config.keys),
         "workflow": len(config.workflows),
+        **({"bucket": 1} if config.archive else {}),
     }
     return ", ".join(f"{count} {noun}{'s' * (count != 1)}" for noun, count in counts.items())
 

@@ -63,6 +63,7 @@ def _report(data: Path, recovery: Recovery) -> Iterator[str]:
     yield "   Issued keys and paid models are suspended until `keelhaul apply`."
     yield "2. Start the other nodes on empty folders, and add them with `keelhaul reconfigure`."
     yield "3. Run `keelhaul apply`, restart the runners, and have feed readers drop their cursors."
+    yield "4. With [archive], run `keelhaul adopt-bucket` once all the old machines are stopped."
 
 
 def _findings(found: Findings) -> Iterator[str]:

@@ -174,6 +174,7 @@ def _keys_by_heading() -> dict[str, set[str]]:
 def _resolve_secrets(document: dict[str, Any], folder: Path, named: list[str]) -> None:
     places = [
         (document.get("cluster", {}), "cluster", "secret"),
+        *[(document.get("archive", {}), "archive", name) for name in ("access_key", "secret_key")],
         *[(key, f"keys[{i}]", "token") for i, key in enumerate(document.get("keys", ()))],
         *[(model, f"models[{i}]", "api_key") for i, model in enumerate(document["models"])],
     ]

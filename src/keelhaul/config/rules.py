@@ -10,7 +10,14 @@ from msgspec.structs import fields
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.permitted import step_objection
-from keelhaul.config.schema import OWN_TO_ADAPTERS, Config, Model, Workflow, split_address
+from keelhaul.config.schema import (
+    OWN_TO_ADAPTERS,
+    ArchiveSettings,
+    Config,
+    Model,
+    Workflow,
+    split_address,
+)
 from keelhaul.config.throwaway import is_throwaway
 from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_STEPS, MAX_TIMEOUT_S
 from keelhaul.jobs.sampling import RESERVED_OPTIONS
@@ -27,6 +34,8 @@ MAX_PRICE, MAX_BUDGET = 1_000_000, 1_000_000_000
 _NODE_NAME = re.compile(r"\w[\w.-]{0,63}")
 _ADDRESS = re.compile(r"(\[[0-9A-Fa-f:.]+(%[\w.-]+)?\]|[\w.-]+):[0-9]{1,5}", re.ASCII)
 _CLUSTER_ID = re.compile(r"[0-9a-f]{32}")
+_BUCKET_URL = re.compile(r"s3://\w[\w.-]*(/\w[\w.-]*)*/?", re.ASCII)
+_ENDPOINT = re.compile(r"https?://[\w.:/\[\]-]+", re.ASCII)
 _WILDCARDS = ("0.0.0.0", "::")
 _CONTROL = re.compile(r"[\x00-\x1f\x7f]")
 _TAG = re.compile(r"[\w:.-]+")
@@ -61,6 +70,8 @@ def check_rules(config: Config) -> None:
     _require_distinct((f"workflows[{i}].name", w.name) for i, w in enumerate(config.workflows))
     _check_tenants(config)
     _check_trials(config)
+    if config.archive is not None:
+        _check_archive(config.archive)
 
 
 def check_runner(config: Config, api: str, peer: str) -> str:
@@ -296,6 +307,21 @@ def check_server_url(url: str, key: str) -> None:
     _check_url(url, key)
     cause = 'must stop before "/chat/completions", as in "http://127.0.0.1:9000/v1"'
     _require(not urlsplit(url).path.rstrip("/").endswith("/chat/completions"), key, cause)
+
+
+def _check_archive(archive: ArchiveSettings) -> None:
+    cause = 'must be like "s3://bucket" or "s3://bucket/prefix", in letters, digits and . _ -'
+    _require(bool(_BUCKET_URL.fullmatch(archive.url)), "archive.url", cause)
+    if archive.endpoint is not None:
+        _check_url(archive.endpoint, "archive.endpoint")
+        cause = "may have only a host, a port and a path"
+        _require(bool(_ENDPOINT.fullmatch(archive.endpoint)), "archive.endpoint", cause)
+    cause = 'must be a name such as "us-east-1"'
+    _require(bool(re.fullmatch(r"[\w-]+", archive.region, re.ASCII)), "archive.region", cause)
+    for name in "access_key", "secret_key":
+        holds = bool(_VISIBLE_ASCII.fullmatch(getattr(archive, name)))
+        _require(holds, f"archive.{name}", "must be printable ASCII, with no space")
+    _require(archive.local_s >= 0, "archive.local_s", "must be at least 0")
 
 
 def _check_url(url: str, key: str) -> None:

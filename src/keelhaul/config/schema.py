@@ -176,6 +176,23 @@ class Tls(Section, frozen=True):
     authority: str | None = None
 
 
+class ArchiveSettings(Section, frozen=True):
+    """Each node reads these from its own file. None of them is committed or sent."""
+
+    # s3://BUCKET or s3://BUCKET/PREFIX
+    url: str
+    access_key: str
+    secret_key: str
+    # By default Amazon's, for the region.
+    endpoint: str | None = None
+    region: str = "us-east-1"
+    # How long after its end an uploaded job stays on each node's disk.
+    local_s: float = 3600
+
+    def __repr__(self) -> str:
+        return f"ArchiveSettings({self.url!r})"
+
+
 class Config(Section, frozen=True):
     nodes: tuple[Node, ...]
     models: tuple[Model, ...]
@@ -188,6 +205,10 @@ class Config(Section, frozen=True):
     # off because it needs certificates. Turn it on unless a proxy ends TLS or the network is
     # private. See journal/sharing-the-api.md.
     tls: Tls | None = None
+    # Moves ended jobs to an S3 bucket, which leaves a node under 1% of their text. It is off
+    # because it needs a bucket, and old jobs are then only as available and durable as that. Turn
+    # it on if `retention_s` of jobs would not fit on each node's disk. See journal/bucket.md.
+    archive: ArchiveSettings | None = None
 
     @property
     def weights(self) -> dict[str, float]:

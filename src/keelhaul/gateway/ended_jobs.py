@@ -55,7 +55,7 @@ class EndedJobs:
     async def find(self, number: int, key_hash: bytes, after: int = 0) -> Row | None:
         """The newest row. If that is not past the index `after`, any older one or None will do."""
         missing_through = self._replica.shards[number].missing_through
-        row = await self._archiver.find(key_hash)
+        row = await self._archiver.find(key_hash, after)
         if missing_through <= after or (row is not None and row.index > missing_through):
             return row
         reply = await self._ask_a_peer(ReadArchive({number: missing_through}, key_hash))

@@ -294,6 +294,11 @@ class NodeService(Generic[_Worker]):
     async def finalize(self) -> Upgrade:
         return await self._ask(0, requests.Finalize(), Upgrade)
 
+    async def adopt_bucket(self) -> None:
+        for answer in await self._ask_every_partition(requests.AdoptBucket(), type(None)):
+            if answer is not None:
+                raise answer
+
     async def repartition(self, partitions: int) -> Growth:
         return await self._ask(0, requests.Repartition(partitions), Growth)
 

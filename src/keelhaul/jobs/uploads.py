@@ -57,6 +57,9 @@ class Uploads(msgspec.Struct, array_like=True):
         first = bisect_right(self.kept, after, key=_THROUGH)
         return self.kept[first : bisect_left(self.kept, through, key=attrgetter("after"))]
 
+    def count_erasures(self) -> int:
+        return sum(map(self.through.__ge__, self.to_erase))
+
     def erasures(self) -> dict[Upload, list[int]]:
         """A row past the last upload waits for the next, which may hold it."""
         by_upload = defaultdict(list)

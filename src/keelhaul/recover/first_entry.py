@@ -10,7 +10,8 @@ from keelhaul.consensus.messages import Transfer
 from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import Ledger, LedgerImage
-from keelhaul.jobs.records import Accepted, Deleted, Entry, Labelled, ends_job
+from keelhaul.jobs.records import Accepted, Deleted, Entry, Labelled, Upload, ends_job
+from keelhaul.jobs.uploads import Uploads
 from keelhaul.storage.archive import Archive
 
 
@@ -19,7 +20,7 @@ def first_checkpoint(shard: Shard, archive: Archive, term: int, alone: Membershi
     held = archive.archived().get(shard.number, Coverage())
     image, ended_s = _reconciled(shard, archive, held), archive.last_ended_s(shard.number)
     image.last_ended_s = max(image.last_ended_s, ended_s)
-    _add_uploads(image.uploads, archive, shard.number)
+    _add_uploads(image.uploads, archive.uploads(shard.number))
     index, time_s = max(held.through, shard.log.last_index), max(shard.log.last.time_s, ended_s)
     # Only archives that were set aside are still judged by it, as old cursors are refused.
     lineage = Lineage((*shard.lineage.spans, (shard.committed[0], term - 1, index)), index)
@@ -38,6 +39,8 @@ def _reconciled(shard: Shard, archive: Archive, held: Coverage) -> LedgerImage:
             ledger.apply(index, entry)
             if isinstance(entry.record, Accepted):
                 accepted_at[entry.record.key_hash] = index
+        elif isinstance(entry.record, Deleted) and newest.get(entry.record.key_hash) == index:
+            ledger.uploads.note_deletion(entry.record.row)
     image = ledger.image(through)
     for key_hash, index in newest.items():
         # If the tail did not make that row, it was replaced from there on, with its acceptance.
@@ -52,6 +55,15 @@ def _reconciled(shard: Shard, archive: Archive, held: Coverage) -> LedgerImage:
         if index > through and not (may_be_replaced and could_harm):
             ledger.apply(index, entry)
     return ledger.image(through)
+
+
+def _add_uploads(known: Uploads, named: set[Upload]) -> None:
+    """Those that stubs name were committed, so they replace any rivals from the log's tail."""
+    for upload in named.difference(known.kept):
+        if upload.after >= known.expired:
+            rivals = set(known.between(upload.after, upload.through))
+            known.kept = sorted({*known.kept, upload} - rivals, key=lambda each: each.after)
+            known.announced = max(known.announced, upload.through)
 
 
 def _key_of(entry: Entry) -> bytes | None:

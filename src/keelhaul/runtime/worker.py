@@ -61,6 +61,7 @@ from keelhaul.runtime.treasury import Receipt
 from keelhaul.runtime.uplink import Uplink
 from keelhaul.settings.copy import News
 from keelhaul.telemetry.alerts import Alert
+from keelhaul.telemetry.bucket import bucket_total
 from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.token_window import UsageNews
 from keelhaul.telemetry.vitals import VitalsRecorder
@@ -300,10 +301,13 @@ class Worker:
             backfill_jobs_left=sum(p.backfill.jobs_left(p.replica.shards) for p in kept),
             background_jobs_waiting=sum(p.leader.background_jobs_waiting for p in kept),
             is_runner=self.profile.is_runner,
+            bucket=bucket_total(p.offloader.load() for p in kept),
             balances=self.funds.balances,
             vitals=self._vitals.report(now),
             alerts=[*self.alerts, *self.uplinks[0].alerts()],
         )
+        for each in kept:
+            report.alerts += each.offloader.alerts(report.node)
         return [report]
 
     async def _tell_partitions(self, membership: Membership) -> list[Progress] | None:

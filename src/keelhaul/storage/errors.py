@@ -44,7 +44,7 @@ class Missing(BucketError):
 
 
 class Changed(BucketError):
-    """An object is not of the version that was expected."""
+    """An object is damaged, or not of the version that was expected."""
 
 
 class InBucket(BucketError):

@@ -62,7 +62,7 @@ class PagedDatabase(ABC):
         return apsw.SQLITE_IOCAP_IMMUTABLE
 
     def xClose(self) -> None:
-        pass
+        return
 
 
 class Image(PagedDatabase):

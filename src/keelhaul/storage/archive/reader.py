@@ -13,6 +13,7 @@ import msgspec
 
 from keelhaul.jobs.aggregates import TICK_S, Dimension, Sums
 from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.jobs.records import Upload
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.view import JobSummary
 from keelhaul.storage.archive import index, rollups, tally
@@ -125,6 +126,9 @@ class Reader:
                 jobs[shard] = row
         return jobs
 
+    def uploads(self, shard: int) -> set[Upload]:
+        return {each for s in self._contents.view.after(shard, 0) for each in s.info.uploads}
+
     def last_ended_s(self, shard: int) -> float:
         """When the shard's last row ended, or -1 if it has none."""
         return max([-1.0, *(s.info.last_ended_s for s in self._contents.view.after(shard, 0))])
@@ -169,7 +173,9 @@ class Reader:
     def likely_indexes(self, key_hashes: Collection[bytes]) -> dict[bytes, int]:
         """The same without the bucket. If only a stub's terms show one, it gets the stub's last."""
         view = self._contents.view
-        found = dict(sorted((each.key_hash, each.address.row) for each in view.versions(key_hashes)))
+        found = dict(
+            sorted((each.key_hash, each.address.row) for each in view.versions(key_hashes))
+        )
         for segment, own in view.uploaded(key_hashes).items():
             for key_hash in () if segment.lacks_terms else own:
                 if found.get(key_hash, 0) <= segment.info.after:
@@ -308,11 +314,11 @@ class Reader:
             raise InBucket({key: s.info.last_index for s, own in stubs.items() for key in own})
         for segment, wanted in stubs.items():
             versions += versions_in(segment, wanted, segment.uploaded().query)
-        # A row that has just left the bucket has its deletion here by now.
-        later_view = self._contents.view
-        return _by_key(versions + later_view.versions(key_hashes)) if stubs else newest
+        return _by_key(versions) if stubs else newest
 
-    def _undeleted(self, stub: Segment, listed: Callable[[int], list[Any]], limit: int) -> list[Any]:
+    def _undeleted(
+        self, stub: Segment, listed: Callable[[int], list[Any]], limit: int
+    ) -> list[Any]:
         """At least the first `limit` jobs of a listing that no deletion hides."""
         most = limit
         while True:
@@ -323,7 +329,9 @@ class Reader:
             most = limit + 4 * len(deleted)
 
     def _read(self, segment: Segment, addresses: list[Address], stand_ins: StandIns) -> list[Row]:
-        if not segment.info.uploads or not (far := [a for a in addresses if a.start >= FIRST_START]):
+        if not segment.info.uploads or not (
+            far := [a for a in addresses if a.start >= FIRST_START]
+        ):
             return _read(segment, addresses, stand_ins)
         rows = segment.uploaded().read(far)
         deleted = self._contents.view.deleted_among(segment, [(r.key_hash, r.index) for r in rows])

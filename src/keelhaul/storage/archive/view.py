@@ -71,7 +71,9 @@ class View:
 
     def deleted_among(self, segment: Segment, rows: Sequence[Sequence[Any]]) -> set[int]:
         """Takes the key hashes and indexes of uploaded rows, which the bucket loses only later."""
-        if not any(s.info.has_deletions for s in self.after(segment.info.shard, segment.info.after)):
+        if not any(
+            s.info.has_deletions for s in self.after(segment.info.shard, segment.info.after)
+        ):
             return set()
         deleted = last_deletions(self.versions({key_hash for key_hash, _ in rows}))
         return {row for key_hash, row in rows if row < deleted.get(key_hash, 0)}

@@ -101,7 +101,7 @@ def read(bucket: Bucket, upload: Upload, addresses: Iterable[Address]) -> Iterat
             if (encoded := cipher.open(at.start, content)) is not None:
                 yield text.decode_row(encoded)
             elif cipher.open(at.start, content[:_SEAL_BYTES]) is None:
-                raise BucketError(f"{name} is damaged")
+                raise Changed(f"{name} is damaged")
 
 
 def erase(bucket: Bucket, upload: Upload, rows: Collection[int]) -> None:
@@ -150,7 +150,7 @@ class _Image(PagedDatabase):
         head = head or bucket.ranges(self._name, [(0, _HEAD_BYTES)])[0]
         self._place = int.from_bytes(head[:_NONCE_BYTES]) >> 1
         if (plain := self._cipher.open(self._place, head[_NONCE_BYTES:])) is None:
-            raise BucketError(f"{self._name} is damaged")
+            raise Changed(f"{self._name} is damaged")
         self.page_count, self._bounds = msgspec.json.decode(plain)
         self._last_chunk = -1, b""
 

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from keelhaul.jobs.coverage import Coverage
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.facts import with_facts
 from keelhaul.jobs.records import Facts
 from keelhaul.jobs.row import LOST, Row
@@ -178,13 +178,13 @@ class Catalog:
             if (row := self.stand_in(shard, last & LAST_INDEX))
         }
 
-    def page(self, shard: int, after: int, max_bytes: int) -> tuple[list[Row], int]:
+    def copy_page(self, shard: int, after: int, max_bytes: int) -> RowRange:
         through = self.archived().get(shard, Coverage()).end_of_run(after)
         # Few, if few are wanted, since the next page of the catalog may be damaged.
         most = min(MAX_PAGE_ROWS, 1 + max_bytes // 256)
         places = self.places_after(shard, max(after, self.expired.get(shard, 0)), through, most)
         taken, through = first_part(places, most, max_bytes, through)
-        return list(map(with_facts, self.read(taken))), through
+        return RowRange(shard, list(map(with_facts, self.read(taken))), through, after)
 
     def read(self, places: Sequence[Place], stand_ins: StandIns = NO_STAND_INS) -> list[Row]:
         """As they were stored, so a job of format 1 has no facts."""

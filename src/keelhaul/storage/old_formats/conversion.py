@@ -20,7 +20,8 @@ from keelhaul.storage import files
 from keelhaul.storage.archive.archive import Archive
 from keelhaul.storage.archive.contents import Contents
 from keelhaul.storage.archive.index import SHARED_KEY_BYTES, Loss
-from keelhaul.storage.archive.writer import Carried, Writer, last_deletions
+from keelhaul.storage.archive.view import last_deletions
+from keelhaul.storage.archive.writer import Carried, Writer
 from keelhaul.storage.errors import DamagedRow
 from keelhaul.storage.old_formats import queries, row_files
 from keelhaul.storage.old_formats.catalog import Catalog, Place, first_part, is_past
@@ -185,7 +186,7 @@ class Conversion:
         after = run.after
         while after < run.through:
             try:
-                _, after = self._archive.page(run.shard, after, PAGE_BYTES)
+                after = self._archive.copy_page(run.shard, after, PAGE_BYTES).through
             except DamagedRow as damage:
                 if damage.index > run.through:
                     return

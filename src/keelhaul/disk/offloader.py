@@ -1,0 +1,158 @@
+"""Moves a partition's ended jobs to the bucket, and says what keeps it from that."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+
+from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.shard import Shard
+from keelhaul.disk.archiver import Archiver
+from keelhaul.disk.uploader import Uploader
+from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.records import Upload
+from keelhaul.membership.identity import ClusterLayout
+from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive.segment import SPAN_S, Segment
+from keelhaul.storage.errors import BucketError, Changed, Damaged, Missing, StorageError
+from keelhaul.telemetry.alerts import Alert
+from keelhaul.telemetry.bucket import BucketLoad
+
+_log = logging.getLogger(__name__)
+_ROUND_S = 1.0
+# Each is in every checkpoint and manifest. With a short `local_s` they are cut no finer than this.
+_UPLOADS_A_RETENTION = 8640
+# A failure is an alert once it has lasted this long, and that of a read for this long.
+_LASTING_S, _RECENT_S = 3.0, 30.0
+
+
+class Offloader:
+    def __init__(
+        self,
+        archive: Archive,
+        archiver: Archiver,
+        replica: Replica,
+        layout: ClusterLayout,
+        pump: Callable[[], None],
+    ) -> None:
+        self._archive, self._link, self._replica = archive, archiver.bucket, replica
+        self._uploaders = [Uploader(s, replica, layout, archiver, pump) for s in replica.shards]
+        self._now = asyncio.get_running_loop().time
+        # By shard and kind of work: why it last failed, and since when it has.
+        self._failures: dict[tuple[int, str], tuple[str, float]] = {}
+        # The segments that could not be replaced: when to try again, and the error if any.
+        self._postponed: dict[Segment, tuple[float, Exception | None]] = {}
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._link.watch())
+            for shard, uploader in zip(self._replica.shards, self._uploaders, strict=True):
+                lead = partial(self._repeat, shard, for_leader=True)
+                tasks.create_task(lead("upload to", uploader.upload, periods=1.0))
+                tasks.create_task(lead("erase deleted jobs from", uploader.erase))
+                tasks.create_task(lead("remove expired jobs from", uploader.expire))
+                drop = partial(self._drop_copies, shard)
+                tasks.create_task(self._repeat(shard, "free its copies of what is in", drop))
+
+    async def adopt(self) -> None:
+        for uploader in self._uploaders:
+            await uploader.adopt()
+
+    def load(self) -> BucketLoad | None:
+        """None unless there is a bucket. Only the leader counts, so that sums are right."""
+        if not self._has_bucket:
+            return None
+        led = [s.ledger.uploads for s in self._replica.shards if self._replica.serves(s.number)]
+        size = sum([upload.size for uploads in led for upload in uploads.kept])
+        return BucketLoad(size, sum([uploads.count_erasures() for uploads in led]))
+
+    def alerts(self, node: str) -> Iterator[Alert]:
+        now, (cause, at) = self._now(), self._link.read_failure
+        troubles = [
+            (k[1], c) for k, (c, since) in self._failures.items() if now - since > _LASTING_S
+        ]
+        troubles += [("read", cause)] * (now - at < _RECENT_S)
+        if self._has_bucket and self._link.settings is None:
+            troubles = [("use", "its file has no [archive]")]
+        for work, cause in troubles[:1]:
+            message = f"Node {node} cannot {work} the bucket: {cause}. New jobs stay on its disk."
+            yield Alert("bucket_failing", "ticket", message, (node,))
+        if self._has_bucket and any(uploader.awaits_adoption for uploader in self._uploaders):
+            message = (
+                "This cluster was recovered, and neither erases nor expires what the old one put "
+                "in the bucket. Unless this is a rehearsal, stop all the old machines and run "
+                "`keelhaul adopt-bucket`."
+            )
+            if self._replica.leads:
+                yield Alert("bucket_not_adopted", "ticket", message)
+
+    @property
+    def _has_bucket(self) -> bool:
+        return bool(self._link.settings) or any(s.ledger.uploads.kept for s in self._replica.shards)
+
+    @property
+    def _period_s(self) -> float:
+        """How often an upload is made, and a segment sealed."""
+        local_s = self._link.settings.local_s if self._link.settings else math.inf
+        return min(SPAN_S, max(local_s, self._replica.retention_s / _UPLOADS_A_RETENTION, _ROUND_S))
+
+    async def _repeat(
+        self,
+        shard: Shard,
+        name: str,
+        work: Callable[[], Awaitable[None]],
+        *,
+        periods: float = 0.05,
+        for_leader: bool = False,
+    ) -> None:
+        key, began, share = (shard.number, name), -math.inf, periods
+        while True:
+            await asyncio.sleep(_ROUND_S)
+            may_work = self._replica.serves(shard.number) if for_leader else self._replica.up
+            if not (may_work and self._link.settings):
+                self._failures.pop(key, None)
+            elif self._now() - began >= share * self._period_s:
+                began, share = self._now(), periods
+                try:
+                    await work()
+                    self._failures.pop(key, None)
+                except (StorageError, OSError, Problem) as error:
+                    share = min(periods, 0.1)
+                    if not for_leader or self._replica.serves(shard.number):
+                        self._fail(key, str(error).rstrip("."))
+
+    def _fail(self, key: tuple[int, str], cause: str) -> None:
+        last, since = self._failures.get(key, ("", self._now()))
+        if cause != last:
+            _log.warning(f"cannot {key[1]} the bucket", extra={"cause": cause})
+        self._failures[key] = cause, since
+
+    async def _drop_copies(self, shard: Shard) -> None:
+        """Each node sees for itself that the bucket has a segment's rows."""
+        archive, clock_s, uploads = (
+            self._archive,
+            shard.clock(self._now()),
+            shard.ledger.uploads.copy(),
+        )
+        assert self._link.settings is not None
+        archive.finish_begun_by(shard.number, clock_s - self._period_s)
+        wanted = archive.to_offload(shard.number, clock_s - self._link.settings.local_s, uploads)
+        due = await asyncio.to_thread(list, wanted)
+        for gone in {each for each in self._postponed if each.info.shard == shard.number} - {*due}:
+            del self._postponed[gone]
+        for segment in due:
+            if self._now() >= self._postponed.get(segment, (0.0,))[0]:
+                await self._drop(segment, uploads.between(segment.info.after, segment.info.through))
+        for _, error in self._postponed.values():
+            if error is not None:
+                raise BucketError(error)
+
+    async def _drop(self, segment: Segment, uploads: list[Upload]) -> None:
+        self._postponed.pop(segment, None)
+        try:
+            if not await self._link.call(lambda _: self._archive.offload(segment, uploads)):
+                self._postponed[segment] = self._now() + self._period_s, None
+        except (Missing, Changed, Damaged) as error:
+            # This is about one segment, so the others go on.
+            self._postponed[segment] = self._now() + self._period_s, error

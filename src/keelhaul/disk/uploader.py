@@ -1,0 +1,191 @@
+"""What a leader does to the bucket: it uploads, erases and removes. See `spec/bucket.pml`."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from operator import methodcaller
+
+from msgspec.structs import replace
+
+from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.shard import Shard
+from keelhaul.disk.archiver import Archiver
+from keelhaul.disk.bucket_link import READ_S
+from keelhaul.jobs.problem import not_leader
+from keelhaul.jobs.records import Adopted, Erased, Record, Upload, Uploading
+from keelhaul.membership.identity import ClusterLayout
+from keelhaul.storage.bucket import expiry, upload
+from keelhaul.storage.bucket.upload import Draft, folder_of, name_of
+from keelhaul.storage.errors import BucketError
+
+# An erasure writes a part and the index again, which these keep to a few megabytes each.
+PART_BYTES, UPLOAD_ROWS = 4 << 20, 65_536
+_UPLOAD_BYTES = 1 << 30
+_REQUESTS_AT_ONCE = 4
+# A row takes the interpreter for a third of this. Without pauses, an upload would slow the loop.
+_PAUSE_A_ROW_S = 60e-6
+# A read that began before a deletion or an expiry has ended by then, so it never misses both a
+# row and the reason why that is gone.
+SETTLING_S = READ_S + 1.0
+_POLL_S = 0.05
+
+
+class Uploader:
+    """Of one shard. Each method raises `not_leader` once this node does not lead it."""
+
+    def __init__(
+        self,
+        shard: Shard,
+        replica: Replica,
+        layout: ClusterLayout,
+        archiver: Archiver,
+        pump: Callable[[], None],
+    ) -> None:
+        self._shard, self._replica, self._layout = shard, replica, layout
+        self._archiver, self._link = archiver, archiver.bucket
+        self._pump = pump
+        self._now = asyncio.get_running_loop().time
+        # How far this process has found nothing more to upload, by index and by time.
+        self._done, self._done_s = 0, -1.0
+        # By cluster: the index before which this process has removed its uploads.
+        self._removed: dict[bytes, int] = {}
+
+    @property
+    def awaits_adoption(self) -> bool:
+        return (
+            bool(self._layout.former_ids) and self._shard.ledger.uploads.adopter != self._layout.id
+        )
+
+    async def adopt(self) -> None:
+        await self._commit(Adopted(self._layout.id))
+
+    async def upload(self) -> None:
+        """All that has ended so far.
+
+        The ledger notes each deletion that follows the announcement, and the archive has applied
+        the earlier ones before it is read. So none leaves its text in the bucket.
+        """
+        shard, end, end_s = self._shard, self._shard.commit, self._shard.ledger.last_ended_s
+        if end_s <= max(self._done_s, shard.ledger.expired_through_s) or shard.lacks_rows:
+            return
+        announcement = await self._commit(Uploading(end))
+        await self._until(lambda: shard.archived.whole_through >= announcement)
+        while (after := max(self._done, shard.ledger.uploads.through)) < end:
+            draft = Draft((self._layout.id, self._replica.partition, shard.number), after)
+            reached = await self._fill(draft, end)
+            if draft.rows:
+                await self._commit(draft.upload)
+            if draft.upload.through in (after, shard.ledger.uploads.through):
+                self._done = reached
+        self._done_s = end_s
+
+    async def erase(self) -> None:
+        """One upload that fails holds up no other."""
+        due = [
+            each for each in self._shard.ledger.uploads.erasures().items() if self._owns(each[0])
+        ]
+        await asyncio.sleep(SETTLING_S * bool(due))
+        failures: list[BucketError] = []
+
+        async def work() -> None:
+            while due and self._replica.serves(self._shard.number):
+                where, rows = due.pop()
+                try:
+                    await self._link.call(partial(upload.erase, upload=where, rows=rows))
+                    self._propose(Erased(tuple(rows)))
+                except BucketError as error:
+                    failures.append(error)
+
+        await asyncio.gather(*(work() for _ in range(_REQUESTS_AT_ONCE)))
+        if failures:
+            raise failures[0]
+
+    async def expire(self) -> None:
+        shard, uploads = self._shard, self._shard.ledger.uploads
+        ends = {self._layout.id: uploads.expired}
+        if not self.awaits_adoption:
+            # A former cluster may have made uploads that this log knows nothing of.
+            is_over = shard.clock(self._now()) - uploads.adopted_s > self._replica.retention_s
+            is_over &= not uploads.kept or uploads.kept[0].origin[0] == self._layout.id
+            end = expiry.EVERYTHING if is_over else uploads.expired
+            ends |= dict.fromkeys(self._layout.former_ids, end)
+        due = {cluster: end for cluster, end in ends.items() if end > self._removed.get(cluster, 0)}
+        await asyncio.sleep(SETTLING_S * bool(due))
+        for cluster, end in due.items():
+            folder = folder_of(cluster, self._replica.partition, shard.number)
+            await self._link.call(partial(expiry.remove, folder=folder, before=end))
+            self._removed[cluster] = end
+        kept = list(shard.ledger.uploads.kept)
+        if kept and (last := await self._link.call(partial(expiry.last_removed, kept=kept))):
+            self._propose(replace(shard.ledger.last_expiry, through_s=last.last_ended_s))
+
+    async def _fill(self, draft: Draft, end: int) -> int:
+        """Returns the index through which it has all that there is to upload."""
+        after, until_s, sending = draft.upload.after, math.inf, deque[asyncio.Task[None]]()
+        try:
+            while after < end and not _is_full(draft, until_s):
+                self._require_lead()
+                page = await self._archiver.read_rows(self._shard.number, after, PART_BYTES)
+                rows = [r for r in page.rows if r.index <= end and not (r.is_deletion or r.is_lost)]
+                after = min(page.through, end)
+                if rows:
+                    # It goes only when its last row has expired.
+                    until_s = min(until_s, rows[0].ended_s + self._replica.retention_s / 24)
+                    part = await asyncio.to_thread(draft.part, rows)
+                    sending.append(asyncio.create_task(self._create(*part)))
+                if len(sending) >= _REQUESTS_AT_ONCE:
+                    await sending.popleft()
+                await asyncio.sleep(_PAUSE_A_ROW_S * max(len(rows), 16))
+            await asyncio.gather(*sending)
+            if draft.rows:
+                await self._create(*await asyncio.to_thread(draft.index))
+            self._require_lead()
+            return after
+        except Exception:
+            # It was never proposed, so no log can name it.
+            await asyncio.gather(*sending, return_exceptions=True)
+            with suppress(BucketError):
+                name = name_of(draft.upload)
+                await self._link.call(lambda bucket: bucket.delete(list(bucket.names(name))))
+            raise
+        finally:
+            for task in sending:
+                task.cancel()
+
+    async def _create(self, name: str, content: bytes) -> None:
+        await self._link.call(methodcaller("create", name, content))
+
+    def _owns(self, which: Upload) -> bool:
+        return which.origin[0] == self._layout.id or not self.awaits_adoption
+
+    def _require_lead(self) -> None:
+        if not self._replica.serves(self._shard.number):
+            raise not_leader()
+
+    def _propose(self, record: Record) -> None:
+        self._require_lead()
+        self._replica.propose(self._now(), self._shard.number, record)
+        self._pump()
+
+    async def _commit(self, record: Record) -> int:
+        """Returns an index at or after the record's."""
+        self._propose(record)
+        index = self._shard.log.last_index
+        await self._until(lambda: self._shard.commit >= index)
+        return index
+
+    async def _until(self, holds: Callable[[], bool]) -> None:
+        term = self._shard.term
+        while not holds():
+            await asyncio.sleep(_POLL_S)
+            self._require_lead()
+            if self._shard.term != term:
+                raise not_leader()
+
+
+def _is_full(draft: Draft, until_s: float) -> bool:
+    size, last_ended_s = draft.upload.size, draft.upload.last_ended_s
+    return draft.rows >= UPLOAD_ROWS or size >= _UPLOAD_BYTES or last_ended_s > until_s
