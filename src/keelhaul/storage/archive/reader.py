@@ -274,7 +274,9 @@ class Reader:
                 if info.last_created_at < floor:
                     break
                 is_kept = (
-                    info.rows and info.last_index > expiry[0] and info.last_ended_s > expiry[1]
+                    (info.rows or info.uploads)
+                    and info.last_index > expiry[0]
+                    and info.last_ended_s > expiry[1]
                 )
                 if not is_kept or info.first_created_at > min(start[0], info.last_created_at):
                     continue
@@ -284,7 +286,8 @@ class Reader:
                     return Listing(_summaries([j for j in found if j[0] >= ceiling]), (ceiling, ""))
                 found += segment.query(sql, tenant, workflow, key, *start, floor, *expiry, limit)
                 if info.uploads:
-                    query = partial(segment.uploaded().query, sql, tenant, workflow, key)
+                    query = partial((far := segment.uploaded()).query, sql, tenant, workflow, key)
+                    expiry = expiry[0], max(expiry[1], far.expired_s)
                     found += self._undeleted(segment, partial(query, *start, floor, *expiry), limit)
                 found, asked = sorted(found, key=lambda job: job[:2])[::-1][:limit], asked + 1
                 if len(found) == limit:
