@@ -34,9 +34,9 @@ def seaweed(tmp_path):
 
 def uploaded(settings):
     """The content of each upload's object."""
-    bucket, cluster = Bucket.of(settings), ""
+    bucket = Bucket.of(settings)
     try:
-        return {name: bucket.get(name)[0] for name in bucket.names(cluster) if "/uploads/" in name}
+        return {name: bucket.get(name)[0] for name in bucket.names("") if "/uploads/" in name}
     except Missing:
         return uploaded(settings)
 
@@ -135,7 +135,8 @@ def test_a_rehearsal_harms_nothing_and_a_recovery_takes_over_by_adopting(tmp_pat
 
         restore(m, "n1")
         recover(m, "n1")
-        file = change_to(m, ["n2"], "n1")
+        change_to(m, ["n1", "n2"], "n1")
+        file = change_to(m, ["n2"], "n2")
         m.kill("n1")
         assert m.submit("n2", "job-1", "job-1") == jobs["job-1"]["id"]
         delete(m, "n2", doomed["doomed"])
