@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from support.machines import Machines, machines_in
 from support.reconfiguring import change_to
 from support.recovering import back_up, recover, restore
 from support.steady_load import steady_load
+from support.stored_cluster import check
 from support.stored_jobs import feed, files_holding, patiently, statuses
 from support.waiting import within
 
@@ -149,6 +151,15 @@ def test_a_rehearsal_harms_nothing_and_a_recovery_takes_over_by_adopting(tmp_pat
         m.shorten_retention("n2", m.file(["n2"], file.stem, cluster=brief))
         assert within(60, lambda: not uploaded(settings))
         assert statuses(m, "n2", jobs) == {404}
+
+
+@pytest.mark.parametrize("disk_format", [1, 3])
+def test_a_converted_archive_moves_to_the_bucket(tmp_path, seaweed, disk_format):
+    def once_ready(cluster, ended):
+        only_in_the_bucket(cluster, cluster.names, dict(enumerate(ended)))
+
+    packed = Path(__file__).parents[1] / "storage" / f"cluster_format_{disk_format}.tar.xz"
+    check(packed, tmp_path, from_backups=False, once_ready=once_ready, archive=seaweed.settings())
 
 
 def test_check_tries_the_bucket(tmp_path, seaweed):

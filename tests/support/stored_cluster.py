@@ -34,9 +34,9 @@ COMPACTED_S = 125
 
 
 @contextmanager
-def started(folder, nodes, workers):
+def started(folder, nodes, workers, **settings):
     cluster = Cluster(retention_s=36_500 * 86_400, workers=workers)
-    settings = {"cluster": cluster, "workflows": (WORKFLOW,)}
+    settings |= {"cluster": cluster, "workflows": (WORKFLOW,)}
     with running_cluster(folder, nodes=nodes, settings=settings) as running:
         yield running
 
@@ -96,12 +96,12 @@ def write(folder, nodes, workers):
     (folder / "stored" / "told.json").write_text(json.dumps(told))
 
 
-def check(packed, folder, *, from_backups):
+def check(packed, folder, *, from_backups, once_ready=None, **settings):
     """Every node must answer as the cluster did, and the unfinished jobs must go on."""
     with tarfile.open(packed) as archive:
         archive.extractall(stored := folder / "stored", filter="data")
     told = json.loads((stored / "told.json").read_text())
-    with started(folder, told["nodes"], told["workers"]) as (cluster, _):
+    with started(folder, told["nodes"], told["workers"], **settings) as (cluster, _):
         cluster.kill()
         first, *others = cluster.names
         for name in cluster.names:
@@ -117,6 +117,8 @@ def check(packed, folder, *, from_backups):
             words = ["--config", cluster.config_path, "--url", cluster.url(first)]
             eventually(lambda: not subprocess.run([*KEELHAUL, "reconfigure", *words]).returncode)
         cluster.wait_ready()
+        if once_ready:
+            once_ready(cluster, told["ended"])
         for name in cluster.names:
             _check_node(f"{cluster.url(name)}/v1", told, is_refilled=from_backups and name != first)
 
