@@ -159,7 +159,8 @@ def test_a_converted_archive_moves_to_the_bucket(tmp_path, seaweed, disk_format)
         only_in_the_bucket(cluster, cluster.names, dict(enumerate(ended)))
 
     packed = Path(__file__).parents[1] / "storage" / f"cluster_format_{disk_format}.tar.xz"
-    check(packed, tmp_path, from_backups=False, once_ready=once_ready, archive=seaweed.settings())
+    settings = {"archive": seaweed.settings(), "retention_s": CLUSTER.retention_s}
+    check(packed, tmp_path, from_backups=False, once_ready=once_ready, **settings)
 
 
 def test_check_tries_the_bucket(tmp_path, seaweed):

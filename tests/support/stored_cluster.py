@@ -34,8 +34,8 @@ COMPACTED_S = 125
 
 
 @contextmanager
-def started(folder, nodes, workers, **settings):
-    cluster = Cluster(retention_s=36_500 * 86_400, workers=workers)
+def started(folder, nodes, workers, retention_s=36_500 * 86_400, **settings):
+    cluster = Cluster(retention_s=retention_s, workers=workers)
     settings |= {"cluster": cluster, "workflows": (WORKFLOW,)}
     with running_cluster(folder, nodes=nodes, settings=settings) as running:
         yield running
