@@ -121,7 +121,7 @@ def test_a_rehearsal_harms_nothing_and_a_recovery_takes_over_by_adopting(tmp_pat
         assert m.run("repartition", "--url", m.url("n1"), "--partitions", 2).returncode == 0
         jobs |= m.completed("n1", 8, "later")
         only_in_the_bucket(m, ["n1"], jobs | doomed)
-        back_up(m, "n1")
+        assert "stay in the bucket" in back_up(m, "n1")
         before = uploaded(settings)
 
         restore(m, "rehearsal", "n1")

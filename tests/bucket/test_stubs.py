@@ -28,7 +28,7 @@ class Uploaded:
 
     def __init__(self):
         self.store = FaultyStore(random.Random(0))
-        self.bucket = Bucket(self.store)
+        self.bucket = Bucket(lambda: self.store)
         self.uploads = [Uploads() for _ in range(SHARDS)]
         self.expired_s = {}
 
@@ -192,7 +192,7 @@ def test_a_damaged_object_is_an_error_and_never_an_absence(stubbed, far, name, h
     far.bucket.delete([name])
     if harm != "remove":
         far.bucket.create(name, harmed.get(harm, content[:16]))
-    with reading(Bucket(far.store), {}), pytest.raises(BucketError):
+    with reading(Bucket(lambda: far.store), {}), pytest.raises(BucketError):
         stubbed.find(ROWS[0].key_hash)
 
 

@@ -39,7 +39,7 @@ class Leader:
         self.shard = Shard(0, Membership.founding("a"), Coverage(), Outbox())
         self.shards, self.ledger, self.archive = [self.shard], self.shard.ledger, Archive(folder)
         self.archiver = Archiver(self.archive, self, pump=list, ask_peers=None)
-        self.archiver.bucket._bucket = Bucket(store)
+        self.archiver.bucket._bucket = Bucket(lambda: store)
         layout = SimpleNamespace(id=cluster, former_ids=former)
         self.uploader = uploader.Uploader(self.shard, self, layout, self.archiver, list)
         self.kept = {}
@@ -82,7 +82,7 @@ async def leading(*arguments):
 
 def places_in(store, where):
     sql = "SELECT id, start, length, checksum FROM rows"
-    return [Address(*at) for at in upload.query(Bucket(store.objects), where, sql)]
+    return [Address(*at) for at in upload.query(Bucket(lambda: store.objects), where, sql)]
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -114,7 +114,7 @@ async def test_the_bucket_ends_up_with_just_the_kept_jobs(tmp_path, seed):
         store.repeat_writes()
 
         # Even one who kept the first version of each index can read no deleted job.
-        bucket = Bucket(store)
+        bucket = Bucket(lambda: store)
         rows = [row for each, own in places.items() for row in upload.read(bucket, each, own)]
         assert {row.index: row for row in rows} == leader.kept
         assert sum(len(places_in(store, each)) for each in places) == len(rows)

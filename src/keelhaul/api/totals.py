@@ -10,6 +10,9 @@ from keelhaul.money.amounts import UNITS, Balance
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.counters import combine
 
+# A job may wait this long for its segment to be sealed and uploaded.
+_OFFLOADING_S = 600
+
 
 def server_totals(config: Config, reports: Sequence[WorkerReport]) -> list[ServerLoad]:
     """Every configured server once, then any removed one that still runs a request."""
@@ -85,6 +88,10 @@ def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:
 
 def node_total(config: Config, workers: Sequence[WorkerReport]) -> NodeLoad:
     forecasts = [w.disk_full_in_s for w in workers if w.disk_full_in_s is not None]
+    # Growth stops when old jobs expire or leave for the bucket, so a later date never comes.
+    kept_s = config.cluster.retention_s
+    if config.archive and all(a.kind != "bucket_failing" for w in workers for a in w.alerts):
+        kept_s = min(kept_s, config.archive.local_s + _OFFLOADING_S)
     return NodeLoad(
         workers=len(workers),
         shards_led=sum(worker.shards_led for worker in workers),
@@ -92,8 +99,7 @@ def node_total(config: Config, workers: Sequence[WorkerReport]) -> NodeLoad:
         cpu_s=sum(worker.cpu_s for worker in workers),
         # Workers share the disk, and one that keeps no partition reports 0.
         disk_free_bytes=max(worker.disk_free_bytes for worker in workers),
-        # Growth stops when old jobs start to expire, so a later date never comes.
-        disk_full_in_s=min((s for s in forecasts if s < config.cluster.retention_s), default=None),
+        disk_full_in_s=min((s for s in forecasts if s < kept_s), default=None),
         backfill_jobs_left=sum(worker.backfill_jobs_left for worker in workers),
         background_jobs_waiting=sum(worker.background_jobs_waiting for worker in workers),
         counters=combine([worker.counters for worker in workers]),

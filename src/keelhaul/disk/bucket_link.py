@@ -11,13 +11,14 @@ from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket.client import Bucket
-from keelhaul.storage.errors import BucketError
+from keelhaul.storage.errors import BucketError, Changed, Missing
 
 _log = logging.getLogger(__name__)
 # Early enough that a request fails with this cause, and not with its general time-out.
 READ_S = 4.0
 _READS_AT_ONCE = 32
-_PROBE_S = 1.0
+# A failure is logged again after this long without one.
+_QUIET_S = 30.0
 
 _T = TypeVar("_T")
 
@@ -30,7 +31,7 @@ class BucketLink:
         self._bucket: Bucket | None = None
         self._replica = replica
         self._turns = asyncio.Semaphore(_READS_AT_ONCE)
-        self._is_silent = False
+        self._reads, self._down_until = 0, 0.0
 
     def configure(self, settings: ArchiveSettings | None) -> None:
         if settings != self.settings:
@@ -49,31 +50,25 @@ class BucketLink:
         return await asyncio.wrap_future(on_own_thread(run))
 
     async def run(self, call: Callable[[], _T]) -> _T:
-        """For a client's read. It holds room that others need, so in a silence it fails at once."""
+        """For a client's read. That holds room which others need, so in an outage only one waits."""
+        now = asyncio.get_running_loop().time
+        if self._reads and now() < self._down_until:
+            raise BucketError(self.read_failure[0])
+        self._reads += 1
         try:
             async with asyncio.timeout(READ_S), self._turns:
-                if self._is_silent:
-                    raise TimeoutError
-                return await self.call(lambda _: call())
+                result = await self.call(lambda _: call())
+            self._down_until = 0.0
+            return result
         except TimeoutError:
-            self._is_silent, failure = True, BucketError("it does not answer in time")
+            failure = BucketError("it does not answer in time")
         except BucketError as error:
             failure = error
-        if self.read_failure[0] != str(failure):
+        finally:
+            self._reads -= 1
+        if not isinstance(failure, Missing | Changed):
+            self._down_until = now() + 2 * READ_S
+        if now() - self.read_failure[1] > _QUIET_S:
             _log.warning("cannot read the bucket", extra={"cause": str(failure)})
-        self.read_failure = str(failure), asyncio.get_running_loop().time()
+        self.read_failure = str(failure), now()
         raise failure
-
-    async def watch(self) -> None:
-        """Ends a silence, until cancelled. A refusal is an answer too, and holds no read up."""
-        while True:
-            await asyncio.sleep(_PROBE_S)
-            try:
-                if self._is_silent:
-                    async with asyncio.timeout(READ_S):
-                        await self.call(lambda bucket: bucket.get("probe"))
-            except TimeoutError:
-                continue
-            except (BucketError, OSError):
-                pass
-            self._is_silent = False

@@ -46,7 +46,6 @@ class Offloader:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._link.watch())
             for shard, uploader in zip(self._replica.shards, self._uploaders, strict=True):
                 lead = partial(self._repeat, shard, for_leader=True)
                 tasks.create_task(lead("upload to", uploader.upload, periods=1.0))

@@ -37,6 +37,13 @@ def remains_of(folder: Path, opened: ExitStack) -> list[Remains]:
         return [LoosePages(folder, None)]
 
 
+def has_stubs(folder: Path) -> bool:
+    if is_old(folder):
+        return False
+    with closing(Reader(folder)) as reader:
+        return any(map(reader.uploads, reader.archived()))
+
+
 def last_commit(folder: Path) -> int:
     return old_copying.last_commit(folder) if is_old(folder) else copying.last_commit(folder)
 

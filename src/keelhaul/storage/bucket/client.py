@@ -2,9 +2,10 @@
 
 import re
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from functools import cached_property, partial
 from typing import Any
 
 from keelhaul.config.schema import ArchiveSettings
@@ -14,30 +15,18 @@ _CAUSE_CHARS = 200
 
 
 class Bucket:
-    def __init__(self, store: Any, credentials: Sequence[str] = ()) -> None:
-        """`store` is one of obstore's. No error shows the `credentials`."""
-        self._store = store
+    def __init__(self, connect: Callable[[], Any], credentials: Sequence[str] = ()) -> None:
+        """`connect` gives one of obstore's stores. No error shows the `credentials`."""
+        self._connect = connect
         self._credentials = credentials
 
     @classmethod
     def of(cls, settings: ArchiveSettings) -> "Bucket":
-        # A process with no bucket is spared the library's memory.
-        from obstore.store import S3Store
+        return cls(partial(_s3_store, settings), (settings.secret_key, settings.access_key))
 
-        name, _, prefix = settings.url.removeprefix("s3://").partition("/")
-        second = timedelta(seconds=1)
-        # Since it is given the keys and the endpoint, it looks for neither anywhere else.
-        store = S3Store(
-            name,
-            prefix=prefix.strip("/") or None,
-            endpoint=settings.endpoint or f"https://s3.{settings.region}.amazonaws.com",
-            region=settings.region,
-            access_key_id=settings.access_key,
-            secret_access_key=settings.secret_key,
-            client_options={"allow_http": True, "timeout": 60 * second},
-            retry_config={"max_retries": 3, "retry_timeout": 10 * second},
-        )
-        return cls(store, (settings.secret_key, settings.access_key))
+    @cached_property
+    def _store(self) -> Any:
+        return self._connect()
 
     def get(self, name: str) -> tuple[bytes, str]:
         """Its content and its version."""
@@ -109,7 +98,7 @@ class Bucket:
             raise Missing("it does not exist" if is_absent else f"{name} is missing") from None
         except (exceptions.AlreadyExistsError, exceptions.PreconditionError):
             raise Changed(f"{name} was changed meanwhile") from None
-        except (exceptions.BaseError, OSError) as error:
+        except Exception as error:
             raise BucketError(self._cause(str(error))) from None
 
     def _cause(self, error: str) -> str:
@@ -120,3 +109,21 @@ class Bucket:
         for credential in self._credentials:
             cause = cause.replace(credential, "...")
         return cause[:_CAUSE_CHARS]
+
+
+def _s3_store(settings: ArchiveSettings) -> Any:
+    # A process with no bucket is spared the library's memory.
+    from obstore.store import S3Store
+
+    name, _, prefix = settings.url.removeprefix("s3://").partition("/")
+    endpoint = settings.endpoint or f"https://s3.{settings.region}.amazonaws.com"
+    keys = {"access_key_id": settings.access_key, "secret_access_key": settings.secret_key}
+    # The library takes whatever is left unsaid from the environment: an endpoint under this name
+    # would overrule any other, and a session's token would join keys that were given directly.
+    options: dict[str, Any] = {
+        "aws_endpoint_url_s3": endpoint,
+        "credential_provider": lambda: {**keys, "expires_at": None},
+        "client_options": {"allow_http": True, "timeout": timedelta(seconds=30)},
+        "retry_config": {"max_retries": 3, "retry_timeout": timedelta(seconds=10)},
+    }
+    return S3Store(name, prefix=prefix.strip("/") or None, region=settings.region, **options)
