@@ -87,13 +87,15 @@ def test_an_outage_fails_no_job_and_hides_none(tmp_path, seaweed):
             assert within(60, lambda: "bucket" in m.call("n3", path)[1].get("detail", ""))
             m.kill("n2")
             load.go_on()
+            # The other node may still have the upload's index in memory.
+            assert m.call("n3", "/v1/jobs?tag=old")[0] == 503
+            assert m.call("n3", "/v1/tags/old", method="DELETE")[0] == 503
             for node in "n1", "n3":
-                reads = path, "/v1/jobs?tag=old", "/v1/ended", f"{path}/timing"
-                assert [m.call(node, each)[0] for each in reads] == [503] * 4
+                reads = path, "/v1/ended", f"{path}/timing"
+                assert [m.call(node, each)[0] for each in reads] == [503] * 3
                 assert m.post(node, "old-1", "old-1", tags=["old"])[0] in (503, 504)
                 assert m.call(node, f"{path}/feedback", {"correct": False})[0] == 503
                 assert m.call(node, path, method="DELETE")[0] == 503
-                assert m.call(node, "/v1/tags/old", method="DELETE")[0] == 503
                 assert patiently(m, node, "/v1/jobs?limit=5")[0] == 200
             assert patiently(m, "n1", "/v1/report")[1]["rows"][0]["correct"] == 1
             assert alerts(m, "n1") == {"bucket_failing"}
