@@ -1,1 +1,33 @@
-# The bucket
+# Ended jobs in a bucket
+
+## The problem
+
+An agent's job takes about 47 KB, so a month at 30,000 jobs a minute is 60 TB, on every node. A bucket can hold that once. But any majority must still finish any job
+without it, deleted text must leave it, and a rehearsed recovery must not harm the live cluster's objects.
+
+The plan was Kafka's: the leader uploads its sealed segments, and followers swap theirs for those. That does not fit. Each node cuts its own segments, and their sums count
+deleted jobs, so a segment cannot be cut again at another node's boundary. A new leader's first segment would not even begin where the last upload ended.
+
+## Decisions
+
+The alternatives here were reasoned about, and not built.
+
+| | chosen | instead of |
+| --- | --- | --- |
+| What is uploaded | Rows, read through the ordinary reader, with a new index. So each is checked, and mended from a peer, on its way. | The leader's files, or boundaries that all nodes derive from the log's clock. Converted and backfilled archives have no such boundaries. |
+| What a node keeps | A stub for each of its own segments, with that segment's number, sums and directory terms. It asks each overlapping upload for its own range of rows. | Indexes that stay on disk, which is simpler, but takes over 100 bytes a job: 5% of a small one. Or summaries only in the bucket, which an empty node could not fetch in an outage. |
+| Hiding a deleted job | Deletions never leave the disk. Whatever comes from the bucket is checked against them, so storing one needs no request, and a stale cache does no harm. | A list of hidden rows in each stub. Finding the rows needs the bucket, so an outage would stop the archive and then new jobs. |
+| Knowing what to erase | `Deleted` names its row. The leader announces an upload first, and from then on the ledger notes such rows until `Erased` commits. | A cursor through the deletions. The leader's directory may never have had a deleted key, so it could not say which upload holds it. |
+| Erasing | The part and the index are written again, with `If-Match`. | A key for each row, in one small object. That would make deleting a whole tenant far cheaper, but leaves the ciphertext, and adds a request to each read. |
+| Dropping a copy | The leader reads each object back before it proposes. Each node then compares row numbers with the upload's index, and its stub keeps any row that is not there. | Trusting the record. A leader that could not read a row would make every other node drop the only good copies. |
+| Part of a stub, for a node that was away | It is taken at once, and its sums are made later from the bucket. | Sending that part's rows, which fails in an outage just when the node is needed for a majority. |
+| Waiting | A read on a disk's thread raises as soon as it meets a stub, and is repeated on a thread of its own. In an outage only one such read waits at a time. | A second process, as first designed. |
+
+`spec/bucket.pml` has the rules. With a rehearsal it holds in 14 million states, and each of eight safeguards has a counterexample without it. The announcement and the wait for the archive were added to the first model.
+
+## What failed
+
+- **Lists skipped every stub without a deletion**, since "has rows" now meant rows on this disk. The random operations against `tests/support/archive_model.py` found it at once.
+- **The environment overruled the file.** With an endpoint and keys given, obstore still sent its requests to `AWS_ENDPOINT_URL_S3`, with `AWS_SESSION_TOKEN`. We had assumed that arguments win, and found out with a mock on loopback.
+- **A test expected 503 from a list in an outage**, and got the right answer from a cached index in half of its runs.
+- SeaweedFS takes up to 20 s over its first conditional writes after a start.

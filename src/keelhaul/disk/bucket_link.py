@@ -50,7 +50,7 @@ class BucketLink:
         return await asyncio.wrap_future(on_own_thread(run))
 
     async def run(self, call: Callable[[], _T]) -> _T:
-        """For a client's read. That holds room which others need, so in an outage only one waits."""
+        """For a client's read. It holds room that others need, so in an outage only one waits."""
         now = asyncio.get_running_loop().time
         if self._reads and now() < self._down_until:
             raise BucketError(self.read_failure[0])
