@@ -1,0 +1,113 @@
+"""The sampled jobs as a router can run them, and when they arrive in a replay."""
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from random import Random
+
+from keelhaul.jobs.request import ForEach, JobRequest, StepRequest
+from keelhaul.planning.rightness import Rightness, parts_of, size_of
+from keelhaul.planning.speeds import fit_speed
+from keelhaul.planning.traces import JobTrace, Traffic
+
+# Copies of a job arrive within this long of its own time, so that bursts stay bursts.
+_JITTER_S = 3.0
+
+
+@dataclass(slots=True)
+class Template:
+    trace: JobTrace
+    request: JobRequest
+    # By step, part and model.
+    margins: list[list[dict[str, float]]]
+    # How many offered jobs it stands for.
+    weight: float
+
+
+class Workload:
+    def __init__(self, traffic: Traffic, jobs: Sequence[JobTrace]) -> None:
+        self.seconds, self.models, self._began_at = traffic.seconds, traffic.models, traffic.began_at
+        self.rightness = Rightness(jobs, [model.name for model in traffic.models])
+        parts = [part for job in jobs for part in parts_of(job)]
+        weight = traffic.accepted / len(traffic.jobs)
+        parts_per_s = weight * len(parts) / traffic.seconds
+        self.speeds = {m.name: fit_speed(m, parts, parts_per_s) for m in traffic.models}
+        steps = [step for job in jobs for step in job.steps]
+        self.compared_kinds = {s.kind for s in steps if any(p.has_agreement for p in s.parts)}
+        outputs = [(s.kind, output) for s in steps for part in s.parts for output in part.outputs]
+        scored = [(kind, output.model) for kind, output in outputs if output.score is not None]
+        self.scored_kinds = {kind for kind, _ in scored}
+        self.unscored_models = {o.model for _, o in outputs} - {model for _, model in scored}
+        self.templates = [
+            self._template(job, weight) for job in sorted(jobs, key=lambda job: job.created_at)
+        ]
+        self._add_refused(traffic.refused)
+        self.parts = sum(each.weight * len(parts_of(each.trace)) for each in self.templates)
+
+    def arrivals(self, copies: float) -> Iterator[tuple[float, Template, int]]:
+        """Times, jobs and seeds, with the traffic repeated without end. They are nearly in order.
+
+        A job's nth copy has the same luck in every replay, so their differences are not chance.
+        """
+        rng, uses = Random(0), [0] * len(self.templates)
+        # A share of the jobs must hold its share of the long ones, so they are dealt out by size.
+        owed = [0.0] * len(uses)
+        tokens = [sum(p.output_tokens for p in parts_of(each.trace)) for each in self.templates]
+        for rank, number in enumerate(sorted(range(len(uses)), key=tokens.__getitem__)):
+            owed[number] = rank * (math.sqrt(5) - 1) / 2 % 1
+        start_s = -self._began_at
+        while True:
+            for number, template in enumerate(self.templates):
+                owed[number] += copies * template.weight
+                while uses[number] + 1 <= owed[number]:
+                    uses[number] += 1
+                    at_s = start_s + template.trace.created_at + rng.uniform(0, 2 * _JITTER_S)
+                    yield at_s, template, uses[number] * len(uses) + number
+            start_s += self.seconds
+
+    def _add_refused(self, refused: Sequence[float]) -> None:
+        """Nothing is kept of a refused job, so it is taken to be like those of about its time."""
+        span_s = self.seconds / max(len(refused), 1)
+        for number, count in enumerate(refused):
+            middle = self._began_at + (number + 0.5) * span_s
+            nearest = sorted(self.templates, key=lambda each: abs(each.trace.created_at - middle))
+            nearest = nearest[: max(len(nearest) // len(refused), 1)]
+            for template in nearest:
+                template.weight += count / len(nearest)
+
+    def _template(self, job: JobTrace, weight: float) -> Template:
+        is_chain = all(step.needs == [n - 1][:n] for n, step in enumerate(job.steps))
+        usual = {model.name for model in self.models if not model.listed_only}
+        steps = []
+        for place, step in enumerate(job.steps):
+            models = {model for part in step.parts for model in part.options}
+            items = tuple(range(len(step.parts)))
+            steps.append(
+                StepRequest(
+                    kind=step.kind,
+                    name=f"step{place}",
+                    needs=None if is_chain else tuple(f"step{need}" for need in step.needs),
+                    for_each=ForEach(items) if len(items) > 1 else None,
+                    models=None if models == usual else tuple(sorted(models)),
+                )
+            )
+        request = JobRequest(
+            *(self._hints(job), tuple(steps), job.workflow, job.tenant),
+            *(job.deadline_s, job.timeout_s),
+            prefer=job.prefer,
+            live=job.live,
+        )
+        size = size_of(job)
+        margins = [[self.rightness.margins(p, size) for p in step.parts] for step in job.steps]
+        return Template(job, request, margins, weight)
+
+    def _hints(self, job: JobTrace) -> str:
+        """Words that stand for the job's text: they tell what the router made of that."""
+        first = job.steps[0].parts[0]
+        size = math.log(1 + min(option.tokens for option in first.options.values()))
+        values = {"size": size, "ease": 2 * self.rightness.ease(first)}
+        return " ".join(
+            f"{name}{shift}x{int(100 + value + shift / 8)}"
+            for name, value in values.items()
+            for shift in range(8)
+        )
