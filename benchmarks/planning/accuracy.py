@@ -2,7 +2,7 @@
 
     python benchmarks/planning/accuracy.py --first 1000 --cases 20
 
-A case is drawn from its number: a world, a pool of 12 to 50 servers, a load, and a change to the
+A case is drawn from its number: a world, a pool of 10 to 20 servers, a load, and a change to the
 servers, the load or both. The plan sees five minutes of traffic. The changed pool then runs other
 jobs, as it is and with more servers of each model in turn. Cases below 1000 were used for tuning.
 """
@@ -21,7 +21,7 @@ from keelhaul_bench.routing.ground import Ground
 from keelhaul_bench.routing.trial import Pool
 
 TRAFFIC_S = 300
-MEASURED_JOBS = 8000
+MEASURED_JOBS = 6000
 # One server's gain is lost in the noise of a large pool, so this share of the pool is added.
 ADDED_SHARE = 0.08
 
@@ -30,7 +30,7 @@ def draw(number):
     """The setting before, the one after, and the factor on the load."""
     rng = Random(f"plan {number}")
     world = f"random-{number}" + "-unscored" * (number % 5 == 4) if number % 3 else "quillmark"
-    pool = Pool(Ground(WORLDS[world]), rng.choice((1 / 50, 1 / 30, 1 / 20, 1 / 12)))
+    pool = Pool(Ground(WORLDS[world]), rng.choice((1 / 60, 1 / 50, 1 / 40, 1 / 30)))
     before = Setting(world, pool.counts, rng.choice((0.4, 0.6, 0.8, 1.0, 1.5)) * pool.capacity, 1.0)
     servers, load = list(pool.counts), 1.0
     while servers == pool.counts and load == 1:

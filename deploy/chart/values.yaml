@@ -47,3 +47,9 @@ runners:
     maxReplicas: 20
     # A leader adds an executor once those in use average 80% of a core, so a runner must be ready by then.
     cpuPercent: 60
+
+# Your own Deployments of model servers, to be scaled by keelhaul_model_servers_wanted. It is empty
+# because that needs an adapter for external metrics: see docs/kubernetes.md.
+modelServers: []
+#  - {model: small, deployment: vllm-small, minReplicas: 6, maxReplicas: 360}
+#  - {model: large, deployment: vllm-large, minReplicas: 1, maxReplicas: 60}

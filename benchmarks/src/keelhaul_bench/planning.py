@@ -58,10 +58,10 @@ class Setting:
             PoolModel(model.name, model.slots, False, count, count)
             for model, count in zip(WORLDS[self.world].models, self.servers, strict=True)
         ]
-        return Traffic(0.0, seconds, len(accepted), jobs, refused, models)
+        return Traffic(seconds, 0.0, seconds, len(accepted), jobs, refused, models)
 
     def measure(self, seconds: float, seed: int = 2) -> Measured:
-        case = Case(lead_in_s=2 * _LEAD_IN_S, measured_s=seconds, lead_out_s=_LEAD_IN_S)
+        case = Case(lead_in_s=100, measured_s=seconds, lead_out_s=30)
         (engine := self.engine(case, seed)).run()
         jobs = [*filter(engine.is_measured, engine.arrivals.values())]
         return Measured(

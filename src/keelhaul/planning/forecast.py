@@ -13,7 +13,7 @@ from keelhaul.planning.traces import Traffic
 from keelhaul.planning.workload import Workload
 
 # A replay measures about this many steps. A large pool is scaled down, with its traffic, to suit.
-STEPS = 20_000
+STEPS = 14_000
 # A smaller pool queues more, so up to this many times the steps are run to keep this many slots.
 _LEAST_SLOTS, _MOST_EXTRA = 256, 2.0
 # It measures for long enough that an overload has used up the deadlines' slack.
@@ -24,6 +24,7 @@ _LEAD_IN, _LEAD_OUT = 0.35, 0.1
 _ESTIMATE_LABELS = 10
 # With fewer, the labels' standard error is 2 points or more.
 ENOUGH_LABELS = 400
+_FEW_REFUSED = 0.03
 
 
 class _Rates(NamedTuple):
@@ -46,19 +47,54 @@ class _Rates(NamedTuple):
         )
 
 
+def make_plan(
+    traffic: Traffic, changed: Mapping[str, int], load: float, steps: int = STEPS
+) -> Plan:
+    servers = {model.name: model.servers for model in traffic.models}
+    check_servers(changed, [*servers])
+    if not any((servers := {**servers, **changed}).values()):
+        raise PlanError("No server is up, so name the servers to plan for.")
+    forecaster = Forecaster(traffic, steps)
+    labelled = sum(job.correct is not None for job in traffic.jobs)
+    return Plan(
+        now=forecaster.now(),
+        planned=forecaster.forecast(servers, check_load(load)),
+        next_server=forecaster.next_server(servers, load),
+        traffic_s=round(traffic.seconds, 1),
+        sampled=len(traffic.jobs),
+        labelled=labelled,
+        rightness_is_estimate=labelled < ENOUGH_LABELS,
+    )
+
+
 class Forecaster:
     def __init__(self, traffic: Traffic, steps: int = STEPS) -> None:
         if not (jobs := whole_jobs(traffic)):
             raise PlanError("None of the recent jobs has completed on the present models.")
         self._traffic, self._steps = traffic, steps
         self._workload = Workload(traffic, jobs)
-        self._labels = [job.correct for job in traffic.jobs if job.correct is not None]
         self._durations = [job.duration_s for job in traffic.jobs if job.duration_s is not None]
         self._jobs_per_s = (traffic.accepted + sum(traffic.refused)) / traffic.seconds
         self._tallies: dict[object, Tally] = {}
         self._servers = {model.name: model.mean_servers for model in traffic.models}
-        self._replayed = _rates(tally := self._replay(self._servers, 1.0))
+        self._refused = sum(traffic.refused) / (self._jobs_per_s * traffic.seconds)
+        tally = self._replay(self._servers, 1.0)
+        if self._refused > _FEW_REFUSED:
+            # The router refuses some kinds of job before others, so the sample is short of those.
+            self._workload.weigh(tally.refused, min(2 * _rates(tally).refused / self._refused, 1))
+            self._tallies.clear()
+            tally = self._replay(self._servers, 1.0)
+        self._replayed = _rates(tally)
         self._observed = self._observe(tally)
+
+    def now(self) -> Forecast:
+        return self._observed.shown(self._servers, self._jobs_per_s)
+
+    def next_server(self, servers: Mapping[str, float], load: float) -> dict[str, float]:
+        prices = self._replay(servers, load).prices
+        return {
+            m.name: round(3600 * m.slots * fmean(prices[m.name]), 1) for m in self._traffic.models
+        }
 
     def forecast(self, servers: Mapping[str, float], load: float) -> Forecast:
         rates = _rates(self._replay(servers, load))
@@ -83,28 +119,35 @@ class Forecaster:
         return self._tallies[key]
 
     def _observe(self, tally: Tally) -> _Rates:
-        traffic, refused = self._traffic, sum(self._traffic.refused)
+        traffic = self._traffic
         outcomes = Counter(job.outcome for job in traffic.jobs)
-        late = outcomes["late"] + outcomes["running"] * self._replayed.late
-        labels = [j.correct for j in traffic.jobs if j.outcome == "on_time" and j.correct is not None]
+        seen_late = outcomes["late"] / (len(traffic.jobs) - outcomes["failed"])
+        unseen_late = self._replayed.late - tally.seen_late / max(
+            tally.offered - tally.refused.total(), 1
+        )
+        labels = [
+            j.correct for j in traffic.jobs if j.outcome == "on_time" and j.correct is not None
+        ]
         wrong = labels.count(False) + _ESTIMATE_LABELS * self._replayed.wrong
         return _Rates(
-            refused / (refused + traffic.accepted),
+            self._refused,
             outcomes["failed"] / len(traffic.jobs),
-            late / max(len(traffic.jobs) - outcomes["failed"], 1),
+            seen_late + min(unseen_late, outcomes["running"] / len(traffic.jobs)),
             wrong / (len(labels) + _ESTIMATE_LABELS),
-            fmean(self._durations or [self._replayed.mean_s]),
+            fmean(self._durations or [0.0])
+            * (self._replayed.mean_s or 1.0)
+            / fmean(tally.seen_durations or [1.0]),
         )
 
 
 def _rates(tally: Tally) -> _Rates:
-    admitted = tally.offered - tally.refused
+    admitted = tally.offered - tally.refused.total()
     return _Rates(
-        tally.refused / max(tally.offered, 1),
+        tally.refused.total() / max(tally.offered, 1),
         0.0,
         (admitted - tally.on_time) / max(admitted, 1),
         (tally.on_time - tally.hits) / max(tally.on_time, 1),
-        tally.seconds / max(tally.completed, 1),
+        fmean(tally.durations or [0.0]),
     )
 
 

@@ -3,9 +3,10 @@
 import re
 from collections.abc import Mapping, Sequence
 
+from typing import Annotated
+
 import msgspec
 
-from keelhaul.planning.traces import PoolModel
 
 MOST_SERVERS = 1_000_000
 LEAST_LOAD, MOST_LOAD = 0.01, 100.0
@@ -41,28 +42,39 @@ class Plan(msgspec.Struct):
     rightness_is_estimate: bool
 
 
+class PlanQuery(msgspec.Struct, forbid_unknown_fields=True):
+    servers: str = ""
+    load: Annotated[float, msgspec.Meta(ge=LEAST_LOAD, le=MOST_LOAD)] = 1.0
+
+
+class TrafficQuery(msgspec.Struct, forbid_unknown_fields=True):
+    # After this long, the sample is cut short.
+    wait: Annotated[float, msgspec.Meta(ge=0, le=60)] = 15.0
+
+
 def parse_servers(text: str) -> dict[str, int]:
     """From "large=80,medium=150"."""
     servers: dict[str, int] = {}
     for entry in filter(None, map(str.strip, text.split(","))):
         name, _, count = (part.strip() for part in entry.rpartition("="))
-        if not name:
-            raise PlanError(f"{entry!r} must be a model and a number of servers, as in large=80.")
-        if not re.fullmatch("[0-9]{1,9}", count) or not 1 <= int(count) <= MOST_SERVERS:
-            raise PlanError(
-                f"The servers of {name!r} must be a whole number from 1 to {MOST_SERVERS:,}, "
-                f"not {count!r}."
-            )
+        if not (name and re.fullmatch("-?[0-9]{1,20}", count)):
+            raise PlanError(f"{entry!r} must be a model and a whole number, as in large=80.")
         if name in servers:
             raise PlanError(f"{name!r} is named twice.")
         servers[name] = int(count)
+    check_servers(servers, [*servers])
     return servers
 
 
-def check_servers(servers: Mapping[str, int], models: Sequence[PoolModel]) -> None:
-    for name in servers:
-        for model in models:
-            if name in model.adapters:
-                raise PlanError(f"{name!r} is an adapter, and uses the servers of {model.name!r}.")
-        if name not in (names := [model.name for model in models]):
-            raise PlanError(f"No model is named {name!r}. The models are {', '.join(names)}.")
+def check_servers(servers: Mapping[str, int], models: Sequence[str]) -> None:
+    for name, count in servers.items():
+        if name not in models:
+            raise PlanError(f"{name!r} is none of the models with servers: {', '.join(models)}.")
+        if type(count) is not int or not 1 <= count <= MOST_SERVERS:
+            raise PlanError(f"{name!r} must have 1 to {MOST_SERVERS:,} servers, not {count!r}.")
+
+
+def check_load(load: float) -> float:
+    if not LEAST_LOAD <= load <= MOST_LOAD:
+        raise PlanError(f"The load must be from {LEAST_LOAD} to {MOST_LOAD:g}, not {load:g}.")
+    return load

@@ -3,7 +3,7 @@
 import dataclasses
 import heapq
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from itertools import count, takewhile
@@ -28,9 +28,11 @@ from keelhaul.routing.interface import (
 )
 
 _CHARS_PER_TOKEN = 4
-_TICKS_PER_STREAM = 3
-# The standard deviation of the log lengths of a step's attempts, and how much longer a wrong one is.
-_LENGTH_SPREAD, _WRONG_STRETCH = 0.15, 1.1
+_TICKS_PER_PRICE = 5
+# Ticks would take a third of the CPU, and with slow steps the router needs fewer.
+_LONGEST_TICK_S, _TICKS_PER_STEP = 0.3, 8
+# The standard deviation of the log lengths of a step's attempts. Wrong ones tend to run long.
+_LENGTH_SPREAD, _RIGHT_STRETCH, _WRONG_STRETCH = 0.15, 0.98, 1.06
 # The shares of a score's noise that stay with the job, and with one model's attempts at a step.
 _SCORE_NOISES = 0.15, 0.35, 0.5
 _MARGIN_NOISES = (
@@ -48,15 +50,16 @@ class Tally:
     """Of the jobs that arrived in the measured time."""
 
     offered: float = 0.0
-    refused: float = 0.0
+    refused: Counter[Template] = field(default_factory=Counter)
     on_time: float = 0.0
-    completed: float = 0.0
-    # The expected numbers of right ones, among those on time and among those completed.
+    # The expected number of those that are also right.
     hits: float = 0.0
-    right: float = 0.0
-    seconds: float = 0.0
+    durations: list[float] = field(default_factory=list)
+    # What a sample would have shown, which lacks the ends of the jobs that still ran.
+    seen_durations: list[float] = field(default_factory=list)
+    seen_late: int = 0
     # By model: its mean price.
-    prices: Counter[str] = field(default_factory=Counter)
+    prices: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
 
 
 @dataclass(slots=True, eq=False)
@@ -100,6 +103,7 @@ class Replay:
         self._servers: dict[str, _Server] = {}
         self._ranks = {model.name: rank for rank, model in enumerate(workload.models)}
         self._unsettled = 0
+        self._tick_s = min(max(workload.step_s / _TICKS_PER_STEP, TICK_S), _LONGEST_TICK_S)
         models = []
         for model in workload.models:
             total, speed = slots[model.name], workload.speeds[model.name]
@@ -151,17 +155,17 @@ class Replay:
 
     def _tick(self, number: int, from_s: float, to_s: float) -> None:
         now = self._now
-        for server in self._servers.values() if number % _TICKS_PER_STREAM == 0 else ():
+        for server in self._servers.values():
             server.advance(now)
             for attempt, (start, _, _) in server.running.items():
                 if server.tokens > start + 1:
                     attempt.streamed_chars = int(server.tokens - start) * _CHARS_PER_TOKEN
                     self._hear(attempt, server, start)
         self._router.tick(now)
-        if number % round(1 / TICK_S) == 0 and from_s <= now < to_s:
+        if number % _TICKS_PER_PRICE == 0 and from_s <= now < to_s:
             for load in self._router.model_loads(now):
-                self._tally.prices[load.name] += load.price * load.running / max(load.slots, 1) / (to_s - from_s)
-        self._at((number + 1) * TICK_S, self._tick, number + 1, from_s, to_s)
+                self._tally.prices[load.name].append(load.price * load.running / max(load.slots, 1))
+        self._at((number + 1) * self._tick_s, self._tick, number + 1, from_s, to_s)
 
     def _hear(self, attempt: Attempt, server: _Server, start: float) -> None:
         attempt.last_heard_at = self._now
@@ -172,7 +176,7 @@ class Replay:
     def _arrive(self, job: _Job) -> None:
         job.tasks.append(task := Task(str(job.seed), job.template.request, self._now))
         if self._router.admit(self._now, task) is not None:
-            self._tally.refused += job.is_measured
+            self._tally.refused[job.template] += job.is_measured
             self._end(job)
             return
         self._jobs[task.id] = job
@@ -204,9 +208,10 @@ class Replay:
         if job.is_measured:
             seconds = self._now - task.accepted_at
             is_on_time = seconds <= task.request.time_limits_s[1]
-            tally.completed += 1
-            tally.seconds += seconds
-            tally.right += job.sound
+            tally.durations.append(seconds)
+            if job.template.trace.created_at + seconds <= self._workload.sampled_at:
+                tally.seen_durations.append(seconds)
+                tally.seen_late += not is_on_time
             tally.on_time += is_on_time
             tally.hits += is_on_time * job.sound
 
@@ -226,7 +231,7 @@ class Replay:
         noise = _noise(_MARGIN_NOISES, (key[:1], key[:2], key[:3], key), 0)
         is_right = margins.get(model, min(margins.values())) > noise
         tokens = part.output_tokens * math.exp(_LENGTH_SPREAD * _noise((1,), (key,), 1))
-        tokens *= 1 if is_right else _WRONG_STRETCH
+        tokens *= _RIGHT_STRETCH if is_right else _WRONG_STRETCH
         if part.outputs and model in part.options:
             served = part.options[part.outputs[part.committed].model]
             tokens *= (part.options[model].tokens + 1) / (served.tokens + 1)

@@ -40,7 +40,9 @@ class Rightness:
         self._middle = fmean(self._usual.values())
         self._spreads = np.array([*_SPREADS, *[_MODEL_SPREAD] * len(models)])
         self._weights = np.zeros(len(self._spreads))
-        labelled = [j for j in jobs if j.correct is not None and all(p.outputs for p in parts_of(j))]
+        labelled = [
+            j for j in jobs if j.correct is not None and all(p.outputs for p in parts_of(j))
+        ]
         if labelled:
             self._fit(labelled)
 

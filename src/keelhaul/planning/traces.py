@@ -81,6 +81,7 @@ class PoolModel(msgspec.Struct):
 
 class Traffic(msgspec.Struct):
     # Unix seconds.
+    sampled_at: float
     began_at: float
     seconds: float
     # How many were accepted, of which `jobs` is a fair sample.

@@ -1,9 +1,12 @@
 """The sampled jobs as a router can run them, and when they arrive in a replay."""
 
 import math
+from bisect import bisect
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from random import Random
+from statistics import fmean
 
 from keelhaul.jobs.request import ForEach, JobRequest, StepRequest
 from keelhaul.planning.rightness import Rightness, parts_of, size_of
@@ -12,9 +15,10 @@ from keelhaul.planning.traces import JobTrace, Traffic
 
 # Copies of a job arrive within this long of its own time, so that bursts stay bursts.
 _JITTER_S = 3.0
+_NEIGHBOURS = 20
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Template:
     trace: JobTrace
     request: JobRequest
@@ -26,22 +30,28 @@ class Template:
 
 class Workload:
     def __init__(self, traffic: Traffic, jobs: Sequence[JobTrace]) -> None:
-        self.seconds, self.models, self._began_at = traffic.seconds, traffic.models, traffic.began_at
+        self.seconds, self.models, self._began_at = (
+            traffic.seconds,
+            traffic.models,
+            traffic.began_at,
+        )
         self.rightness = Rightness(jobs, [model.name for model in traffic.models])
         parts = [part for job in jobs for part in parts_of(job)]
-        weight = traffic.accepted / len(traffic.jobs)
+        self.sampled_at, self._refused = traffic.sampled_at, traffic.refused
+        self._accepted_weight = weight = traffic.accepted / len(traffic.jobs)
         parts_per_s = weight * len(parts) / traffic.seconds
         self.speeds = {m.name: fit_speed(m, parts, parts_per_s) for m in traffic.models}
         steps = [step for job in jobs for step in job.steps]
         self.compared_kinds = {s.kind for s in steps if any(p.has_agreement for p in s.parts)}
         outputs = [(s.kind, output) for s in steps for part in s.parts for output in part.outputs]
         scored = [(kind, output.model) for kind, output in outputs if output.score is not None]
+        self.step_s = fmean([output.seconds for _, output in outputs])
         self.scored_kinds = {kind for kind, _ in scored}
         self.unscored_models = {o.model for _, o in outputs} - {model for _, model in scored}
         self.templates = [
             self._template(job, weight) for job in sorted(jobs, key=lambda job: job.created_at)
         ]
-        self._add_refused(traffic.refused)
+        self.weigh(Counter(), 0.0)
         self.parts = sum(each.weight * len(parts_of(each.trace)) for each in self.templates)
 
     def arrivals(self, copies: float) -> Iterator[tuple[float, Template, int]]:
@@ -65,15 +75,21 @@ class Workload:
                     yield at_s, template, uses[number] * len(uses) + number
             start_s += self.seconds
 
-    def _add_refused(self, refused: Sequence[float]) -> None:
-        """Nothing is kept of a refused job, so it is taken to be like those of about its time."""
-        span_s = self.seconds / max(len(refused), 1)
+    def weigh(self, likely_refused: Counter[Template], share: float) -> None:
+        """Nothing is kept of a refused job, so accepted ones stand for it.
+
+        That is these for this share of the refused, and those of about their time for the rest.
+        """
+        refused, span_s = self._refused, self.seconds / max(len(self._refused), 1)
+        per_refusal = share * sum(refused) / max(likely_refused.total(), 1)
+        for template in self.templates:
+            template.weight = self._accepted_weight + per_refusal * likely_refused[template]
+        times = [template.trace.created_at - self._began_at for template in self.templates]
         for number, count in enumerate(refused):
-            middle = self._began_at + (number + 0.5) * span_s
-            nearest = sorted(self.templates, key=lambda each: abs(each.trace.created_at - middle))
-            nearest = nearest[: max(len(nearest) // len(refused), 1)]
+            first, last = (bisect(times, edge * span_s) for edge in (number, number + 1))
+            nearest = self.templates[max(first - _NEIGHBOURS, 0) : last + _NEIGHBOURS]
             for template in nearest:
-                template.weight += count / len(nearest)
+                template.weight += (1 - share) * count / len(nearest)
 
     def _template(self, job: JobTrace, weight: float) -> Template:
         is_chain = all(step.needs == [n - 1][:n] for n, step in enumerate(job.steps))

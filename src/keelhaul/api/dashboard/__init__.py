@@ -25,6 +25,7 @@ FILES = {
             "job",
             "timing",
             "report",
+            "plan",
         )
     },
 }

@@ -4,14 +4,14 @@
 const SILENCE_MS = 11000;
 
 /** The reply's body and ETag. With the ETag of an earlier reply, null if nothing has changed. */
-export async function ask(path, etag = null) {
+export async function ask(path, etag = null, silenceMs = SILENCE_MS) {
   const key = sessionStorage.getItem("key");
   const headers = { ...(key && { Authorization: `Bearer ${key}` }), ...(etag && { "If-None-Match": etag }) };
   const limit = new AbortController();
   let timer;
   const restartTimer = () => {
     clearTimeout(timer);
-    timer = setTimeout(() => limit.abort(new Error("no reply in time")), SILENCE_MS);
+    timer = setTimeout(() => limit.abort(new Error("no reply in time")), silenceMs);
   };
   try {
     restartTimer();

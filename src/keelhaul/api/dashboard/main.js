@@ -6,6 +6,7 @@ import { showCluster } from "./cluster.js";
 import { byId } from "./elements.js";
 import { isShown, noteCurrentJob, noteStaleJob, showJob, showJobTiming, showNoJob } from "./job.js";
 import { listQuery, showList, showListError, watchFilters } from "./list.js";
+import { makePlan, showServersWanted } from "./plan.js";
 import { reportQuery, showReport, showReportError } from "./report.js";
 
 const POLL_MS = 2000;
@@ -48,6 +49,7 @@ async function refreshCluster() {
     const status = (await ask("v1/status")).body;
     reveal(true, true);
     showCluster(status);
+    showServersWanted(status);
     const isWhole = status.majority && status.nodes.every(({ state, load }) => load || state !== "up");
     setConnection(isWhole ? `Live from node ${status.node}` : `Node ${status.node} has only part of the figures`, isWhole ? "" : "partial");
   } catch (error) {
@@ -160,6 +162,7 @@ byId("find").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = jobIdIn(byId("job-id").value);
 });
+byId("plan-form").addEventListener("submit", makePlan);
 watchFilters(refreshJobs);
 // The two run apart, so that a job which is slow to come cannot hide that the node has frozen.
 if (await refreshCluster()) {

@@ -1,0 +1,55 @@
+"""Makes a plan in a process of its own, since that takes many seconds of CPU."""
+
+import asyncio
+import os
+import sys
+from collections.abc import Mapping
+
+import msgspec
+
+from keelhaul.planning.plan import Plan, PlanError
+from keelhaul.planning.traces import Traffic
+
+
+async def plan_in_a_process(
+    traffic: bytes, servers: Mapping[str, int], load: float, *, niceness: int = 0
+) -> Plan:
+    """`traffic` is JSON. Raises PlanError."""
+    pipe = asyncio.subprocess.PIPE
+    # In a session of its own it gets no Ctrl-C, and so prints no traceback.
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-P", "-m", __name__, str(niceness)),
+        stdin=pipe,
+        stdout=pipe,
+        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        start_new_session=True,
+    )
+    try:
+        question = msgspec.json.encode((msgspec.Raw(traffic), dict(servers), load))
+        output, _ = await process.communicate(question)
+    finally:
+        if process.returncode is None:
+            process.kill()
+            await process.wait()
+    if process.returncode:
+        raise PlanError(f"The process that makes the plan ended with status {process.returncode}.")
+    answer: Plan | str = msgspec.json.decode(output, type=Plan | str)
+    if isinstance(answer, str):
+        raise PlanError(answer)
+    return answer
+
+
+def _main() -> None:
+    os.nice(int(sys.argv[1]))
+    # Imported here so that a client does not load numpy and the router.
+    from keelhaul.planning.forecast import make_plan
+
+    asked = msgspec.json.decode(sys.stdin.buffer.read(), type=tuple[Traffic, dict[str, int], float])
+    try:
+        sys.stdout.buffer.write(msgspec.json.encode(make_plan(*asked)))
+    except PlanError as error:
+        sys.stdout.buffer.write(msgspec.json.encode(str(error)))
+
+
+if __name__ == "__main__":
+    _main()
