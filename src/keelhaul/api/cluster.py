@@ -11,6 +11,7 @@ from keelhaul.api.service import NodeState, Service, WorkerReport
 from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool, Runner
 from keelhaul.api.totals import model_totals, node_total, server_totals
 from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.planning.demand import servers_wanted
 from keelhaul.telemetry.bucket import bucket_total
 from keelhaul.telemetry.counters import BUCKETS_S, Counters, combine
 
@@ -77,6 +78,9 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
         recent_s=max((report.vitals.recent_s for report in reports), default=0.0),
     )
     summary.bucket = bucket_total(report.bucket for report in reports)
+    if majority:
+        demands = [report.vitals.slots_demanded for report in reports]
+        summary.servers_wanted = servers_wanted(service.config.models, demands, summary.models)
     summary.alerts = find_alerts(service.config, summary, reports)
     summary.warnings = [alert.message for alert in summary.alerts]
     return summary, reports

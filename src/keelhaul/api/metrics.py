@@ -80,6 +80,7 @@ async def scrape(call: Call) -> web.Response:
         _peers(status.nodes),
         _alerts(status.alerts),
         _servers(status),
+        _servers_wanted(status),
         *_budgets(status.models),
         *_models(model_totals(service.config, reports)),
         *(_node(service.config, reports) if reports else ()),
@@ -148,6 +149,14 @@ def _budgets(models: list[ModelLoad]) -> Iterator[Metric]:
             if model.budget_per_day is not None and model.spent is not None:
                 family.add_metric([model.name], getattr(model, name))
         yield family
+
+
+def _servers_wanted(status: ClusterStatus) -> Metric:
+    meaning = "Servers that the whole cluster's traffic wants. Every node gives the same figure."
+    family = GaugeMetricFamily("keelhaul_model_servers_wanted", meaning, labels=["model"])
+    for model, count in status.servers_wanted.items():
+        family.add_metric([model], count)
+    return family
 
 
 def _models(models: list[ModelLoad]) -> Iterator[Metric]:

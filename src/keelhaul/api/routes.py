@@ -16,6 +16,7 @@ from keelhaul.api import (
     membership,
     messages,
     metrics,
+    planning,
     replies,
     results,
     session_headers,
@@ -65,6 +66,8 @@ from keelhaul.api.shapes import (
 from keelhaul.jobs.bodies import AppendBody, JobBody
 from keelhaul.jobs.spans import Timing
 from keelhaul.jobs.view import Job
+from keelhaul.planning.plan import Plan, PlanQuery, TrafficQuery
+from keelhaul.planning.traces import Traffic
 
 
 async def schema(call: Call) -> web.Response:
@@ -127,6 +130,10 @@ ROUTES = (
     Route("GET", "/v1/models/{id}", chat.model, "tenant", "Name one of those", reply=ModelCard),
 
     Route("GET", "/v1/pool", cluster.pool, "operator", "Every model server's load", reply=Pool),
+    Route("GET", "/v1/plan", planning.plan, "operator", "Forecast another pool or load",
+          query=PlanQuery, reply=Plan, refusals=(409,)),
+    Route("GET", "/v1/traffic", planning.traffic, "operator", "Sample recent jobs, without text",
+          query=TrafficQuery, reply=Traffic, refusals=(409,)),
     Route("GET", "/v1/cluster", cluster.members, "operator", "Every node's state", reply=Members),
     Route("PUT", "/v1/cluster/nodes", membership.reconfigure, "operator", "Change the nodes",
           body=WantedNodes, reply=MembershipChange, refusals=(409, 504)),

@@ -76,6 +76,7 @@ class Client:
     delete_tag = _blocking(AsyncClient.delete_tag)
     ended = _blocking(AsyncClient.ended)
     report = _blocking(AsyncClient.report)
+    plan = _blocking(AsyncClient.plan)
     status = _blocking(AsyncClient.status)
     reconfigure = _blocking(AsyncClient.reconfigure)
     repartition = _blocking(AsyncClient.repartition)

@@ -217,6 +217,8 @@ def _check_adapter(adapter: Model, key: str, bases: list[Model]) -> None:
 def _check_model(model: Model, key: str) -> None:
     _require(model.slots >= 1, f"{key}.slots", "must be 1 or more")
     _require(model.slots <= MAX_SLOTS, f"{key}.slots", f"must be at most {MAX_SLOTS}")
+    is_sound = model.scale_weight is None or 0 < model.scale_weight <= 1e6
+    _require(is_sound, f"{key}.scale_weight", "must be above 0, and at most 1000000")
     _require(model.context_tokens >= 1, f"{key}.context_tokens", "must be 1 or more")
     holds = bool(model.servers or model.servers_file or model.servers_dns)
     _require(holds, f"{key}.servers", "needs at least one server")

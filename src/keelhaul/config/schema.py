@@ -96,6 +96,8 @@ class Model(Section, frozen=True):
     # For a paid model: its prices, and the most to spend on it in any 24 hours.
     cost: Cost | None = None
     budget_per_day: float | None = None
+    # Its servers' part in the mix that `keelhaul_model_servers_wanted` keeps to.
+    scale_weight: float | None = None
     # No file has these three. The cluster gives the id, which stays through any renaming.
     id: int = 0
     # The whole URL of each server that has a query. Only this machine knows it.

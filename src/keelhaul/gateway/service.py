@@ -39,6 +39,7 @@ from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
 from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.summing import add_up, report_rows
+from keelhaul.gateway.traffic import TrafficSampler, pool_of
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
 from keelhaul.jobs.problem import OUTGROWN, Problem, not_found, unavailable
@@ -50,7 +51,9 @@ from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
 from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.membership.waiting import Waiting
 from keelhaul.peers import requests
+from keelhaul.planning.traces import Traffic
 from keelhaul.telemetry.counters import Counters
+from keelhaul.telemetry.vitals import VitalsRecorder
 
 _T = TypeVar("_T")
 _Worker = TypeVar("_Worker", bound=Host)
@@ -71,6 +74,7 @@ class NodeService(Generic[_Worker]):
         self.config = config
         self.settings = settings
         self.counters = Counters()
+        self.vitals = VitalsRecorder(self.counters)
         self._is_runner = is_runner
         # These are set one after the other as the node starts.
         self.waiting: Waiting | None = None
@@ -119,17 +123,22 @@ class NodeService(Generic[_Worker]):
         # The two priorities are refused for different reasons, so the intake keeps them apart.
         sender = f"{tenant}\0background" if request.is_background else tenant
         funds = worker.funds
-        async with context:
-            return await self._intake.submit(
-                partition,
-                sender,
-                send,
-                is_taken,
-                keyed=keyed,
-                likeness=likeness(request),
-                left_s=context.left_s,
-                refusal=budget_refusal(request, self.config, funds) if funds.balances else None,
-            )
+        try:
+            async with context:
+                return await self._intake.submit(
+                    partition,
+                    sender,
+                    send,
+                    is_taken,
+                    keyed=keyed,
+                    likeness=likeness(request),
+                    left_s=context.left_s,
+                    refusal=budget_refusal(request, self.config, funds) if funds.balances else None,
+                )
+        except Problem as problem:
+            if problem.code == "busy" and not request.is_background:
+                self.vitals.refusals.note(time.time(), key_hash)
+            raise
 
     async def read(
         self,
@@ -280,6 +289,13 @@ class NodeService(Generic[_Worker]):
             await add_up(totals, sums.items())
             sums.clear()
         return await report_rows(totals)
+
+    async def traffic(self, until: float) -> Traffic:
+        reports = await self.reports(whole_cluster=True)
+        refused = [report.vitals.refusals for report in reports]
+        found = await self._scan(lambda now: TrafficSampler(self._ask, now).sample(refused, until))
+        found.models = pool_of(self.config, reports, self.vitals, found)
+        return found
 
     async def reports(self, *, whole_cluster: bool) -> list[WorkerReport]:
         if self.worker is None and not whole_cluster:

@@ -9,6 +9,11 @@ from collections.abc import Awaitable, Sequence
 from contextlib import suppress
 from typing import Protocol, TypeVar
 
+import msgspec
+
+from keelhaul.api.service import WorkerReport
+from keelhaul.api.totals import server_totals
+from keelhaul.config.schema import Config
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import key_hash_of_id, shard_of
@@ -19,11 +24,19 @@ from keelhaul.jobs.sessions import MAX_CALLS, session_tag
 from keelhaul.jobs.view import JobSummary
 from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.peers import requests
-from keelhaul.planning.traces import SAMPLED_JOBS, JobTrace, Outcome, Traffic, join_calls, trace_job
+from keelhaul.planning.demand import servers_of
+from keelhaul.planning.traces import (
+    SAMPLED_JOBS,
+    JobTrace,
+    Outcome,
+    PoolModel,
+    Traffic,
+    join_calls,
+    trace_job,
+)
 from keelhaul.telemetry import refusals
 from keelhaul.telemetry.refusals import Refusals
-
-import msgspec
+from keelhaul.telemetry.vitals import VitalsRecorder
 
 _T = TypeVar("_T")
 # The traffic is that of this long before the newest job, back to any lull of `_LULL_S`.
@@ -37,6 +50,7 @@ _LEAST_READING_S = 2.0
 # After each read it rests this many times as long, which leaves the CPU to the cluster's work.
 _REST = 1.0
 _MOST_KEYS = 256
+_OUT_OF_SERVICE = ("down", "failing", "degraded")
 
 
 class Ask(Protocol):
@@ -83,6 +97,27 @@ def _traced(job: JobState) -> Traced:
     if (call := job.request.session) is None or call.deadline_s is None:
         return Traced(trace, None, False)
     return Traced(trace, (call.id, call.deadline_s), call.has_begun)
+
+
+def pool_of(
+    config: Config, reports: Sequence[WorkerReport], vitals: VitalsRecorder, traffic: Traffic
+) -> list[PoolModel]:
+    """A server that is out of service now is taken to have been so all along."""
+    out = Counter(s.model for s in server_totals(config, reports) if s.state in _OUT_OF_SERVICE)
+    times, present = (
+        (traffic.began_at, traffic.began_at + traffic.seconds),
+        servers_of(config.models),
+    )
+    return [
+        PoolModel(
+            *(model.name, model.slots, model.listed_only),
+            max(present[model.name] - out[model.name], 0),
+            max(round(vitals.mean_servers(model.name, *times) - out[model.name], 3), 0),
+            [adapter.name for adapter in config.models if adapter.base == model.name],
+        )
+        for model in config.base_models
+        if model.cost is None
+    ]
 
 
 class TrafficSampler:

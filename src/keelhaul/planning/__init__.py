@@ -1,4 +1,4 @@
-"""What the recent traffic would meet on another pool, or at another load. No I/O and no clock.
+"""What the recent traffic would meet on another pool, or at another load.
 
 A node samples its recent jobs as traces, which hold no text (`traces`). From those come each
 model's speed (`speeds`) and each attempt's chance of being right (`rightness`). The real router

@@ -6,10 +6,12 @@ step may use. That does not grow with the pool.
 """
 
 import math
+from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 
 from keelhaul.config.schema import Model
 from keelhaul.jobs.result import Option
+from keelhaul.routing.interface import ModelLoad
 
 # First attempts should fill this share of the slots. See journal/planning.md for the misses there.
 TARGET = 0.6
@@ -18,40 +20,81 @@ _LOW, _HIGH = 0.75, 1.2
 # No model is shrunk by more than the pool's idle slots, beyond this share, would allow. That holds
 # it steady while long steps run, or after the process that counted the demand has died.
 _FULL = 0.9
+# Demand is the mean over the long time, unless this share of that over the short time is more.
+_LONG_S, _SHORT_S, _TRUST_IN_SHORT = 300.0, 60.0, 0.85
+_SNAPSHOT_S = 5.0
 _BALANCING_ROUNDS = 60
 # Clients choose the sets of models, so their number needs a bound.
 _MOST_KEYS = 1000
 _BETWEEN = "\0"
 
 
-def count_step(demand_s: dict[str, float], options: Sequence[Option]) -> None:
-    """Each key is the models that a step may use, and then the one whose seconds it sums."""
-    allowed = _BETWEEN.join([option.model for option in options])
-    for option in options:
-        key = f"{allowed}{_BETWEEN}{option.model}"
-        if key not in demand_s and option is options[0] and len(demand_s) >= _MOST_KEYS:
-            return
-        demand_s[key] = demand_s.get(key, 0.0) + option.predicted_s
+class Demand:
+    """What one process has counted."""
+
+    def __init__(self) -> None:
+        # Each key is the models that a step may use, and then the one whose seconds it sums.
+        self._seconds: dict[str, float] = {}
+        self._snapshots: deque[tuple[float, dict[str, float]]] = deque()
+
+    def count(self, options: Sequence[Option]) -> None:
+        """Call for each step of a normal job, as its output is chosen."""
+        allowed, seconds = _BETWEEN.join([option.model for option in options]), self._seconds
+        for option in options:
+            key = f"{allowed}{_BETWEEN}{option.model}"
+            if key not in seconds and option is options[0] and len(seconds) >= _MOST_KEYS:
+                return
+            seconds[key] = seconds.get(key, 0.0) + option.predicted_s
+
+    def tick(self, now: float) -> None:
+        snapshots = self._snapshots
+        if not snapshots or now - snapshots[-1][0] >= _SNAPSHOT_S:
+            snapshots.append((now, self._seconds.copy()))
+        while len(snapshots) > 1 and now - snapshots[1][0] >= _LONG_S:
+            snapshots.popleft()
+
+    def slots(self, now: float) -> dict[str, float] | None:
+        """Those seconds, for each second. None in its first minute."""
+        old = [each for each in self._snapshots if now - each[0] >= _SHORT_S]
+        if not old:
+            return None
+        lasting, lately = (
+            {k: (s - before.get(k, 0.0)) / (now - then) for k, s in self._seconds.items()}
+            for then, before in (old[0], old[-1])
+        )
+        lately = {key: _TRUST_IN_SHORT * slots for key, slots in lately.items()}
+        return max(lasting, lately, key=lambda slots: sum(slots.values()))
+
+
+def servers_of(models: Sequence[Model]) -> dict[str, int]:
+    return {m.name: len(set(m.servers) - set(m.draining)) for m in models if m.base is None}
 
 
 def servers_wanted(
-    models: Sequence[Model], slots_demanded: Mapping[str, float] | None, busy_share: float
+    models: Sequence[Model],
+    demands: Sequence[Mapping[str, float] | None],
+    loads: Sequence[ModelLoad],
 ) -> dict[str, int]:
-    """`slots_demanded` is what `count_step` adds in a second, or None if that is not yet known."""
-    present = {m.name: len(set(m.servers) - set(m.draining)) for m in models if m.base is None}
-    if slots_demanded is None:
-        return {name: max(count, 1) for name, count in present.items()}
-    mix = {name: max(count, 1.0) for name, count in present.items()}
+    """`demands` has each process's `Demand.slots`."""
+    present, slots_demanded = servers_of(models), Counter[str]()
+    wanted = {name: max(count, 1) for name, count in present.items()}
+    if all(demand is None for demand in demands):
+        return wanted
+    for demand in demands:
+        slots_demanded.update(demand)
+    # A paid model keeps its number. So does one with no working server, which no step can ask for.
+    free = {model.name for model in models if model.cost is None}
+    working = {load.name: load for load in loads if load.slots and load.name in free}
+    models = [model for model in models if (model.base or model.name) in working]
+    running = sum(load.running for load in working.values())
+    busy_share = running / max(sum(load.slots for load in working.values()), 1)
     weights = {m.name: m.scale_weight for m in models if m.scale_weight and m.base is None}
-    weighed = sum(mix[name] for name in weights) / sum(weights.values(), 1e-9)
-    mix |= {name: weighed * weight for name, weight in weights.items()}
-    wanted = {}
+    unit = sum(wanted[name] for name in weights) / (sum(weights.values()) or 1)
+    mix = {name: unit * weights[name] if name in weights else wanted[name] for name in working}
     for name, share in _shares_filled(models, mix, slots_demanded).items():
-        count, needed = present[name], mix[name] * share / TARGET
-        needed = max(needed, count * min(busy_share / _FULL, 1.0))
-        # Both ends round up, or a model with few servers would swing between two numbers.
-        is_kept = _LOW * count <= needed <= _HIGH * count
-        wanted[name] = max(count if is_kept else math.ceil(needed), 1)
+        needed = max(mix[name] * share / TARGET, wanted[name] * min(busy_share / _FULL, 1.0))
+        if not _LOW * wanted[name] <= needed <= _HIGH * wanted[name]:
+            wanted[name] = max(math.ceil(needed), 1)
     return wanted
 
 

@@ -1,6 +1,5 @@
 """Sizes the replays, and corrects their results by what really happened."""
 
-import math
 from collections import Counter
 from collections.abc import Mapping
 from statistics import fmean

@@ -2,11 +2,9 @@
 
 import re
 from collections.abc import Mapping, Sequence
-
 from typing import Annotated
 
 import msgspec
-
 
 MOST_SERVERS = 1_000_000
 LEAST_LOAD, MOST_LOAD = 0.01, 100.0

@@ -44,7 +44,7 @@ def fit_speed(model: PoolModel, parts: Sequence[PartTrace], parts_per_s: float) 
         rows += [
             (part.uncached_tokens, option.tokens, 1.0, option.seconds)
             for part in parts
-            if (option := part.options.get(model.name))
+            if (option := part.options.get(model.name)) and option.seconds
         ]
     return _fit(np.array(rows), model.slots) if rows else Speed(1.0, 0.0, 1.0, 0.0)
 

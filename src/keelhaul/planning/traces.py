@@ -89,7 +89,7 @@ class Traffic(msgspec.Struct):
     jobs: list[JobTrace]
     # The jobs that were refused and never accepted, in each of a few equal parts of that time.
     refused: list[float]
-    # Weakest first.
+    # Weakest first, and without the paid ones.
     models: list[PoolModel]
 
 

@@ -241,6 +241,7 @@ class Process(ABC):
             lambda: service.config,
             self._settings,
             service.counters,
+            service.vitals,
         )
         service.worker = worker
         await self.work(worker)

@@ -85,6 +85,7 @@ class Worker:
         config: Callable[[], Config],
         settings: ClusterSettings,
         counters: Counters,
+        vitals: VitalsRecorder,
     ) -> None:
         self.layout, self.generations = layout, generations
         # Trouble that only this process knows of, which its reports pass on.
@@ -96,7 +97,7 @@ class Worker:
         self._config, self._settings = config, settings
         self._counters = counters
         self._now = asyncio.get_running_loop().time
-        self._vitals = VitalsRecorder(counters)
+        self._vitals = vitals
         self._batching = EventBatching()
         self.load = load = LoadSignal()
         self.cpu = CpuQueue(lambda: load.late_s)
@@ -338,6 +339,7 @@ class Worker:
                 self.executors[number] = executor = ExecutorHost(
                     profile, config, *shared, self._spending
                 )
+                executor.core.demand = self._vitals.demand
                 if self._settings.are_usable:
                     executor.configure(config, is_committed=True)
             self.uplinks[number] = self._uplink(number)
