@@ -3,7 +3,7 @@
     python benchmarks/planning/accuracy.py --first 1000 --cases 20
 
 A case is drawn from its number: a world, a pool of 10 to 20 servers, a load, and a change to the
-servers, the load or both. The plan sees five minutes of traffic. The changed pool then runs other
+servers, the load or both. The plan sees ten minutes of traffic. The changed pool then runs other
 jobs, as it is and with more servers of each model in turn. Cases below 1000 were used for tuning.
 """
 
@@ -15,13 +15,14 @@ from dataclasses import replace
 from random import Random
 from statistics import fmean
 
+from keelhaul.planning.forecast import make_plan
 from keelhaul.sim.world import WORLDS
 from keelhaul_bench.planning import Setting
 from keelhaul_bench.routing.ground import Ground
 from keelhaul_bench.routing.trial import Pool
 
-TRAFFIC_S = 300
-MEASURED_JOBS = 6000
+TRAFFIC_S = 600
+MEASURED_JOBS = 8000
 # One server's gain is lost in the noise of a large pool, so this share of the pool is added.
 ADDED_SHARE = 0.08
 
@@ -41,7 +42,7 @@ def draw(number):
 
 def truth(after):
     """What happens, and the misses an hour that a further server of each model saves."""
-    seconds = min(max(TRAFFIC_S, MEASURED_JOBS / after.jobs_per_s), 4 * TRAFFIC_S)
+    seconds = min(max(300, MEASURED_JOBS / after.jobs_per_s), 1500)
     measured, added = after.measure(seconds), max(round(ADDED_SHARE * sum(after.servers)), 1)
     saved = {}
     for place, model in enumerate(WORLDS[after.world].models):
@@ -50,3 +51,48 @@ def truth(after):
         saved[model.name] = 3600 * after.jobs_per_s * gain / added
         gc.collect()
     return measured, saved
+
+
+def run(number):
+    gc.set_threshold(200_000)
+    before, after, load = draw(number)
+    traffic = before.traffic(TRAFFIC_S)
+    servers = {m.name: count for m, count in zip(traffic.models, after.servers, strict=True)}
+    began = time.process_time()
+    plan = make_plan(traffic, servers, load)
+    cpu_s, (measured, saved) = time.process_time() - began, truth(after)
+    named = max(plan.next_server, key=plan.next_server.get)
+    cells = (
+        *(number, before.world, f"{before.servers} to {after.servers}", load),
+        *(f"{each.miss_rate:.1%}" for each in (plan.now, plan.planned, measured)),
+        f"{plan.planned.refused_share:.1%} / {measured.refused_share:.1%}",
+        f"{plan.planned.mean_s:.0f} / {measured.mean_s:.0f}",
+        *([round(gain) for gain in gains.values()] for gains in (plan.next_server, saved)),
+        f"{cpu_s:.0f}",
+    )
+    print("|", " | ".join(map(str, cells)), "|", flush=True)
+    errors = [abs(each.miss_rate - measured.miss_rate) for each in (plan.planned, plan.now)]
+    return *errors, saved[named] == max(saved.values())
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first", type=int, default=1000)
+    parser.add_argument("--cases", type=int, default=10)
+    parser.add_argument("--at-once", type=int, default=3)
+    options = parser.parse_args()
+    print(
+        "| case | world | servers | load | now | planned | true | refused, planned / true "
+        "| mean s, planned / true | one more saves, planned | true | CPU s |"
+    )
+    with ProcessPoolExecutor(options.at_once) as processes:
+        numbers = range(options.first, options.first + options.cases)
+        errors, unchanged, named = zip(*processes.map(run, numbers), strict=True)
+    for title, found in ("The plan", errors), ("Expecting no change", unchanged):
+        near = sum(error <= 0.02 for error in found)
+        print(f"{title}: {near} within 2 points, {100 * fmean(found):.1f} off in the mean.")
+    print(f"The best server was named in {sum(named)} of {len(named)}.")
+
+
+if __name__ == "__main__":
+    main()

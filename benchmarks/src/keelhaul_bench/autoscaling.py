@@ -36,7 +36,7 @@ class Autoscaled(Engine):
         weights: Sequence[float | None] = (),
         start_s: Sequence[float] = (),
     ) -> None:
-        """`start_s` is how long each model's new servers take to start. At infinity none changes."""
+        """`start_s` is how long each model's new servers take. At infinity, its number is fixed."""
         phases = [Surge(n * phase_s, (n + 1) * phase_s, r) for n, r in enumerate(jobs_per_s)]
         case = Case(measured_s=phase_s * len(phases), load=0.0, surges=tuple(phases))
         super().__init__(

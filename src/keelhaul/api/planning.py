@@ -12,8 +12,6 @@ from keelhaul.jobs.problem import Problem
 from keelhaul.planning.plan import PlanError, PlanQuery, TrafficQuery, check_servers, parse_servers
 from keelhaul.planning.process import plan_in_a_process
 
-_LOWEST_PRIORITY = 19
-
 
 async def traffic(call: Call) -> web.Response:
     wait_s = decode_query(call.http.query, TrafficQuery).wait
@@ -32,9 +30,7 @@ async def plan(call: Call) -> web.Response:
         async with call.shared.planning:
             recent = await _traffic(call, TrafficQuery().wait)
             try:
-                made = await plan_in_a_process(
-                    recent, servers, query.load, niceness=_LOWEST_PRIORITY
-                )
+                made = await plan_in_a_process(recent, servers, query.load, gently=True)
             except PlanError as error:
                 raise Problem(409, "conflict", str(error)) from None
     return replies.json(made)

@@ -40,7 +40,7 @@ from keelhaul.telemetry.vitals import VitalsRecorder
 
 _T = TypeVar("_T")
 # The traffic is that of this long before the newest job, back to any lull of `_LULL_S`.
-WINDOW_S, _LULL_S = 300.0, 60.0
+WINDOW_S, _LULL_S = 600.0, 60.0
 # A minute of jobs has a little less between its first and its last.
 LEAST_S = 58.0
 # A partition with a minute's jobs, and this many, lists no further back.

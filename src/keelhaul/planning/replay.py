@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from itertools import count, takewhile
 from random import Random
+from statistics import fmean
 from typing import Any
 
 from keelhaul.config.schema import Model
@@ -49,8 +50,9 @@ _NORMALS = [_rng.gauss() for _ in range(16_381)]
 class Tally:
     """Of the jobs that arrived in the measured time."""
 
-    offered: float = 0.0
-    refused: Counter[Template] = field(default_factory=Counter)
+    admitted: int = 0
+    # By template's number.
+    refused: Counter[int] = field(default_factory=Counter)
     on_time: float = 0.0
     # The expected number of those that are also right.
     hits: float = 0.0
@@ -58,8 +60,11 @@ class Tally:
     # What a sample would have shown, which lacks the ends of the jobs that still ran.
     seen_durations: list[float] = field(default_factory=list)
     seen_late: int = 0
-    # By model: its mean price.
+    # By model, from time to time. An idle slot earns nothing.
     prices: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+
+    def price(self, model: str) -> float:
+        return fmean(self.prices[model] or [0.0])
 
 
 @dataclass(slots=True, eq=False)
@@ -129,7 +134,6 @@ class Replay:
             job = _Job(template, seed, from_s <= at_s < to_s, [])
             self._unsettled += job.is_measured
             self._at(at_s, self._arrive, job)
-        self._tally.offered = self._unsettled
         self._at(0.0, self._tick, 0, from_s, to_s)
         while self._unsettled:
             self._now, _, handle, arguments = heapq.heappop(self._events)
@@ -176,10 +180,11 @@ class Replay:
     def _arrive(self, job: _Job) -> None:
         job.tasks.append(task := Task(str(job.seed), job.template.request, self._now))
         if self._router.admit(self._now, task) is not None:
-            self._tally.refused[job.template] += job.is_measured
+            self._tally.refused[job.seed % len(self._workload.templates)] += job.is_measured
             self._end(job)
             return
         self._jobs[task.id] = job
+        self._tally.admitted += job.is_measured
         self._start(job, task, task.progress.ready()[1:])
         self._at(self._now + job.template.trace.timeout_s, self._end, job)
 

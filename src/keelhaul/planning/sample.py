@@ -1,42 +1,85 @@
 """Makes the sampled jobs fit to be replayed: whole, and in terms of the pool's present models."""
 
+import heapq
 import math
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from random import Random
+from statistics import fmean
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from keelhaul.planning.traces import JobTrace, OptionTrace, PartTrace, StepTrace, Traffic
 
-# An unfinished job takes its other steps from the most alike of this many that have finished.
-_DONORS = 12
-# The part of its excess length so far, as a logarithm, that lasts through its other steps.
-_LASTING_SIZE = 0.85
+# A step that has yet to run is drawn from the few most alike of this many that have.
+_CANDIDATES, _NEAREST = 60, 8
+# The variance of log lengths between a job's steps, over that between jobs.
+_STEP_VARIANCE = 0.2
 _TRIVIAL = OptionTrace(0.95, 1, 0.0)
 
 
+class _Donor(NamedTuple):
+    # Of its job: the mean log length of the steps before it, and the logarithm of the deadline.
+    size: float
+    patience: float
+    parts: list[PartTrace]
+
+
 def whole_jobs(traffic: Traffic) -> list[JobTrace]:
-    """In an overload the long jobs are the unfinished ones, so these must not be left out."""
+    """The unfinished jobs are the long ones, so they must not be left out."""
     bases = {name: model.name for model in traffic.models for name in (model.name, *model.adapters)}
     jobs = [
         replace(job, steps=[_on_the_pool(step, bases) for step in job.steps])
         for job in traffic.jobs
         if job.steps and job.outcome != "failed"
     ]
-    finished = [job for job in jobs if all(step.parts for step in job.steps)]
-    alike, rng = defaultdict[object, list[JobTrace]](list), Random(0)
-    for job in finished:
-        alike[_shape(job)].append(job)
-    for job in jobs if finished else ():
-        if not all(step.parts for step in job.steps):
-            _complete(job, rng.choices(alike[_shape(job)] or finished, k=_DONORS))
-    has_run = any(part.outputs for job in finished for step in job.steps for part in step.parts)
-    return jobs if has_run else []
+    donors, rng = defaultdict[object, list[_Donor]](list), Random(0)
+    for job in jobs:
+        for _, step, keys, own in _steps_in_turn(job):
+            for key in keys if step.parts else ():
+                donors[key].append(own)
+    if not any(part.outputs for donor in donors[None] for part in donor.parts):
+        return []
+    unfinished = [job for job in jobs if not all(step.parts for step in job.steps)]
+    slots = sum(model.slots * model.mean_servers for model in traffic.models)
+    for job in unfinished:
+        is_running = rng.random() * len(unfinished) * traffic.accepted < slots * len(traffic.jobs)
+        for place, step, keys, own in _steps_in_turn(job):
+            if not step.parts:
+                key = next(key for key in keys if donors[key])
+                lasting = place / (place + _STEP_VARIANCE) if key else 0.0
+                step.parts = _drawn(own, donors[key], lasting, rng, is_running=is_running)
+                is_running = False
+    return jobs
 
 
-def _shape(job: JobTrace) -> object:
-    return job.workflow, *[step.kind for step in job.steps]
+def _steps_in_turn(job: JobTrace) -> Iterator[tuple[int, StepTrace, list[object], _Donor]]:
+    """With each come the classes that it is in, narrowest first."""
+    logs, patience = list[float](), math.log(max(job.deadline_s or 1.0, 0.001))
+    for place, step in enumerate(job.steps):
+        keys: list[object] = [(job.workflow, place, step.kind), (place > 0, step.kind), None]
+        yield place, step, keys, _Donor(fmean(logs or [0.0]), patience, step.parts)
+        logs += [math.log(part.output_tokens + 1) for part in step.parts[:1]]
+
+
+def _drawn(
+    own: _Donor, donors: list[_Donor], lasting: float, rng: Random, *, is_running: bool
+) -> list[PartTrace]:
+    """`lasting` is the part of a difference in size that holds for the next step too."""
+    nearest = heapq.nsmallest(
+        _NEAREST,
+        rng.choices(donors, k=_CANDIDATES),
+        key=lambda donor: abs(donor.size - own.size) + abs(donor.patience - own.patience),
+    )
+    stretches = {id(each): math.exp(lasting * (own.size - each.size)) for each in nearest}
+    # The longer a step, the likelier it is to be caught running.
+    weights = [(stretches[id(d)] * d.parts[0].output_tokens) * is_running + 1 for d in nearest]
+    (donor,) = rng.choices(nearest, weights)
+    return [
+        replace(part, output_tokens=round(stretches[id(donor)] * part.output_tokens), outputs=[])
+        for part in donor.parts
+    ]
 
 
 def _on_the_pool(step: StepTrace, bases: Mapping[str, str]) -> StepTrace:
@@ -54,25 +97,3 @@ def _on_the_pool(step: StepTrace, bases: Mapping[str, str]) -> StepTrace:
             elsewhere_s = max(elsewhere_s, part.outputs[part.committed].seconds)
             parts.append(PartTrace(dict.fromkeys(bases.values(), _TRIVIAL), [], 0, 1, 0, False))
     return replace(step, parts=parts, pause_s=step.pause_s + elsewhere_s)
-
-
-def _complete(job: JobTrace, donors: list[JobTrace]) -> None:
-    def excess(donor: JobTrace) -> float:
-        logs = [
-            math.log((own.parts[0].output_tokens + 1) / (other.parts[0].output_tokens + 1))
-            for own, other in zip(job.steps, donor.steps, strict=False)
-            if own.parts
-        ]
-        return sum(logs) / max(len(logs), 1)
-
-    def distance(donor: JobTrace) -> float:
-        deadlines = [max(each.deadline_s or 1.0, 0.001) for each in (job, donor)]
-        return abs(excess(donor)) + abs(math.log(deadlines[0] / deadlines[1]))
-
-    donor = min(donors, key=distance)
-    stretch = math.exp(_LASTING_SIZE * excess(donor))
-    for place, step in enumerate(job.steps):
-        step.parts = step.parts or [
-            replace(part, output_tokens=round(stretch * part.output_tokens), outputs=[])
-            for part in donor.steps[place % len(donor.steps)].parts
-        ]

@@ -8,7 +8,7 @@ from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.step_ids import index_of, round_of
 
-SAMPLED_JOBS = 5000
+SAMPLED_JOBS = 6000
 # A job that has timed out is "late". One that is "running" may still end on time.
 Outcome = Literal["on_time", "late", "failed", "running"]
 

@@ -1,5 +1,6 @@
 """The sampled jobs as a router can run them, and when they arrive in a replay."""
 
+import itertools
 import math
 from bisect import bisect
 from collections import Counter
@@ -8,13 +9,16 @@ from dataclasses import dataclass
 from random import Random
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from keelhaul.jobs.request import ForEach, JobRequest, StepRequest
 from keelhaul.planning.rightness import Rightness, parts_of, size_of
 from keelhaul.planning.speeds import fit_speed
 from keelhaul.planning.traces import JobTrace, Traffic
 
-# Copies of a job arrive within this long of its own time, so that bursts stay bursts.
-_JITTER_S = 3.0
+_LONGEST_S = 300.0
+_GOLDEN_RATIO = (math.sqrt(5) + 1) / 2
+_JITTER_JOBS = 60
 _NEIGHBOURS = 20
 
 
@@ -25,36 +29,38 @@ class Template:
     # By step, part and model.
     margins: list[list[dict[str, float]]]
     # How many offered jobs it stands for.
-    weight: float
+    weight: float = 1.0
 
 
 class Workload:
     def __init__(self, traffic: Traffic, jobs: Sequence[JobTrace]) -> None:
-        self.seconds, self.models, self._began_at = (
-            traffic.seconds,
-            traffic.models,
-            traffic.began_at,
-        )
-        self.rightness = Rightness(jobs, [model.name for model in traffic.models])
-        parts = [part for job in jobs for part in parts_of(job)]
-        self.sampled_at, self._refused = traffic.sampled_at, traffic.refused
-        self._accepted_weight = weight = traffic.accepted / len(traffic.jobs)
-        parts_per_s = weight * len(parts) / traffic.seconds
-        self.speeds = {m.name: fit_speed(m, parts, parts_per_s) for m in traffic.models}
+        self.models, self.sampled_at = traffic.models, traffic.sampled_at
+        # Longer traffic is played in this time, and thinned out to keep its rate.
+        self.seconds = min(traffic.seconds, _LONGEST_S)
+        self._traffic = replace(traffic, jobs=[])
+        self._accepted_weight = traffic.accepted / len(traffic.jobs)
         steps = [step for job in jobs for step in job.steps]
+        parts = [part for step in steps for part in step.parts]
+        parts_per_s = self._accepted_weight * len(parts) / traffic.seconds
+        self.speeds = {m.name: fit_speed(m, parts, parts_per_s) for m in traffic.models}
+        self.rightness = Rightness(jobs, [model.name for model in traffic.models])
+        self.offered_models = {model for part in parts for model in part.options}
         self.compared_kinds = {s.kind for s in steps if any(p.has_agreement for p in s.parts)}
         outputs = [(s.kind, output) for s in steps for part in s.parts for output in part.outputs]
         scored = [(kind, output.model) for kind, output in outputs if output.score is not None]
-        self.step_s = fmean([output.seconds for _, output in outputs])
         self.scored_kinds = {kind for kind, _ in scored}
         self.unscored_models = {o.model for _, o in outputs} - {model for _, model in scored}
-        self.templates = [
-            self._template(job, weight) for job in sorted(jobs, key=lambda job: job.created_at)
-        ]
+        self.step_s = fmean([output.seconds for _, output in outputs])
+        self.job_s = (self.step_s * len(steps) + sum(step.pause_s for step in steps)) / len(jobs)
+        self.templates = [*map(self._template, sorted(jobs, key=lambda job: job.created_at))]
+        self.deadline_s = fmean([each.request.time_limits_s[1] for each in self.templates])
         self.weigh(Counter(), 0.0)
-        self.parts = sum(each.weight * len(parts_of(each.trace)) for each in self.templates)
 
-    def arrivals(self, copies: float) -> Iterator[tuple[float, Template, int]]:
+    def parts_per_s(self) -> float:
+        parts = sum(each.weight * len(parts_of(each.trace)) for each in self.templates)
+        return parts / self._traffic.seconds
+
+    def arrivals(self, load: float) -> Iterator[tuple[float, Template, int]]:
         """Times, jobs and seeds, with the traffic repeated without end. They are nearly in order.
 
         A job's nth copy has the same luck in every replay, so their differences are not chance.
@@ -64,34 +70,39 @@ class Workload:
         owed = [0.0] * len(uses)
         tokens = [sum(p.output_tokens for p in parts_of(each.trace)) for each in self.templates]
         for rank, number in enumerate(sorted(range(len(uses)), key=tokens.__getitem__)):
-            owed[number] = rank * (math.sqrt(5) - 1) / 2 % 1
-        start_s = -self._began_at
-        while True:
+            owed[number] = rank * _GOLDEN_RATIO % 1
+        brevity = self.seconds / self._traffic.seconds
+        for repeat in itertools.count():
             for number, template in enumerate(self.templates):
-                owed[number] += copies * template.weight
+                owed[number] += load * brevity * template.weight
                 while uses[number] + 1 <= owed[number]:
                     uses[number] += 1
-                    at_s = start_s + template.trace.created_at + rng.uniform(0, 2 * _JITTER_S)
+                    at_s = brevity * (template.trace.created_at - self._traffic.began_at)
+                    at_s += repeat * self.seconds + rng.uniform(0, self.jitter_s)
                     yield at_s, template, uses[number] * len(uses) + number
-            start_s += self.seconds
 
-    def weigh(self, likely_refused: Counter[Template], share: float) -> None:
+    @property
+    def jitter_s(self) -> float:
+        """Copies of a job are spread over this long: not all at once, but still in their burst."""
+        return _JITTER_JOBS * self.seconds / max(len(self.templates), _JITTER_JOBS)
+
+    def weigh(self, likely_refused: Counter[int], share: float) -> None:
         """Nothing is kept of a refused job, so accepted ones stand for it.
 
-        That is these for this share of the refused, and those of about their time for the rest.
+        The templates with these numbers stand for this share, and those of its time for the rest.
         """
-        refused, span_s = self._refused, self.seconds / max(len(self._refused), 1)
+        refused, began_at = self._traffic.refused, self._traffic.began_at
         per_refusal = share * sum(refused) / max(likely_refused.total(), 1)
-        for template in self.templates:
-            template.weight = self._accepted_weight + per_refusal * likely_refused[template]
-        times = [template.trace.created_at - self._began_at for template in self.templates]
+        for number, template in enumerate(self.templates):
+            template.weight = self._accepted_weight + per_refusal * likely_refused[number]
+        times = [(t.trace.created_at - began_at) / self._traffic.seconds for t in self.templates]
         for number, count in enumerate(refused):
-            first, last = (bisect(times, edge * span_s) for edge in (number, number + 1))
+            first, last = (bisect(times, edge / len(refused)) for edge in (number, number + 1))
             nearest = self.templates[max(first - _NEIGHBOURS, 0) : last + _NEIGHBOURS]
             for template in nearest:
                 template.weight += (1 - share) * count / len(nearest)
 
-    def _template(self, job: JobTrace, weight: float) -> Template:
+    def _template(self, job: JobTrace) -> Template:
         is_chain = all(step.needs == [n - 1][:n] for n, step in enumerate(job.steps))
         usual = {model.name for model in self.models if not model.listed_only}
         steps = []
@@ -115,7 +126,7 @@ class Workload:
         )
         size = size_of(job)
         margins = [[self.rightness.margins(p, size) for p in step.parts] for step in job.steps]
-        return Template(job, request, margins, weight)
+        return Template(job, request, margins)
 
     def _hints(self, job: JobTrace) -> str:
         """Words that stand for the job's text: they tell what the router made of that."""

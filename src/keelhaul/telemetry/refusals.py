@@ -5,7 +5,7 @@ import msgspec
 from keelhaul.telemetry.counters import add
 
 TICK_S = 5
-KEPT_S = 900
+KEPT_S = 1800
 _SAMPLED_KEYS = 128
 _ABOVE_ALL = b"\xff" * 17
 
