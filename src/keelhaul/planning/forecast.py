@@ -86,13 +86,13 @@ def make_plan(
     observed = _observed(traffic, before, refused)
     expected = _corrected(_rates(after), _rates(before), observed)
     expected = _Rates(*[_between(a, b, share) for a, b in zip(observed, expected, strict=True)])
-    # A price is the part of a job that one more slot would save each second.
-    prices = {m: _between(before.price(m), after.price(m), share) for m in present.servers}
+    here, there = (tally.worth.of_next_slots(planned.servers) for tally in (before, after))
+    worths = {name: _between(here[name], there[name], share) for name in here}
     labelled = sum(job.correct is not None for job in traffic.jobs)
     return Plan(
         now=_shown(observed, present, offered / traffic.seconds),
         planned=_shown(expected, planned, offered / traffic.seconds),
-        next_server={m.name: round(3600 * m.slots * prices[m.name], 1) for m in traffic.models},
+        next_server={m.name: round(3600 * m.slots * worths[m.name], 1) for m in traffic.models},
         traffic_s=round(traffic.seconds, 1),
         sampled=len(traffic.jobs),
         labelled=labelled,

@@ -3,18 +3,19 @@
 import dataclasses
 import heapq
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from itertools import count, takewhile
 from random import Random
-from statistics import fmean
+from statistics import NormalDist
 from typing import Any
 
 from keelhaul.config.schema import Model
 from keelhaul.jobs.step_ids import item_of
 from keelhaul.planning import rightness
 from keelhaul.planning.workload import Template, Workload
+from keelhaul.planning.worth import Worth
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import (
     TICK_S,
@@ -42,7 +43,7 @@ _MARGIN_NOISES = (
 )
 _PROSE = "This stands for an output in prose, which has no final answer to be compared"
 _WRONG_ANSWERS = 4
-_rng = Random(0)
+_rng, _cdf = Random(0), NormalDist().cdf
 _NORMALS = [_rng.gauss() for _ in range(16_381)]
 
 
@@ -60,11 +61,7 @@ class Tally:
     # What a sample would have shown, which lacks the ends of the jobs that still ran.
     seen_durations: list[float] = field(default_factory=list)
     seen_late: int = 0
-    # By model, from time to time. An idle slot earns nothing.
-    prices: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
-
-    def price(self, model: str) -> float:
-        return fmean(self.prices[model] or [0.0])
+    worth: Worth = field(default_factory=Worth)
 
 
 @dataclass(slots=True, eq=False)
@@ -167,8 +164,7 @@ class Replay:
                     self._hear(attempt, server, start)
         self._router.tick(now)
         if number % _TICKS_PER_PRICE == 0 and from_s <= now < to_s:
-            for load in self._router.model_loads(now):
-                self._tally.prices[load.name].append(load.price * load.running / max(load.slots, 1))
+            self._tally.worth.note_prices(self._router.model_loads(now))
         self._at((number + 1) * self._tick_s, self._tick, number + 1, from_s, to_s)
 
     def _hear(self, attempt: Attempt, server: _Server, start: float) -> None:
@@ -204,6 +200,10 @@ class Replay:
         if not job.tasks:
             return
         job.sound = rightness.after_step(job.sound, commit.result.output.endswith(" "))
+        if job.is_measured:
+            margins = job.template.margins[task.index][item_of(task.step) or 0]
+            chances = {model: _cdf(margin) for model, margin in margins.items()}
+            tally.worth.note_step(commit.result.routing[0].options, chances)
         other_steps = task.commit(commit.result)
         if not task.progress.is_complete:
             self._start(job, task, other_steps)
@@ -234,7 +234,7 @@ class Replay:
         job.tries[task.step, model] += 1
         key = job.seed, task.step, self._ranks[model], job.tries[task.step, model]
         noise = _noise(_MARGIN_NOISES, (key[:1], key[:2], key[:3], key), 0)
-        is_right = margins.get(model, min(margins.values())) > noise
+        is_right = margins[model] > noise
         tokens = part.output_tokens * math.exp(_LENGTH_SPREAD * _noise((1,), (key,), 1))
         tokens *= _RIGHT_STRETCH if is_right else _WRONG_STRETCH
         if part.outputs and model in part.options:

@@ -105,9 +105,12 @@ class Workload:
     def _template(self, job: JobTrace) -> Template:
         is_chain = all(step.needs == [n - 1][:n] for n, step in enumerate(job.steps))
         usual = {model.name for model in self.models if not model.listed_only}
-        steps = []
+        steps, margins, size = [], [], size_of(job)
         for place, step in enumerate(job.steps):
-            models = {model for part in step.parts for model in part.options}
+            by_part = [self.rightness.margins(part, size) for part in step.parts]
+            # A step's items share one list of models here, though they may have differed.
+            either = {model: margin for each in by_part for model, margin in each.items()}
+            margins.append([either | each for each in by_part])
             items = tuple(range(len(step.parts)))
             steps.append(
                 StepRequest(
@@ -115,7 +118,7 @@ class Workload:
                     name=f"step{place}",
                     needs=None if is_chain else tuple(f"step{need}" for need in step.needs),
                     for_each=ForEach(items) if len(items) > 1 else None,
-                    models=None if models == usual else tuple(sorted(models)),
+                    models=None if either.keys() == usual else tuple(either),
                 )
             )
         request = JobRequest(
@@ -124,8 +127,6 @@ class Workload:
             prefer=job.prefer,
             live=job.live,
         )
-        size = size_of(job)
-        margins = [[self.rightness.margins(p, size) for p in step.parts] for step in job.steps]
         return Template(job, request, margins)
 
     def _hints(self, job: JobTrace) -> str:
