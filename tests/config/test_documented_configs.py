@@ -13,7 +13,7 @@ from keelhaul.jobs.sampling import STANDARD_OPTIONS
 ROOT = Path(__file__).parents[2]
 PAGES = [
     ROOT / "docs" / f"{name}.md"
-    for name in ("configuration", "model-servers", "operations", "paid-models")
+    for name in ("configuration", "model-servers", "operations", "paid-models", "sizing-a-pool")
 ]
 EXAMPLES = {
     f"{page.name}-{number}": block

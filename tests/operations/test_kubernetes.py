@@ -52,6 +52,7 @@ def test_a_cluster_forms_restarts_grows_and_takes_new_settings(tmp_path):
             "settings": f'[[models]]\nname = "only"\nservers = ["{m.servers["only"].url}"]\n',
             "cluster": {"workers": 1, "retention_s": 2_592_000},
             "runners": {"autoscaling": {"enabled": True}},
+            "modelServers": [{"model": "only", "deployment": "vllm", "maxReplicas": 9}],
         }
 
         def install():
@@ -82,6 +83,12 @@ def test_a_cluster_forms_restarts_grows_and_takes_new_settings(tmp_path):
         # All pods exist though none is ready, and the nodes can find each other before they are.
         notes, pods, founders = install(), kubelet.pods(4), NODES[:3]
         (runner,) = pods.keys() - founders
+        scaler = plane.get("hpa", "kh-vllm")["spec"]
+        assert (scaler["scaleTargetRef"]["name"], scaler["maxReplicas"]) == ("vllm", 9)
+        assert scaler["metrics"][0]["external"]["metric"] == {
+            "name": "keelhaul_model_servers_wanted",
+            "selector": {"matchLabels": {"model": "only"}},
+        }
         for pod in pods.values():
             kubelet.start(pod)
         assert within(60, lambda: all(probe(name, "livenessProbe") == 200 for name in founders))

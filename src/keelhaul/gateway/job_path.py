@@ -30,6 +30,7 @@ from keelhaul.gateway.parked_wait import ParkedWait
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.results import Results
 from keelhaul.gateway.text_window import TextWindow
+from keelhaul.gateway.traffic import read_traces
 from keelhaul.jobs.problem import TURNED_AWAY, Lag, Problem, outgrown
 from keelhaul.jobs.request import AllowedAppend, JobRequest
 from keelhaul.jobs.view import Rendered
@@ -155,6 +156,9 @@ class JobPath:
                 return await self._results.feed(request)
             case requests.SumUp():
                 return await self._results.sums(request)
+            case requests.ReadTraces():
+                shards = len(self._replica.shards)
+                return await read_traces(request.job_ids, self._jobs, shards, self.read_barrier)
             case requests.ReadArchive():
                 return await self._archived.serve(request)
             case _:

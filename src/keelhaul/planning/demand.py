@@ -14,14 +14,14 @@ from keelhaul.jobs.result import Option
 from keelhaul.routing.interface import ModelLoad
 
 # First attempts should fill this share of the slots. See journal/planning.md for the misses there.
-TARGET = 0.6
+TARGET = 0.55
 # The present number is kept while the one that is needed is within these multiples of it.
 _LOW, _HIGH = 0.75, 1.2
 # No model is shrunk by more than the pool's idle slots, beyond this share, would allow. That holds
 # it steady while long steps run, or after the process that counted the demand has died.
 _FULL = 0.9
-# Demand is the mean over the long time, unless this share of that over the short time is more.
-_LONG_S, _SHORT_S, _TRUST_IN_SHORT = 300.0, 60.0, 0.85
+# Demand is the mean over the long time, unless that over the short time is this much higher.
+_LONG_S, _SHORT_S, _SURGE = 300.0, 60.0, 1.25
 _SNAPSHOT_S = 5.0
 _BALANCING_ROUNDS = 60
 # Clients choose the sets of models, so their number needs a bound.
@@ -62,8 +62,7 @@ class Demand:
             {k: (s - before.get(k, 0.0)) / (now - then) for k, s in self._seconds.items()}
             for then, before in (old[0], old[-1])
         )
-        lately = {key: _TRUST_IN_SHORT * slots for key, slots in lately.items()}
-        return max(lasting, lately, key=lambda slots: sum(slots.values()))
+        return lately if sum(lately.values()) > _SURGE * sum(lasting.values()) else lasting
 
 
 def servers_of(models: Sequence[Model]) -> dict[str, int]:

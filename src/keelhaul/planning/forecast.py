@@ -15,11 +15,16 @@ from keelhaul.planning.workload import Workload
 
 # A replay measures about this many steps. A large pool is scaled down, with its traffic, to suit.
 STEPS = 14_000
+# More would add nothing to a small sample's accuracy.
+_MOST_STEPS_A_JOB = 40
 # A smaller pool queues more. So up to this many times the steps are run to keep the first number
 # of slots, and the replay is cut short to keep the second.
 _MOST_EXTRA, _ENOUGH_SLOTS, _LEAST_SLOTS = 1.6, 256, 48
-# An overload shows only once it has used up the deadlines' slack, so it lasts this many of them.
-_DEADLINES, _LEAST_S, _LASTING_S = 4.0, 180.0, 900.0
+# A trickle is scaled up to this share of the steps. A refused job's steps count for this much.
+_LEAST_SHARE, _COST_OF_REFUSED = 0.1, 0.2
+# An overload shows only once it has used up the deadlines' slack, so it lasts this many of them,
+# up to the first time if it is cut short, and otherwise up to the second.
+_DEADLINES, _LEAST_S, _LASTING_S = 4.0, 120.0, 900.0
 # And this many jobs' times. A light load is replayed for longer, to collect its steps.
 _JOB_TIMES, _MOST_S = 6.0, 1800.0
 # Jobs also arrive for these shares of that time before it, while the router learns, and after it.
@@ -67,7 +72,7 @@ def make_plan(
         raise PlanError("A plan needs a model that is not paid for, with a server that is up.")
     if not (jobs := whole_jobs(traffic)):
         raise PlanError("A plan needs traffic that the present models have served.")
-    workload = Workload(traffic, jobs)
+    workload, steps = Workload(traffic, jobs), min(steps, _MOST_STEPS_A_JOB * len(jobs))
     for name in changed:
         if not (present.servers[name] or name in workload.offered_models):
             raise PlanError(f"No server of {name!r} has been up lately, so its speed is unknown.")
@@ -102,19 +107,20 @@ def make_plan(
 
 def _replay(workload: Workload, steps: int, scenario: _Scenario) -> Tally:
     slots = {model.name: model.slots * scenario.servers[model.name] for model in workload.models}
-    all_slots, steps_per_s = sum(slots.values()), scenario.load * workload.parts_per_s()
-    seconds = min(max(_DEADLINES * workload.deadline_s, _LEAST_S), _LASTING_S)
-    seconds = min(max(seconds, _JOB_TIMES * workload.job_s, steps / steps_per_s), _MOST_S)
+    all_slots, offered = sum(slots.values()), scenario.load * workload.parts_per_s()
+    steps_per_s = min(offered, all_slots / workload.step_s + _COST_OF_REFUSED * offered)
+    least_s = max(_JOB_TIMES * workload.job_s, min(_DEADLINES * workload.deadline_s, _LEAST_S))
+    seconds = max(min(_DEADLINES * workload.deadline_s, _LASTING_S), least_s, steps / steps_per_s)
     # A whole number of repeats weighs the traffic's bursts fairly.
-    seconds = workload.seconds * max(round(seconds / workload.seconds), 1)
-    scale = steps / (steps_per_s * seconds)
-    scale = min(max(scale, min(_ENOUGH_SLOTS / all_slots, _MOST_EXTRA * scale)), 1.0)
-    if scale < (least := min(_LEAST_SLOTS / all_slots, 1.0)):
-        seconds, scale = seconds * scale / least, least
+    seconds = workload.seconds * max(round(min(seconds, _MOST_S) / workload.seconds), 1)
+    affordable = steps / (steps_per_s * seconds)
+    scale = min(max(affordable, min(_ENOUGH_SLOTS / all_slots, _MOST_EXTRA * affordable)), 1.0)
+    stretch = max(min(min(_LEAST_SLOTS / all_slots, 1.0) / scale, seconds / least_s), 1.0)
+    seconds, scale = seconds / stretch, max(scale * stretch, _LEAST_SHARE * affordable)
     held = {name: max(round(scale * count), count > 0) for name, count in slots.items()}
-    copies = scenario.load * sum(held.values()) / all_slots
+    load = scenario.load * sum(held.values()) / all_slots
     times = [seconds * part for part in (_LEAD_IN, _LEAD_IN + 1, _LEAD_IN + 1 + _LEAD_OUT)]
-    return Replay(workload, held).run(copies, *times)
+    return Replay(workload, held).run(load, *times)
 
 
 def _rates(tally: Tally) -> _Rates:

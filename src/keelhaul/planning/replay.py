@@ -30,6 +30,8 @@ from keelhaul.routing.interface import (
 )
 
 _CHARS_PER_TOKEN = 4
+# For each model. A replay has too few steps to fill more slots, and larger servers will do.
+_MOST_SLOTS, _MOST_SERVERS = 8192, 32
 _TICKS_PER_PRICE = 5
 # Ticks would take a third of the CPU, and with slow steps the router needs fewer.
 _LONGEST_TICK_S, _TICKS_PER_STEP = 0.3, 8
@@ -108,8 +110,9 @@ class Replay:
         self._tick_s = min(max(workload.step_s / _TICKS_PER_STEP, TICK_S), _LONGEST_TICK_S)
         models = []
         for model in workload.models:
-            total, speed = slots[model.name], workload.speeds[model.name]
-            urls = [f"{model.name}/{n}" for n in range(math.ceil(total / model.slots))]
+            total, speed = min(slots[model.name], _MOST_SLOTS), workload.speeds[model.name]
+            size = max(model.slots, math.ceil(total / _MOST_SERVERS))
+            urls = [f"{model.name}/{n}" for n in range(math.ceil(total / size))]
             for n, url in enumerate(urls):
                 own = (total + n) // len(urls)
                 self._servers[url] = _Server(own, speed.token_s, speed.crowding_s)
@@ -117,16 +120,16 @@ class Replay:
                 Model(
                     name=model.name,
                     servers=tuple(urls),
-                    slots=model.slots,
+                    slots=size,
                     context_tokens=1 << 20,
                     listed_only=model.listed_only,
                 )
             )
         self._router.hold(0.0, models, {url: each.slots for url, each in self._servers.items()})
 
-    def run(self, copies: float, from_s: float, to_s: float, end_s: float) -> Tally:
+    def run(self, load: float, from_s: float, to_s: float, end_s: float) -> Tally:
         """Jobs arrive until `end_s`, and those between the other two times are measured."""
-        arrivals = takewhile(lambda each: each[0] < end_s, self._workload.arrivals(copies))
+        arrivals = takewhile(lambda each: each[0] < end_s, self._workload.arrivals(load))
         for at_s, template, seed in arrivals:
             job = _Job(template, seed, from_s <= at_s < to_s, [])
             self._unsettled += job.is_measured

@@ -131,12 +131,13 @@ class _Records:
         for place in range(self._lengths.max()):
             goes_on = self._lengths > place
             sound[goes_on] = after_step(sound[goes_on], right[self._first_parts[goes_on] + place])
-        return np.clip((sound * of_job).sum(1) / of_job.sum(1), 0.005, 0.995)
+        return np.asarray((sound * of_job).sum(1) / of_job.sum(1)).clip(0.005, 0.995)
 
 
 def after_step(sound: _T, right: _T) -> _T:
     """A job's chance of being sound, after a step with this chance of being right."""
-    return sound * (1 - HARM * (1 - right)) + (1 - sound) * REPAIR * right
+    after: _T = sound * (1 - HARM * (1 - right)) + (1 - sound) * REPAIR * right
+    return after
 
 
 def parts_of(job: JobTrace) -> list[PartTrace]:

@@ -146,7 +146,8 @@ def _steps(progress: JobProgress) -> list[StepTrace]:
     # By index: the places of the traced steps that stand for it.
     places: dict[int, list[int]] = {}
     ended_s = 0.0
-    for index, turn in sorted(results, key=lambda key: (graph.loops.get(key[0], key)[0], key[1])):
+    starts = [graph.loops[n].start if n in graph.loops else n for n in range(len(asked))]
+    for index, turn in sorted(results, key=lambda key: (starts[key[0]], key[1])):
         awaited = [n for n in range(index) if graph.waits_for[index] >> n & 1]
         if (loop := graph.loops.get(index)) is not None and (turn or index > loop.start):
             awaited = [loop[index - loop.start - 1]]

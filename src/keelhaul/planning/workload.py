@@ -1,6 +1,5 @@
 """The sampled jobs as a router can run them, and when they arrive in a replay."""
 
-import itertools
 import math
 from bisect import bisect
 from collections import Counter
@@ -18,7 +17,8 @@ from keelhaul.planning.traces import JobTrace, Traffic
 
 _LONGEST_S = 300.0
 _GOLDEN_RATIO = (math.sqrt(5) + 1) / 2
-_JITTER_JOBS = 60
+# A job's copies are spread over the time of this many jobs: not all at once, but in their burst.
+_JITTER_JOBS = 30
 _NEIGHBOURS = 20
 
 
@@ -50,7 +50,7 @@ class Workload:
         scored = [(kind, output.model) for kind, output in outputs if output.score is not None]
         self.scored_kinds = {kind for kind, _ in scored}
         self.unscored_models = {o.model for _, o in outputs} - {model for _, model in scored}
-        self.step_s = fmean([output.seconds for _, output in outputs])
+        self.step_s = max(fmean([output.seconds for _, output in outputs]), 0.001)
         self.job_s = (self.step_s * len(steps) + sum(step.pause_s for step in steps)) / len(jobs)
         self.templates = [*map(self._template, sorted(jobs, key=lambda job: job.created_at))]
         self.deadline_s = fmean([each.request.time_limits_s[1] for each in self.templates])
@@ -60,8 +60,8 @@ class Workload:
         parts = sum(each.weight * len(parts_of(each.trace)) for each in self.templates)
         return parts / self._traffic.seconds
 
-    def arrivals(self, load: float) -> Iterator[tuple[float, Template, int]]:
-        """Times, jobs and seeds, with the traffic repeated without end. They are nearly in order.
+    def arrivals(self, load: float, end_s: float) -> Iterator[tuple[float, Template, int]]:
+        """Times, jobs and seeds, with the traffic repeated until then.
 
         A job's nth copy has the same luck in every replay, so their differences are not chance.
         """
@@ -72,19 +72,16 @@ class Workload:
         for rank, number in enumerate(sorted(range(len(uses)), key=tokens.__getitem__)):
             owed[number] = rank * _GOLDEN_RATIO % 1
         brevity = self.seconds / self._traffic.seconds
-        for repeat in itertools.count():
+        jitter_s = _JITTER_JOBS * self.seconds / len(uses)
+        for repeat in range(math.ceil(end_s / self.seconds)):
             for number, template in enumerate(self.templates):
                 owed[number] += load * brevity * template.weight
                 while uses[number] + 1 <= owed[number]:
                     uses[number] += 1
                     at_s = brevity * (template.trace.created_at - self._traffic.began_at)
-                    at_s += repeat * self.seconds + rng.uniform(0, self.jitter_s)
-                    yield at_s, template, uses[number] * len(uses) + number
-
-    @property
-    def jitter_s(self) -> float:
-        """Copies of a job are spread over this long: not all at once, but still in their burst."""
-        return _JITTER_JOBS * self.seconds / max(len(self.templates), _JITTER_JOBS)
+                    at_s = (at_s + rng.uniform(0, jitter_s)) % self.seconds + repeat * self.seconds
+                    if at_s < end_s:
+                        yield at_s, template, uses[number] * len(uses) + number
 
     def weigh(self, likely_refused: Counter[int], share: float) -> None:
         """Nothing is kept of a refused job, so accepted ones stand for it.

@@ -2,8 +2,6 @@
 
 import msgspec
 
-from keelhaul.telemetry.counters import add
-
 TICK_S = 5
 KEPT_S = 1800
 _SAMPLED_KEYS = 128
@@ -19,7 +17,8 @@ class Refusals(msgspec.Struct):
     below: bytes = _ABOVE_ALL
 
     def note(self, now: float, key_hash: bytes) -> None:
-        add(self.tries, tick := int(now // TICK_S))
+        tick = int(now // TICK_S)
+        self.tries[tick] = self.tries.get(tick, 0) + 1
         if key_hash < self.below:
             self.keys[key_hash] = self.keys.get(key_hash, (0, 0))[0] + 1, tick
             if len(self.keys) > _SAMPLED_KEYS:

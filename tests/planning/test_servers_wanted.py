@@ -1,0 +1,83 @@
+from itertools import groupby
+
+import pytest
+
+from keelhaul.config.schema import Cost, Model
+from keelhaul.jobs.result import Option
+from keelhaul.planning.demand import Demand, servers_wanted
+from keelhaul.routing.interface import ModelLoad
+from keelhaul.sim.world import QUILLMARK
+from keelhaul_bench.autoscaling import Autoscaled
+from keelhaul_bench.routing.ground import Ground
+
+EITHER = {"small": 1.0, "large": 1.0}
+
+
+def model(name, servers, **fields):
+    return Model(name, tuple(f"{name}{n}" for n in range(servers)), slots=10, **fields)
+
+
+def wanted(models, *flows, seconds=400, busy=0.0, down=()):
+    """Each flow is steps a second, and their seconds on each model that they may use."""
+    demand = Demand()
+    for now in range(seconds):
+        demand.tick(now)
+        for rate, times in flows:
+            demand.count([Option(name, 0.9, 1, rate * s, 0.0) for name, s in times.items()])
+    loads = [
+        ModelLoad(
+            m.name,
+            slots := 10 * len(m.servers) * (m.name not in down),
+            busy * slots,
+            0,
+            0,
+            0,
+            0,
+            False,
+        )
+        for m in models
+        if m.base is None
+    ]
+    return tuple(servers_wanted(models, [demand.slots(seconds), None], loads).values())
+
+
+@pytest.mark.parametrize(
+    ("rate", "servers"), [(0, (1, 1)), (54, (8, 2)), (100, (16, 4)), (130, (16, 4)), (219, (32, 8))]
+)
+def test_the_pool_follows_the_load_in_its_own_mix_and_ignores_small_changes(rate, servers):
+    assert wanted([model("small", 16), model("large", 4)], (rate, EITHER)) == servers
+
+
+def test_weights_restore_the_mix():
+    models = [model("small", 1, scale_weight=4), model("large", 1, scale_weight=1)]
+    assert wanted(models, (219, EITHER)) == (32, 8)
+
+
+def test_steps_that_need_one_model_or_its_adapter_grow_only_that_one():
+    models = [model("small", 10), model("large", 2), Model("tuned", base="large")]
+    flows = (55, EITHER), (30, {"large": 1.0}), (24, {"tuned": 1.0})
+    assert wanted(models, *flows) == (10, 10)
+    assert wanted([models[0], model("large", 10), models[2]], *flows) == (10, 10)
+
+
+@pytest.mark.parametrize("doubt", [{"seconds": 50}, {"busy": 0.8}, {"down": EITHER}])
+def test_a_pool_is_kept_while_its_demand_is_unknown(doubt):
+    assert wanted([model("small", 16), model("large", 4)], **doubt) == (16, 4)
+
+
+def test_a_paid_model_neither_scales_nor_counts_as_room():
+    models = [model("small", 2), model("large", 1, cost=Cost(1, 1))]
+    assert wanted(models, (54, EITHER)) == (10, 1)
+
+
+@pytest.mark.simulation
+def test_in_a_closed_loop_it_settles_though_the_large_model_is_full_and_falls_with_the_load():
+    pool = Autoscaled(Ground(QUILLMARK), (1, 1, 1), (3.5, 0.3), 420, weights=(6, 3, 1))
+    pool.run()
+    high = [each for each in pool.readings if 240 <= each.at_s < 420]
+    assert len([*groupby(each.wanted for each in high)]) <= 2
+    assert 5 <= sum(high[-1].wanted) <= 10 and sum(each.busy for each in high) > 0.85 * len(high)
+    for counts in zip(*(each.wanted for each in pool.readings), strict=True):
+        peak = counts.index(max(counts))
+        assert [*counts] == sorted(counts[:peak]) + sorted(counts[peak:], reverse=True)
+    assert pool.readings[-1].wanted == (1, 1, 1)
