@@ -20,7 +20,6 @@ from support.waiting import within
 
 from keelhaul.cli import main
 from keelhaul.config.schema import Cluster, Key
-from keelhaul.jobs.problem import Problem
 from keelhaul.planning.traces import Traffic
 
 GUIDE = Path(__file__).parents[2] / "docs" / "sizing-a-pool.md"
@@ -41,10 +40,6 @@ def give_traffic(api):
         return msgspec.structs.replace(recent, jobs=recent.jobs[::10])
 
     api.service.traffic = sample
-
-
-async def too_little(until):
-    raise Problem(409, "conflict", "A plan needs at least a minute of recent traffic.")
 
 
 async def keelhaul_plan(api, *words):
@@ -97,7 +92,6 @@ async def test_the_dashboard_shows_the_servers_wanted_and_makes_a_plan(monkeypat
     # At the lowest priority, a busy machine would starve it.
     monkeypatch.setattr("keelhaul.planning.process._GENTLY", "")
     async with dashboard() as (api, page):
-        api.service.traffic = too_little
         await page.goto(api.url)
         await expect(page.locator("#plan-servers td:nth-child(3)")).to_have_text(["2", "1"])
         await page.get_by_role("button", name="Forecast").click()

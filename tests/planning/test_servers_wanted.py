@@ -38,7 +38,7 @@ def wanted(models, *flows, seconds=400, busy=0.0, down=()):
         for m in models
         if m.base is None
     ]
-    return tuple(servers_wanted(models, [demand.slots(seconds), None], loads).values())
+    return tuple(servers_wanted(models, [demand.slots(seconds), []], loads).values())
 
 
 @pytest.mark.parametrize(
@@ -68,6 +68,17 @@ def test_a_pool_is_kept_while_its_demand_is_unknown(doubt):
 def test_a_paid_model_neither_scales_nor_counts_as_room():
     models = [model("small", 2), model("large", 1, cost=Cost(1, 1))]
     assert wanted(models, (54, EITHER)) == (10, 1)
+
+
+def test_work_that_has_moved_to_another_process_counts_once():
+    processes = Demand(), Demand()
+    for now in range(400):
+        for demand in processes:
+            demand.tick(now)
+        processes[now >= 330].count([Option("small", 0.9, 1, 54.0, 0.0)])
+    demands = [demand.slots(400) for demand in processes]
+    load = ModelLoad("small", 10, 0, 0, 0, 0, 0, False)
+    assert servers_wanted([model("small", 1)], demands, [load]) == {"small": 10}
 
 
 @pytest.mark.simulation

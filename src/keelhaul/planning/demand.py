@@ -6,7 +6,7 @@ step may use. That does not grow with the pool.
 """
 
 import math
-from collections import Counter, deque
+from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 
 from keelhaul.config.schema import Model
@@ -20,9 +20,7 @@ _LOW, _HIGH = 0.75, 1.2
 # No model is shrunk by more than the pool's idle slots, beyond this share, would allow. That holds
 # it steady while long steps run, or after the process that counted the demand has died.
 _FULL = 0.9
-# Demand is the mean over the long time, unless that over the short time is this much higher.
-_LONG_S, _SHORT_S, _SURGE = 300.0, 60.0, 1.25
-_SNAPSHOT_S = 5.0
+_LONG_S, _SNAPSHOT_S = 300.0, 5.0
 _BALANCING_ROUNDS = 60
 # Clients choose the sets of models, so their number needs a bound.
 _MOST_KEYS = 1000
@@ -53,16 +51,13 @@ class Demand:
         while len(snapshots) > 1 and now - snapshots[1][0] >= _LONG_S:
             snapshots.popleft()
 
-    def slots(self, now: float) -> dict[str, float] | None:
-        """Those seconds, for each second. None in its first minute."""
-        old = [each for each in self._snapshots if now - each[0] >= _SHORT_S]
-        if not old:
-            return None
-        lasting, lately = (
-            {k: (s - before.get(k, 0.0)) / (now - then) for k, s in self._seconds.items()}
-            for then, before in (old[0], old[-1])
-        )
-        return lately if sum(lately.values()) > _SURGE * sum(lasting.values()) else lasting
+    def slots(self, now: float) -> list[dict[str, float]]:
+        """Those seconds a second: over the last minute, the last two, and so on up to its age."""
+        means: list[dict[str, float]] = []
+        for then, before in reversed(self._snapshots):
+            if (age_s := now - then) >= 60 * (len(means) + 1):
+                means.append({k: (s - before.get(k, 0)) / age_s for k, s in self._seconds.items()})
+        return means
 
 
 def servers_of(models: Sequence[Model]) -> dict[str, int]:
@@ -71,16 +66,21 @@ def servers_of(models: Sequence[Model]) -> dict[str, int]:
 
 def servers_wanted(
     models: Sequence[Model],
-    demands: Sequence[Mapping[str, float] | None],
+    demands: Sequence[Sequence[Mapping[str, float]]],
     loads: Sequence[ModelLoad],
 ) -> dict[str, int]:
     """`demands` has each process's `Demand.slots`."""
-    present, slots_demanded = servers_of(models), Counter[str]()
-    wanted = {name: max(count, 1) for name, count in present.items()}
-    if all(demand is None for demand in demands):
+    wanted = {name: max(count, 1) for name, count in servers_of(models).items()}
+    if not any(demands):
         return wanted
+    by_minutes = defaultdict[str, dict[int, float]](lambda: defaultdict(float))
     for demand in demands:
-        slots_demanded.update(demand)
+        for minutes, means in enumerate(demand):
+            for key, slots in means.items():
+                by_minutes[key][minutes] += slots
+    # The highest follows a rise within a minute, and a fall over five. It is taken after the sum,
+    # or work that has moved to another process would count twice.
+    slots_demanded = {key: max(means.values()) for key, means in by_minutes.items()}
     # A paid model keeps its number. So does one with no working server, which no step can ask for.
     free = {model.name for model in models if model.cost is None}
     working = {load.name: load for load in loads if load.slots and load.name in free}

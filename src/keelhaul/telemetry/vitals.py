@@ -27,7 +27,7 @@ class Vitals(msgspec.Struct, frozen=True):
     discovered: frozenset[bytes] = frozenset()
     refusals: Refusals = msgspec.field(default_factory=Refusals)
     # See `Demand.slots`.
-    slots_demanded: dict[str, float] | None = None
+    slots_demanded: list[dict[str, float]] = []
 
 
 class VitalsRecorder:
