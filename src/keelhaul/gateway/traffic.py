@@ -47,6 +47,8 @@ LEAST_S = 58.0
 _MOST_LISTED = 30_000
 _PAGE, _READ_AT_ONCE = 1000, 20
 _LEAST_READING_S = 2.0
+# Steps and items, of which one job may have thousands.
+_MOST_PARTS = 50_000
 # After each read it rests this many times as long, which leaves the CPU to the cluster's work.
 _REST = 1.0
 _MOST_KEYS = 256
@@ -170,14 +172,17 @@ class TrafficSampler:
         """The traces, and how many of the ids they stand for."""
         now = asyncio.get_running_loop().time
         until, jobs, tried = max(until, now() + _LEAST_READING_S), list[JobTrace](), 0
-        while tried < len(ids) and now() < until:
+        parts = 0
+        while tried < len(ids) and now() < until and parts < _MOST_PARTS:
             batch = ids[tried : tried + _READ_AT_ONCE * self._known.partitions]
             tried += len(batch)
             for each in await _paced(self._read([entry[1:] for entry in batch])):
-                if each.session is None:
-                    jobs.append(each.trace)
-                elif not each.continues_a_session:
-                    jobs.append(await _paced(self._read_session(each.trace, *each.session)))
+                if each.continues_a_session:
+                    continue
+                if each.session is not None:
+                    each.trace = await _paced(self._read_session(each.trace, *each.session))
+                jobs.append(each.trace)
+                parts += sum([len(step.parts) for step in each.trace.steps])
         return jobs, max(tried, 1)
 
     async def _read_session(self, first: JobTrace, session: str, deadline_s: float) -> JobTrace:

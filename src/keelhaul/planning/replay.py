@@ -6,7 +6,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from itertools import count, takewhile
+from itertools import count
 from random import Random
 from statistics import NormalDist
 from typing import Any
@@ -129,8 +129,7 @@ class Replay:
 
     def run(self, load: float, from_s: float, to_s: float, end_s: float) -> Tally:
         """Jobs arrive until `end_s`, and those between the other two times are measured."""
-        arrivals = takewhile(lambda each: each[0] < end_s, self._workload.arrivals(load))
-        for at_s, template, seed in arrivals:
+        for at_s, template, seed in self._workload.arrivals(load, end_s):
             job = _Job(template, seed, from_s <= at_s < to_s, [])
             self._unsettled += job.is_measured
             self._at(at_s, self._arrive, job)
