@@ -1,0 +1,3 @@
+# Planning
+
+`keelhaul plan` replays traces of recent jobs through the real router.
