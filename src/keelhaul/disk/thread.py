@@ -9,8 +9,6 @@ from functools import partial
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
-from keelhaul.eventloop.event_batching import end_batch_wait
-
 _T = TypeVar("_T")
 # It is given the call's result, or its error.
 _Done = Callable[[Any, Exception | None], None]
@@ -54,7 +52,6 @@ class DiskThread:
             # The call may hold much text, and the next may be long in coming.
             del item, call, done
             self._began_at = math.inf
-            end_batch_wait()
 
 
 def _settle(result: asyncio.Future[Any], value: object, error: Exception | None) -> None:

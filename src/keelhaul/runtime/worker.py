@@ -24,7 +24,6 @@ from keelhaul.consensus.membership import Membership
 from keelhaul.disk.monitor import Reopen
 from keelhaul.disk.opening import open_once_there_is_room
 from keelhaul.eventloop.cpu_queue import CpuQueue
-from keelhaul.eventloop.event_batching import EventBatching
 from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.executor.shared_slots import SharedSlots
@@ -98,7 +97,6 @@ class Worker:
         self._counters = counters
         self._now = asyncio.get_running_loop().time
         self._vitals = vitals
-        self._batching = EventBatching()
         self.load = load = LoadSignal()
         self.cpu = CpuQueue(lambda: load.late_s)
         self.model_ids = ModelIds()
@@ -127,7 +125,6 @@ class Worker:
 
     def stir(self, now: float) -> None:
         """Call whenever there was work to do. In a flood, no timer may run for a long while."""
-        self._batching.stir(now)
         for partition in self.partitions.values():
             partition.show_life(now)
 
@@ -184,7 +181,6 @@ class Worker:
                 caller=caller,
                 cpu=self.cpu,
                 report=partial(self.report, number),
-                on_busy=self._batching.stir,
                 ask=self.ask,
                 tell_partitions=self._tell_partitions,
             )
