@@ -37,3 +37,14 @@ async def test_what_slow_links_cannot_take_is_refused_unless_it_is_a_repeat(monk
         "busy",
         "job",
     ]
+
+
+async def test_jobs_that_need_no_task_fill_the_same_window():
+    window, commit = TextWindow(lambda: 1e9), asyncio.get_running_loop().create_future
+    assert window.admit_at_once(JOB, lambda: None) is None
+    for end in "cancel", "set_exception", "set_result":
+        *taken, last = [window.admit_at_once(JOB, commit) for _ in range(5)]
+        assert all(taken) and last is None
+        for future in taken:
+            getattr(future, end)(ValueError())
+        await asyncio.sleep(0)

@@ -45,10 +45,14 @@ class Room:
         """Whether `take` would return at once."""
         return not self._waiters and self._fits(size)
 
+    def take_if_free(self, size: int) -> bool:
+        if is_free := self.is_free(size):
+            self._used += size
+        return is_free
+
     async def take(self, tenant: str | None, size: int, waited_s: float = 0.0) -> None:
         """A claim that passes the limit by itself is granted when the room is empty."""
-        if self.is_free(size):
-            self._used += size
+        if self.take_if_free(size):
             return
         refuse_if_late(waited_s, self._cause)
         loop, queue = asyncio.get_running_loop(), (tenant, size > _LARGE_BYTES)

@@ -87,9 +87,7 @@ class JobPath:
         at_once: Awaitable[Any] | None = None
         try:
             if type(request) is requests.Accept:
-                is_small = len(request.record.body) < TextWindow.SMALL_BYTES
-                if is_small and len(self._replica.shards) == 1:
-                    at_once = self._leading.accept_at_once(request)
+                at_once = self._accept_at_once(request)
             elif type(request) is requests.Read and request.wait_s:
                 at_once = ParkedWait.of(self.front, request, serve)
         except Exception as error:
@@ -141,7 +139,7 @@ class JobPath:
                 # Its sender keeps the time limit and the doubt.
                 return await self._caller.call(request.request, object, in_time(), once=True)
             case requests.Accept():
-                return await self._accept(request)
+                return await (self._accept_at_once(request) or self._accept(request))
             case requests.ReadTiming():
                 return await self.front.timing(request.job)
             case requests.Delete():
@@ -163,6 +161,14 @@ class JobPath:
                 return await self._archived.serve(request)
             case _:
                 return await self._leading.serve(request)
+
+    def _accept_at_once(self, accept: requests.Accept) -> Awaitable[object] | None:
+        if len(self._replica.shards) > 1:
+            return None
+        if len(accept.record.body) < TextWindow.SMALL_BYTES:
+            return self._leading.accept_at_once(accept)
+        commit = partial(self._leading.accept_at_once, accept)
+        return self._new_text.admit_at_once(accept.record, commit)
 
     def _accept(self, accept: requests.Accept) -> Awaitable[object]:
         record = accept.record

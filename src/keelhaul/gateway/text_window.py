@@ -35,6 +35,28 @@ class TextWindow:
         self._now = asyncio.get_running_loop().time
         self._lately_bytes, self._aged_at = 0.0, self._now()
 
+    def admit_at_once(
+        self, job: Accepted, commit: Callable[[], Awaitable[_T] | None]
+    ) -> Awaitable[_T] | None:
+        """None if there is no room just now. `commit` gives a future only if it took the job."""
+        size, outcome = len(job.body), None
+        self._resize(0)
+        if not self._room.take_if_free(size):
+            return None
+
+        def release(ended: asyncio.Future[_T]) -> None:
+            self._resize(0 if ended.cancelled() or ended.exception() else size)
+            self._room.release(size)
+
+        try:
+            outcome = commit()
+        finally:
+            if isinstance(outcome, asyncio.Future):
+                outcome.add_done_callback(release)
+            else:
+                self._room.release(size)
+        return outcome
+
     async def admit(
         self,
         job: Accepted,

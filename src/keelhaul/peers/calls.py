@@ -105,7 +105,7 @@ async def _answer(link: Link, number: int, serving: _Serving, served: Awaitable[
     try:
         link.write(_reply(number, await served))
     except Problem as problem:
-        link.write(_refusal(number, problem))
+        link.write_soon(_refusal(number, problem))
     finally:
         serving.pop(number, None)
 
