@@ -1,7 +1,6 @@
 """The HTTP side of a streamed chat."""
 
 import asyncio
-import contextlib
 
 from aiohttp import HttpVersion11
 
@@ -23,10 +22,9 @@ class ChatStream:
     def has_begun(self) -> bool:
         return self._writing is not None
 
-    async def open_after(self, delay_s: float) -> None:
-        await asyncio.sleep(delay_s)
-        with contextlib.suppress(ConnectionError):
-            await self.write(b"")
+    def open(self) -> None:
+        if not self.has_begun:
+            self._write_in_turn(b"")
 
     @property
     def is_clear(self) -> bool:
@@ -43,19 +41,23 @@ class ChatStream:
 
     async def write(self, events: bytes) -> None:
         """Events go out in the order of these calls, even if a caller is then cancelled."""
-        self._writing = asyncio.create_task(self._write_after(self._writing, events))
-        self._writing.add_done_callback(_mark_seen)
         # aiohttp's writers all wait on one future, so cancelling one would break the next.
-        await asyncio.shield(self._writing)
+        await asyncio.shield(self._write_in_turn(events))
 
     async def end(self, events: bytes) -> None:
         """The caller has reserved the memory for these, if they are large."""
         call = self._call
-        await self.write(b"")
+        if not self.is_clear:
+            await self.write(b"")
         await call.send(self.response, events)
         if self._ends_by_closing:
             await call.connection.flush()
             call.connection.reset_at_close(resets=False)
+
+    def _write_in_turn(self, events: bytes) -> asyncio.Task[None]:
+        self._writing = asyncio.create_task(self._write_after(self._writing, events))
+        self._writing.add_done_callback(_mark_seen)
+        return self._writing
 
     async def _write_after(self, earlier: asyncio.Task[None] | None, events: bytes) -> None:
         if earlier is not None:
