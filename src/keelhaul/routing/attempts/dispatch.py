@@ -278,16 +278,17 @@ class Dispatcher:
         ticket, step.ticket = step.ticket, None
         if ticket is not None:
             ticket.step = None
-            if ticket.choice is None:
+            if ticket.choice is not None:
+                ticket.choice.model.withdraw(step)
+            elif step in self._state.shared_queue.places:
+                self._state.shared_queue.leave(step)
+            else:
                 if self.canaries.next_up:
                     self.canaries.withdraw(step)
                 self._state.stranded.pop(step, None)
                 self._state.slow_checks.leave(step)
                 self._state.backlog_of(step.job.task).unpark(step.job)
                 self._state.background_steps.leave(step)
-                self._state.shared_queue.leave(step)
-            else:
-                ticket.choice.model.withdraw(step)
 
     def fill(self, now: float, model: ModelState) -> None:
         """Give the model's free slots to the steps that wait for it."""

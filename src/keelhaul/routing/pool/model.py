@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from itertools import chain, islice
 
 from keelhaul.config.schema import Model
 from keelhaul.routing.pool.allowance import Allowance
@@ -21,7 +22,9 @@ from keelhaul.routing.statistics.score_scale import Reading, Scale
 SPARE_BELOW = 0.9
 # The usual request's predicted length is a mean over about this many.
 USUAL_REQUESTS = 300
-# What every request has left is dear to work out, so it is kept for this part of a step's time.
+# What a request has left is dear to work out. So that is done for about this many of a model's,
+# and kept for this part of a step's time.
+SAMPLED_RESTS = 12
 RESTS_KEPT = 0.15
 
 
@@ -71,8 +74,8 @@ class ModelState:
         self._occupancy = 0.0
         self._usual_tokens = self.speed.tokens
         self._started = 0
-        # Its requests' predicted tokens to come, in order, and since when they may have been kept.
-        self.rests: list[float] | None = None
+        # A sample of its requests' tokens to come, in order, and since when it may have been kept.
+        self._rests: list[float] | None = None
         self._rests_at = 0.0
         self.queue = StepQueue()
         self.prefixes = PrefixIndex()
@@ -104,6 +107,8 @@ class ModelState:
         return self.scale if tenant is None else self.own_scales.get(tenant, self.scale)
 
     def reading(self, forecast: Forecast) -> Reading:
+        if not (forecast.readings or self.own_scales):
+            return self.scale
         return forecast.readings.get(self.position) or self.scale_of(forecast.tenant)
 
     def recount(self, server: Server) -> None:
@@ -170,7 +175,7 @@ class ModelState:
 
     def age_rests(self, now: float) -> None:
         if now - self._rests_at >= RESTS_KEPT * self.speed.step_s:
-            self.rests, self._rests_at = None, now
+            self._rests, self._rests_at = None, now
 
     def wait_s(self, priority: float = math.inf) -> float:
         """The predicted wait for a slot, by default from the back of the queue."""
@@ -179,17 +184,22 @@ class ModelState:
         # The first steps in line get the slots of the running requests, as those end. The steps
         # after them get the slots of those first steps.
         place, speed = self.queue.ahead_of(priority) + 1, self.speed
-        tokens = min(place, self.slots) * self._typical_rest()
-        if place > self.slots:
-            tokens += (place - self.slots) * self.waiting_tokens / len(self.waiting)
-        wait_s = (tokens * speed.token_s + place * speed.prefill_s) / self.slots
+        slots, token_s = self.slots, speed.token_s
+        tokens = (place if place < slots else slots) * self._typical_rest()
+        if place > slots:
+            tokens += (place - slots) * self.waiting_tokens / len(self.waiting)
+        wait_s = (tokens * token_s + place * speed.prefill_s) / slots
         # That holds while requests end at random. Those that began together end together.
-        if self.rests is None:
-            runs = [run for server in self.servers if server.counted_slots for run in server.runs]
-            self.rests = sorted([r.remaining_tokens() for r in runs if not r.task.is_background])
+        stride = slots // SAMPLED_RESTS | 1
+        if (rests := self._rests) is None:
+            runs = chain.from_iterable([s.runs for s in self.servers if s.counted_slots])
+            sample = [run for run in islice(runs, 0, None, stride) if not run.task.is_background]
+            rests = self._rests = sorted([run.remaining_tokens() for run in sample])
         # Slots that are free or run something else may come at any time.
-        ends = min(place - max(self.slots - len(self.rests), 0), len(self.rests))
-        least_s = self.rests[ends - 1] * speed.token_s if ends > 0 else 0.0
+        ends = min(place // stride - max(slots // stride - len(rests), 0), len(rests))
+        if ends < 1:
+            return wait_s
+        least_s = rests[ends - 1] * token_s
         # A smooth maximum, so that the other requests still count a little.
         return math.pow(wait_s**8 + least_s**8, 1 / 8)
 

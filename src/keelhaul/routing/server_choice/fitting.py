@@ -121,7 +121,10 @@ def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]
 def fits_all(prompt_chars: float, wanted: int, models: Sequence[ModelState]) -> bool:
     """Most steps fit every model, even if each character were a token."""
     most_tokens = prompt_chars + TEMPLATE_TOKENS + wanted
-    return all(model.config.context_tokens >= most_tokens for model in models)
+    for model in models:  # noqa: SIM110, since a generator takes three times as long
+        if model.config.context_tokens < most_tokens:
+            return False
+    return True
 
 
 def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
@@ -131,10 +134,10 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
     """
     is_free = step.job.permits.is_free(step.job.task.request, step.index)
     is_plain = is_free and not (step.history.fits or step.history.barred)
-    if is_plain and fits_all(_most_prompt_tokens(step), step.wanted_tokens, models):
-        return dict.fromkeys(models, step.wanted_tokens)
-    allowed = allowed_models(step, models)
     ample = step.wanted_tokens
+    if is_plain and fits_all(_most_prompt_tokens(step), ample, models):
+        return dict.fromkeys(models, ample)
+    allowed = allowed_models(step, models)
     if not _needs_most_room(step):
         ample = min(ample, math.ceil(ROOM_MARGIN * step.tokens))
     chosen = [model for model in allowed if _likely_room(step, model) >= ample]
