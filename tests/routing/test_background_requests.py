@@ -102,7 +102,7 @@ def test_their_slack_lengthens_no_queue_of_normal_jobs():
     for _ in range(20):
         fill(pool, 5)
         pool.run(1)
-    assert pool.completed and pool.router.policy.prices._markets["large"].slack_s <= 0
+    assert pool.completed and pool.router.policy.prices._markets["large"].patience <= 0
 
 
 @pytest.mark.parametrize("seed", range(4))

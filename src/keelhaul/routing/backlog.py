@@ -18,6 +18,7 @@ DETOUR_MARGIN = 3.0
 UNMEASURED_SPEED = 3.0
 DRAFTS_RATE = 0.005
 NEARLY_FULL = 0.85
+MOST_DEMAND = 1.1
 # Short steps end first, so a new pool seems quicker than it is, until each slot has run a few times
 # this many. A crowded pool learns more slowly, because it serves hurried jobs first.
 SETTLING_REQUESTS = 2.0
@@ -44,6 +45,8 @@ class Backlog:
         self.token_s = Speed().token_s
         # The mean number of outputs that are made for each one that is committed.
         self.drafts_per_step = 1.0
+        # From 1 while there are far more slots than jobs, down to 0 once the pool is crowded.
+        self.room = 1.0
 
     def set_apart(self, paid: Sequence[ModelState]) -> None:
         """Beside free models, a paid one's idle slots are no part of the pool."""
@@ -120,10 +123,14 @@ class Backlog:
     def is_crowded(self) -> bool:
         return self._active >= CROWDED * self.slots
 
-    @property
-    def room(self) -> float:
-        """From 1 while there are far more slots than jobs, down to 0 once the pool is crowded."""
-        return min(max(2 * (CROWDED - self._active / max(self.slots, 1)), 0.0), 1.0)
+    def gauge_room(self, demand: float) -> None:
+        """`demand` is the work that is offered, over what the pool can do.
+
+        While the pool could keep up, jobs that wait for a stronger model do not crowd it.
+        """
+        slots, by_choice = max(self.slots, 1), sum([len(m.waiting) for m in self._models[1:]])
+        spare = min(CROWDED - (self._active - by_choice) / slots, MOST_DEMAND - demand)
+        self.room = min(max(2 * (CROWDED - self._active / slots), 4 * spare, 0.0), 1.0)
 
     @property
     def is_nearly_full(self) -> bool:

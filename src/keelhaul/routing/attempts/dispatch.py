@@ -36,12 +36,16 @@ REROUTED_PER_TICK = 200
 REROUTED_PER_EVENT = 8
 RESORTED_PER_TICK = 20
 QUEUE_LOOKAHEAD = 8
+# In steps for each of a model's slots.
+LONG_QUEUE = 3
 # Steps that shun a model's free slots stand aside for this long, if they hide those from others.
 STANDING_ASIDE_S = 1.0
 MOST_STANDING_ASIDE = 64
 # A waiting step's model is chosen again after twice its predicted wait, or after this share of its
-# run time.
+# run time. A long wait may grow as others pass the step, so it counts only up to this part of the
+# deadline.
 RECONSIDER = 0.3
+TRUSTED_WAIT = 0.06
 TOO_LONG = ("context_exceeded", "No model allowed for it has room for its prompt and output.")
 NOT_THE_TENANTS = "None of the models that may run it is among its tenant's `models`."
 
@@ -409,6 +413,7 @@ class Dispatcher:
         for model in self._state.models:
             model.age_rests(now)
             if model.slots:
+                self._shorten_queue(now, model)
                 self.refill(now, model)
             elif model.waiting:
                 for step in list(itertools.islice(model.waiting, REROUTED_PER_TICK)):
@@ -420,6 +425,16 @@ class Dispatcher:
         self._retry_some(now, self._state.stranded)
         # Their models may have changed, or have only servers that need a test.
         self._retry_some(now, self._state.background_steps.steps)
+
+    def _shorten_queue(self, now: float, model: ModelState) -> None:
+        """Steps that chose a long wait while the pool had room must not hold up the shared queue."""
+        if self._state.backlog.room or not self._state.shared_queue.places:
+            return
+        for _ in range(min(len(model.waiting) - LONG_QUEUE * model.slots, REROUTED_PER_TICK)):
+            step = model.queue.back()
+            if len(step.options) < 2 or step.attempts:
+                return
+            self.start(now, step)
 
     def _resort_shared_queue(self, now: float) -> None:
         """Turns change as an overload ages and deadlines pass, so the stalest are given again."""
@@ -520,6 +535,8 @@ class Dispatcher:
         step.ticket = Ticket(step, choice)
         model.enqueue(step, choice, step.priority)
         if self._policy.reconsiders:
+            if len(step.options) > 1 and now < step.job.due_at:
+                wait_s = min(wait_s, TRUSTED_WAIT * step.job.deadline_s)
             until = now + max(2 * wait_s, RECONSIDER * choice.seconds, 0.2)
             heapq.heappush(self._postponed, (until, next(self._order), step.ticket))
         self.fill(now, model)

@@ -18,6 +18,8 @@ COMMITMENT = 0.7
 # this share of the later steps' risk counts, and the earlier steps' only to this power.
 LATER_RISK = 0.7
 EARLIER_RISK = 0.65
+# With no scores, no mistake is noticed and made good.
+BLIND_EARLIER_RISK = 1.0
 # For the same reason, the risk of each later step falls with their number, by this power.
 CLUSTERING = 0.25
 # Added to the variance of the logarithm of a job's length, for all else that changes its time.
@@ -47,9 +49,8 @@ class ExpectedUtility:
             self._steepness *= BLIND_STEEPNESS
         self._slack_s = max(job.due_at - now, NO_TIME_S) * math.exp(variance / 2)
         # The job's chance of ending right if this step is wrong, and how much higher if it is not.
-        self.if_wrong, self.stake = job.forecast.stakes(
-            step.index, job.forecast.sound**EARLIER_RISK
-        )
+        power = BLIND_EARLIER_RISK if job.forecast.is_blind else EARLIER_RISK
+        self.if_wrong, self.stake = job.forecast.stakes(step.index, job.forecast.sound**power)
         self.later_s = 0.0
         if later:
             plan = step.plan = step.plan or _plan(step, later, choices)

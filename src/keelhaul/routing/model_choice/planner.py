@@ -33,6 +33,10 @@ LEAST_SHARED_LENGTH = 0.5
 # likelier to be right already, as wrong outputs are longer by about this logarithm.
 REDONE_LENGTH = 0.6
 WRONG_RUNS_LONG = 0.08
+# With no scores, prices count for more in a longer job: by this power, and at most this factor.
+MARKUP_POWER, MOST_MARKUP = 1.5, 3.0
+# Only a stated deadline allows a long queue. Another job's steps have this many run times each.
+UNDATED_RUNS = 3.5
 
 
 class Planner(Pacing):
@@ -116,7 +120,17 @@ class Planner(Pacing):
         allowed_s = may_queue * (job.due_at - now) / len(job.step_tokens)
         for choice in choices:
             if choice.model.rank:
-                self.prices.note_slack(choice.model, allowed_s - 2 * choice.seconds)
+                most_s = math.inf if job.has_deadline else UNDATED_RUNS * choice.seconds
+                self.prices.note_slack(choice.model, min(allowed_s, most_s) - 2 * choice.seconds)
+
+    def _markup(self, job: RoutedJob) -> float:
+        """A strong model gains a step more if the job's other steps get it too.
+
+        So with no scores to say where it is needed, it does whole jobs, and the shortest first.
+        """
+        size = job.most_remaining_tokens / self._shedding.mean_tokens
+        markup = math.pow(size, MARKUP_POWER * self.prices.room)
+        return min(max(markup, 1 / MOST_MARKUP), MOST_MARKUP)
 
     def _score(self, now: float, step: Step, choices: Sequence[Choice]) -> ExpectedUtility:
         """Fill in each choice's price, wait and cost, and plan the job's rest on those terms."""
@@ -131,8 +145,9 @@ class Planner(Pacing):
         if step.comparison is not None:
             time_cost += self._opinions.time_cost(step, self._step_tokens)
         utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
+        markup = self._markup(step.job) if step.job.forecast.is_blind else 1.0
         for choice in choices:
-            price, seconds = choice.price, choice.seconds
+            price, seconds = markup * choice.price, choice.seconds
             if choice.judge is not None:
                 choice.judging_cost = (
                     self.prices.quote(choice.judge) + time_cost

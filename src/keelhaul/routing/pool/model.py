@@ -196,10 +196,10 @@ class ModelState:
             sample = [run for run in islice(runs, 0, None, stride) if not run.task.is_background]
             rests = self._rests = sorted([run.remaining_tokens() for run in sample])
         # Slots that are free or run something else may come at any time.
-        ends = min(place // stride - max(slots // stride - len(rests), 0), len(rests))
-        if ends < 1:
+        ends = min(place / stride - max(slots // stride - len(rests), 0), len(rests))
+        if ends <= 0:
             return wait_s
-        least_s = rests[ends - 1] * token_s
+        least_s = (rests[int(ends) - 1] if ends >= 1 else ends * rests[0]) * token_s
         # A smooth maximum, so that the other requests still count a little.
         return math.pow(wait_s**8 + least_s**8, 1 / 8)
 

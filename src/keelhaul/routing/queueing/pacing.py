@@ -63,6 +63,7 @@ class Pacing(Policy):
         backlog, shedding = self.state.backlog, self._shedding
         shedding.note_offer(job)
         # Thousands of jobs may come within one tick.
+        backlog.gauge_room(self._shedding.demand)
         self.prices.room = backlog.room
         job.weight = backlog.tenants.worth(job.tenant)
         turn, wait_s = self._turn(job) + shedding.delay_s(job), restricted_s
@@ -136,6 +137,7 @@ class Pacing(Policy):
         self._shedding.update(now, elapsed_s)
         # The jobs that a step holds back are those of the tenant that floods.
         floor = self._shedding.price(self._step_tokens) * backlog.tenants.least_worth
+        backlog.gauge_room(self._shedding.demand)
         self.prices.room = backlog.room
         self.prices.update(elapsed_s, step_s, floor)
         if now - self._counted_at >= TENANTS_S:

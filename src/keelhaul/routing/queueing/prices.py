@@ -37,10 +37,17 @@ SETTLING_STEPS = 1.7
 # The share of a full server's time for a token that is due to the other requests on it.
 CROWDING = 0.4
 HASTE_RATE = 0.02
-# A queue keeps a strong model busy through lulls, and for the steps that gain most. It may take
-# this part of their slack, which counts up to this many steps' time.
-SLACK_QUEUED = 0.25
-MOST_SLACK_STEPS = 8.0
+# A queue carries a strong model's work from a burst into the lull after it. So a width also holds
+# the steps that would take this part of their slack, and the load settles at this many such queues.
+SLACK_QUEUED = 0.24
+STANDING_QUEUE = 1.5
+# Such a queue is slow to follow the price, which then takes this many of its waits to settle.
+SETTLING_WAITS = 15.0
+# The mean slack is harmonic, so that a few loose deadlines cannot hide tight ones. Each counts as
+# this many steps' time longer, or one with no slack would hide all others.
+SLACK_OFFSET = 8.0
+# Waiting jobs take memory, so slack counts only up to this many steps' time.
+MOST_SLACK = 24.0
 
 # By model: the level, step time and haste of its market.
 Levels = dict[str, tuple[float, float, float]]
@@ -56,8 +63,10 @@ class _Market:
     target: float = 0.0
     width: float = 1.0
     slots: int = 0
-    # How long the steps that might run there could each wait, in the mean.
-    slack_s: float = 0.0
+    # The mean of 1 / (`SLACK_OFFSET` + slack), over the steps that might run there.
+    urgency: float = 1 / SLACK_OFFSET
+    # The wait that their slack adds to a width, in steps' time.
+    patience: float = 0.0
 
     def aim(self, slots: int, fullness: float) -> None:
         """The dearer an idle slot is beside a waiting step, the fuller the model is kept.
@@ -72,8 +81,9 @@ class _Market:
 
     def pressure(self, load: float, room: float) -> float:
         """How many widths the load is over its target."""
-        queue = room * SLACK_QUEUED * self.slots * self.slack_s / self.step_s
-        return (load - self.target - queue) / (self.width + queue / 2)
+        excess, queue = load - self.target, room * self.patience * self.slots
+        width = self.width + queue
+        return excess / (width if excess > 0 else self.width) - STANDING_QUEUE * queue / width
 
 
 class Prices:
@@ -111,8 +121,9 @@ class Prices:
 
     def note_slack(self, model: ModelState, slack_s: float) -> None:
         market = self._markets[model.name]
-        slack_s = min(max(slack_s, 0.0), MOST_SLACK_STEPS * market.step_s)
-        market.slack_s += HASTE_RATE * (slack_s - market.slack_s)
+        urgency = 1 / (SLACK_OFFSET + min(max(slack_s / market.step_s, 0.0), MOST_SLACK))
+        market.urgency += HASTE_RATE * (urgency - market.urgency)
+        market.patience = SLACK_QUEUED * (1 / market.urgency - SLACK_OFFSET)
 
     def update(self, elapsed_s: float, step_s: dict[ModelState, float], floor: float) -> None:
         """`step_s` is a typical step's time on each model that has slots.
@@ -126,7 +137,8 @@ class Prices:
             market = self._markets[model.name]
             market.step_s = max(seconds, 0.001)
             market.aim(model.slots, self._fullness)
-            rate = min(elapsed_s / (SETTLING_STEPS * market.step_s), 0.2)
+            waits = SETTLING_WAITS * self.room * market.patience if model.waiting else 0.0
+            rate = min(elapsed_s / ((SETTLING_STEPS + waits) * market.step_s), 0.2)
             # Slots that are really taken correct any bias in the predicted tokens.
             pressure = market.pressure(model.taken + len(model.waiting), self.room)
             market.level *= math.exp(rate * bounded(pressure, 1.5))

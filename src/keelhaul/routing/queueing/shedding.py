@@ -63,6 +63,8 @@ LONG_SHARE, LATE_SHARE = 0.03, 0.01
 # Such a job counts as at most this part of the cut-off.
 SPARED_LENGTH = 0.87
 MEAN_OF_JOBS = 300
+# Demand is a mean over this part of the usual deadline.
+DEMAND_MEMORY = 0.25
 
 
 class _Credit:
@@ -99,7 +101,14 @@ class Shedding:
         # The seconds by which each predicted token puts a job back, and a late one.
         self._token_delay_s = self._late_delay_s = 0.0
         self._share_without_deadline = 0.0
+        # The tokens that were offered over about this long.
+        self._offered, self._offered_s = 0.0, EXCESS_MEMORY_S
         self._for_long, self._for_late = _Credit(), _Credit()
+
+    @property
+    def demand(self) -> float:
+        """The work that is offered, over what the pool can do."""
+        return self._offered / max(self._offered_s * self._backlog.tokens_per_s, 1.0)
 
     def delay_s(self, job: RoutedJob) -> float:
         """How much later than by its deadline the job takes its turn."""
@@ -133,6 +142,7 @@ class Shedding:
     def note_offer(self, job: RoutedJob) -> None:
         self._offers += self._offers < MEAN_OF_JOBS
         tokens = job.remaining_tokens
+        self._offered += tokens
         self.mean_tokens += (tokens - self.mean_tokens) / self._offers
         excess = (not job.has_deadline) - self._share_without_deadline
         self._share_without_deadline += excess / self._offers
@@ -160,6 +170,8 @@ class Shedding:
         backlog, mean = self._backlog, self.mean_tokens
         self._measure(now, elapsed_s)
         deadline_s = mean / self._urgency if self._urgency else HORIZON_S
+        self._offered_s = DEMAND_MEMORY * deadline_s
+        self._offered *= math.exp(-elapsed_s / self._offered_s)
         odds = math.pow(self._age_s / _even_age_s(deadline_s), AGE_POWER)
         lasting = odds / (1 + odds)
         crowding = min(self._queued / (mean * max(backlog.slots, 1)), 1.0)
