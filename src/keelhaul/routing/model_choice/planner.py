@@ -28,13 +28,11 @@ FALSE_ALARMS = 0.3
 SLOW_SERVER_SHARE = 0.3
 USUAL_SLOWDOWN = 2.0
 # An output's length is a guide to another model's only if they share this part of its variance.
-LEAST_SHARED_LENGTH = 0.5
-# A step that is redone for being short has about this part of its predicted length. It is also
-# likelier to be right already, as wrong outputs are longer by about this logarithm.
+LEAST_SHARED_LENGTH = 0.65
+# A step that is redone for being short has about this part of its predicted length.
 REDONE_LENGTH = 0.6
-WRONG_RUNS_LONG = 0.08
 # With no scores, prices count for more in a longer job: by this power, and at most this factor.
-MARKUP_POWER, MOST_MARKUP = 1.5, 3.0
+MARKUP_POWER, MOST_MARKUP = 0.8, 3.0
 # Only a stated deadline allows a long queue. Another job's steps have this many run times each.
 UNDATED_RUNS = 3.5
 
@@ -233,7 +231,7 @@ def _chance_to_redo(
     """
     shared, spread = utility.shared_length(), math.sqrt(utility.length_variance)
     most = tokens = 0.0
-    stake = utility.stake * if_right * math.exp(-WRONG_RUNS_LONG / spread)
+    stake = utility.stake * if_right
     for second in choices:
         if (gain := stake * (second.prospect.chance - first.prospect.chance)) <= LEAST_GAIN:
             continue

@@ -209,6 +209,8 @@ def _certainties(model: ModelState, starts: list[float], fit: contrasts.Fit) -> 
         surplus[then] += CHANGE_CREDIT
         leads[then] += 2 * LEAST_LEAD
     certainties: Sums = np.minimum(surplus / CONFIDENCE, leads.min(axis=1) / LEAST_LEAD)
+    # A model that another has overtaken loses votes too, but then the measures rise as a whole.
+    certainties *= fit.fall[:, -1] > 0
     return certainties
 
 
