@@ -115,6 +115,8 @@ class Planner(Pacing):
     def _note_slack(self, now: float, job: RoutedJob, choices: Sequence[Choice]) -> None:
         """With scores, a deadline's slack is better spent on second attempts than in a queue."""
         may_queue = job.forecast.is_blind and job.task.request.prefer != "speed"
+        # A judge's grades count as scores only once the weaker models have had some.
+        may_queue = may_queue and choices[0].judge is None
         allowed_s = may_queue * (job.due_at - now) / len(job.step_tokens)
         for choice in choices:
             if choice.model.rank:
