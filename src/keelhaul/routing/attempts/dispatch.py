@@ -427,7 +427,7 @@ class Dispatcher:
         self._retry_some(now, self._state.background_steps.steps)
 
     def _shorten_queue(self, now: float, model: ModelState) -> None:
-        """Steps that chose a long wait while the pool had room must not hold up the shared queue."""
+        """Steps that chose a long wait in a calm pool must not hold up the shared queue."""
         if self._state.backlog.room or not self._state.shared_queue.places:
             return
         for _ in range(min(len(model.waiting) - LONG_QUEUE * model.slots, REROUTED_PER_TICK)):
