@@ -49,7 +49,7 @@ class Leadership:
             shard.pack_after(sent),
             shard.commit,
             shard.clock(now),
-            self.read_index.confirmed if self.is_open else {},
+            self.read_index.stamps if self.is_open else {},
             shard.repacked_after(sent),
         )
 

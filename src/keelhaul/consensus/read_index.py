@@ -4,6 +4,8 @@ A reader notes the stamp of its own last heartbeat, and sends the leader a new o
 that follows this term has echoed a heartbeat which the leader sent after hearing that, no later
 term had committed anything when the read began. The leader then passes the reader's stamp back
 beside its commit index, and the reader answers once it has applied that far. No clock is trusted.
+
+Where the reader and the leader are a quorum by themselves, the reader's heartbeat is that proof.
 """
 
 import math
@@ -25,6 +27,22 @@ class ReadIndex:
         self._unconfirmed: deque[tuple[float, dict[int, float]]] = deque()
         # By node: the stamp of its heartbeat that asked, until that is confirmed.
         self._readers: dict[int, float] = {}
+        # The stamps that were confirmed on arrival.
+        self._seconded: dict[int, float] = {}
+
+    @property
+    def stamps(self) -> dict[int, float]:
+        """By node: its newest stamp that is confirmed."""
+        confirmed = self.confirmed
+        if not self._seconded:
+            return confirmed
+        return confirmed | {n: max(s, confirmed.get(n, s)) for n, s in self._seconded.items()}
+
+    def seconded(self, node: int, stamp: float, *, is_asking: bool) -> None:
+        """`node` followed this term at its own `stamp`, and makes a quorum with the leader."""
+        self._seconded[node] = stamp
+        if is_asking:
+            self._outbox.tell.add(node)
 
     def sent(self, stamp: float, heard: dict[int, float]) -> None:
         self._unconfirmed.append((stamp, heard))
@@ -57,5 +75,6 @@ class ReadIndex:
             return {other: stamp for other, stamp in heard.items() if other != node}
 
         self._readers.pop(node, None)
+        self._seconded.pop(node, None)
         self.confirmed = without(self.confirmed)
         self._unconfirmed = deque((stamp, without(heard)) for stamp, heard in self._unconfirmed)
