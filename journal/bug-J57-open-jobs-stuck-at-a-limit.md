@@ -43,3 +43,12 @@ On the real node, 506 of the 900 had then finished after 300 s. Their client tri
 They check that memory stays under 135% of the limit. On three real nodes the 3,000 sessions all finished, in 170 s on three shared cores, after 17,316 refusals.
 
 **Cost.** A tenant whose jobs outgrow its share may hold 96% of a limit, which leaves other tenants little for new jobs. A quarter fewer open jobs are admitted. Abandoned jobs that fill the excess too still hold up the others, until they are cancelled or time out: no bounded memory avoids that.
+
+## Waiting jobs count by their packed size
+
+The 900 sessions above still drained too slowly: a later run left 514 after 300 s, and had 12,408 refusals. Two things were wrong.
+
+- A job that waits for its client is on no executor, yet it counted as if it were unpacked. It now counts by its packed size, and in full again from its next append.
+- The node really did hold 1.5 GB. `zstandard` returns a frame in a buffer as large as its input, so 48 bytes kept 71 KB. Frames are now copied.
+
+All 900 then finished in 120 s, with no refusal (one run, on shared cores). Their text is repetitive. Real text gains only its ratio of compression, and past that the order above still applies, in waves.

@@ -59,4 +59,4 @@ One run of two minutes on shared cores, at twice the peak of 66 jobs a second th
 
 The share passes 1 because the peak is the most that is acknowledged within 250 ms, and a fuller process batches better. The search is noisy too: it found 56 and 79 on two earlier builds.
 
-The target for `busy` is missed. A quorum read would take two messages in place of four, but changes a rule of consensus, so it belongs in the model first.
+The target for `busy` was missed. [Quicker refusals](quicker-refusals.md) came next.

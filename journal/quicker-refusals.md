@@ -1,0 +1,35 @@
+# Quicker refusals under overload
+
+## The problem
+
+Offered twice what its CPU carries, a cluster should say `busy` within 250 ms at p99. It took 417 ([one-cpu-queue.md](one-cpu-queue.md)).
+`busy` promises that no job has the key, which takes a read index. That was four one-way messages, and each waits about one turn of a full loop, 35 to 40 ms. So the floor was about 150 ms at the median.
+
+## Each lever alone
+
+`cpu-overload --rate 100 --measure 60`, six runs each. The variants ran side by side on three cores each of one 32-core machine, whose speed drifted, so throughput is given against the unchanged code beside it.
+Times leave out the first 10 s. `quicker-refusals.patch` has the prototypes, of which the two-message one is unsafe.
+
+| | `busy` p50, ms | p99, ms: median (range) | jobs carried |
+| --- | --- | --- | --- |
+| Unchanged | 155 | 342 (301 to 427) | 1 |
+| A heartbeat that is due goes at once, not from a timer | 147 | 315 (298 to 569) | 0.93 |
+| The limit on jobs falls three times as fast | 140 | 310 (297 to 335) | 0.94 |
+| Timers held 20 ms late, not 30 | 103 | 263 (227 to 343) | 0.88 |
+| **Two messages in place of four** | **93** | **240 (199 to 322)** | **1.03** |
+| That, with the heartbeat at once and 20 ms | 64 | 178 (163 to 258) | 0.88 |
+
+Only the two messages cost no throughput, and a refusal is a miss, so only they were kept.
+
+## The design
+
+A read index needs a majority that was in the leader's term after the read began. With two or three voters, the reader and the leader are one, and the heartbeat that asks is the reader's own proof.
+So the leader confirms it on arrival. This also takes a round trip off every read at a follower of such a cluster.
+
+We had thought that this needed a new rule in `spec/replication.pml`. It does not: `echo_read` already counts any majority's echoes in any order, so the code had been stricter than the model.
+The fault simulator passed 1,740 schedules with new seeds, on two and three nodes, with changes of membership and restores.
+
+Many refusals are the leader's, which confirmed its own lead before it sent one. While its leader is refusing, a process now takes its own read index as the submit travels, and the leader refuses at once.
+If the key proves taken, or the read fails, the submit is sent again in the usual way.
+
+**Larger clusters gain nothing.** A reader there would have to ask a majority itself, which multiplies the heartbeats just when CPU is short. That was not built.
