@@ -155,7 +155,12 @@ def test_a_tenants_new_list_binds_the_requests_that_have_yet_to_start(site):
 
 def test_adapters_and_their_base_fill_its_slots_and_no_more(node):
     names = ["small", "legal", "medical"] * 20
-    ids = [node.accept("slow", [step(name)], deadline_s=300) for name in names]
+    node.open.clear()
+    try:
+        ids = [node.accept("slow", [step(name)], deadline_s=300) for name in names]
+        assert within(30, lambda: node.running >= 4)
+    finally:
+        node.open.set()
     assert [node.ended(job_id)["steps"][0]["model"] for job_id in ids] == names
     assert node.most_running == 4
     assert not [warning for warning in node.warnings("n1") if "legal" in warning]
