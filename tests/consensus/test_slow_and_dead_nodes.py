@@ -144,7 +144,7 @@ def test_only_a_process_that_is_late_for_long_and_gets_little_cpu_is_starved(
 def test_stolen_time_is_a_share_of_all_cores_and_is_forgotten_in_minutes(monkeypatch):
     times = SimpleNamespace(steal=5000.0)
     monkeypatch.setattr("psutil.cpu_times", lambda: times)
-    monkeypatch.setattr("psutil.cpu_count", lambda: 8)
+    monkeypatch.setattr("os.cpu_count", lambda: 8)
     stolen, shares = StolenTime(0.0), {}
     for second in range(1, 400):
         times.steal += 3.0 if 10 < second <= 20 else 0.0

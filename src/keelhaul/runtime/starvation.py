@@ -4,6 +4,8 @@ Both run their timers late. Only the first gains from handing its shards to anot
 """
 
 import math
+import os
+from contextlib import suppress
 
 import psutil
 
@@ -51,15 +53,14 @@ class StolenTime:
     def __init__(self, now: float) -> None:
         # The share of all cores' time, at its recent worst.
         self.share = 0.0
-        self._read_at, self._stolen_s = now, _stolen_s_a_core()
+        self._read_at, self._stolen_s = now - _STEAL_READ_S, math.inf
 
     def observe(self, now: float) -> None:
-        if (gap_s := now - self._read_at) >= _STEAL_READ_S:
-            before_s, self._stolen_s, self._read_at = self._stolen_s, _stolen_s_a_core(), now
+        if (gap_s := now - self._read_at) < _STEAL_READ_S:
+            return
+        # The process may have no descriptor to spare.
+        with suppress(OSError):
+            stolen_s = psutil.cpu_times().steal / (os.cpu_count() or 1)
             remembered = self.share * math.exp(-gap_s / _REMEMBERED_S)
-            self.share = max((self._stolen_s - before_s) / gap_s, remembered)
-
-
-def _stolen_s_a_core() -> float:
-    # Only Linux reports it.
-    return getattr(psutil.cpu_times(), "steal", 0.0) / (psutil.cpu_count() or 1)
+            self.share = max((stolen_s - self._stolen_s) / gap_s, remembered)
+            self._read_at, self._stolen_s = now, stolen_s
