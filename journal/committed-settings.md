@@ -5,7 +5,7 @@
 In 0.5.0 each machine believed its own file. Bugs kept coming from that: a stale file erased jobs (L4), ran steps outside their bounds (W1, J52),
 kept slots that it could not use (J1, J30) or failed jobs that the others could run. Each fix added a way to reconcile files: removals that routers
 gossiped, a quorum of wishes for the retention, digests of every section. Two faults were left that no reconciling could end:
-[a revoked key at a node that was down](bug-S71-revoked-key-at-a-stale-node.md), and [J52](bug-J52-step-runs-on-the-model-that-took-its-name.md), since a file does not say which model a name used to mean.
+[a revoked key at a node that was down](bugs/S71-revoked-key-at-a-stale-node.md), and [J52](bugs/J52-step-runs-on-the-model-that-took-its-name.md), since a file does not say which model a name used to mean.
 
 ## The design
 

@@ -1,8 +1,8 @@
 # Forming a cluster only on request
 
 **The problem.** In 0.5.0, nodes that all had empty folders formed a cluster. A boot with every mount missing looks the same
-([L11](bug-L11-every-mount-missing.md)), as does an emptied first node with its first file while its peers are silent ([L6](bug-L6-emptied-node-founds-a-second-cluster.md)). Both denied
-every job. So did new nodes whose file kept no old node, which then let `reconfigure` report success ([its entry](bug-L59-done-on-an-empty-cluster.md)). The nodes made up for it with
+([L11](bugs/L11-every-mount-missing.md)), as does an emptied first node with its first file while its peers are silent ([L6](bugs/L6-emptied-node-founds-a-second-cluster.md)). Both denied
+every job. So did new nodes whose file kept no old node, which then let `reconfigure` report success ([its entry](bugs/L59-done-on-an-empty-cluster.md)). The nodes made up for it with
 guesses: a node that another cluster called as its member stopped serving, by a count of the callers.
 
 **The decision.** Something outside the folder must say that the cluster is new, as in Kafka and CockroachDB. `keelhaul init` leaves a mark in the first
@@ -21,7 +21,7 @@ A mark beside an identity that has met a cluster permits nothing, so no order of
 `recover` the old machines must not be able to stop the new cluster. `membership/sides.py`, by which a runner chose between two histories of one id: a runner
 keeps to one id, and `recover` draws a new one. With them went two tests of disputes, and those of sides.
 
-**Kept.** `inquiry.py` guards against a disk from before nodes were added ([L53](bug-L53-empty-node-frees-an-old-disk.md)), which no mark or id can show.
+**Kept.** `inquiry.py` guards against a disk from before nodes were added ([L53](bugs/L53-empty-node-frees-an-old-disk.md)), which no mark or id can show.
 The record that a waiting node has met a cluster stays, since the mark may be on another node than the one that was called. So does the founders' half second of listening.
 
 **Tests.** `tests/membership/test_first_start.py`. Its first case replaces the test of missing mounts that was expected to fail on 0.5.0.

@@ -9,10 +9,10 @@ Each has been followed.
 
 | lead | outcome |
 | --- | --- |
-| A read error at the end of a long bad range is taken for a part of it | Gone with the timer ([L56](bug-L56-new-read-error-passes-for-a-lasting-one.md)). |
+| A read error at the end of a long bad range is taken for a part of it | Gone with the timer ([L56](bugs/L56-new-read-error-passes-for-a-lasting-one.md)). |
 | A `reconfigure` beside a damaged deletion's row took over 20 s | A deletion is rebuilt from the catalog and never waited for. The only wait on that path was L56's 10 s, for rows beside it, and is gone. The run itself was not repeated. |
 | A restored node believes the deletions of a machine that the restore left out | Such a machine now has another id, and gets no link ([recover](recover.md)). |
-| A cursor of 0.4.0 can skip a job in a replaced tail | Fixed: it moves back to what was known to be committed, and after `recover` it is refused ([W97](bug-W97-feed-skips-a-replaced-tail.md)). |
+| A cursor of 0.4.0 can skip a job in a replaced tail | Fixed: it moves back to what was known to be committed, and after `recover` it is refused ([W97](bugs/W97-feed-skips-a-replaced-tail.md)). |
 | `reconfigure` exits 0 beside an empty cluster | Fixed as L59. |
 | `check_replaced` holds the GIL while it reads | Left. SQLite has just read those pages, and none of 1,076 reads went to the disk. A hung read would be a pause, which costs only time. |
 | With apsw 3.53 a start with two partitions often hung | Left. A hung start loses nothing, and 3.55, which does not hang, is required. |

@@ -48,7 +48,7 @@ Background jobs and waiting open jobs get no loan, since they could hold it for 
 
 ## What failed
 
-- A bare majority could not begin the new logs ([C87](bug-C87-growth-waits-for-a-dead-node.md)). Every test of ours had brought its killed nodes back.
+- A bare majority could not begin the new logs ([C87](bugs/C87-growth-waits-for-a-dead-node.md)). Every test of ours had brought its killed nodes back.
 - The first run under load hung a recovering node: the retry loop asked its own replica again without yielding. The simulator's first schedule hung in the same place.
 - `recover` left behind the logs of a growth that its folder had begun but not saved, and they made later backups and growths fail. It now removes them.
 - New partitions began with no learning, and now start from their parent's file.

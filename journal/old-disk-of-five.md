@@ -4,7 +4,7 @@
 start, and none becomes ready. 0.4.0 went on here.
 
 **The cause.** b and c saw a after the copy, so its disk is known to be old, and counts as lost. That leaves b, c and d two reports each, where they need three. a has
-three, but from nodes that are recovering themselves, and a lost disk takes those only if every voter is in reach ([L11](bug-L11-old-disk-beside-an-empty-one.md)).
+three, but from nodes that are recovering themselves, and a lost disk takes those only if every voter is in reach ([L11](bugs/L11-old-disk-beside-an-empty-one.md)).
 
 **The tempting fix.** `spec/restarts.pml` assumed at most one old disk, and let an old disk recover from any three. If a knows that it is the old one, the others must be current,
 so it could go on. That frees this case.

@@ -50,7 +50,7 @@ Forks in checkpoints become spans of the lineage, so old cursors move back as th
 
 - A node that was absent through a harmless vouch, and has not run since, used to rejoin unaided. It must now be emptied. The identity file does not say how far its log is committed.
 - A cluster that is upgraded with jobs missing waits for a node that has them, or for `recover`.
-- Jobs that were abandoned move the epoch on too ([W116](bug-W116-abandoned-jobs-return.md)).
+- Jobs that were abandoned move the epoch on too ([W116](bugs/W116-abandoned-jobs-return.md)).
 
 ## Measured
 

@@ -25,11 +25,11 @@ class Cluster(Section, frozen=True):
     partitions: int | None = None
     # The id of the existing cluster. With it, nodes never form a new one, so a start with every
     # disk missing waits instead of serving an empty cluster. It is off because the id does not
-    # exist until the cluster has formed: set it then. See journal/bug-L11-every-mount-missing.md.
+    # exist until the cluster has formed: set it then. See journal/bugs/L11-every-mount-missing.md.
     id: str | None = None
     # Allows an API beyond loopback with no [tls]. It is off because keys and text can then be read
     # on the way. Turn it on where the network, a sidecar or a proxy beside each node encrypts
-    # them. See journal/bug-S70-plain-api-by-default.md.
+    # them. See journal/bugs/S70-plain-api-by-default.md.
     plaintext: bool = False
     # How long a machine that is told to stop lets its steps, chats and streams finish. With this
     # default it exits within the 30 s that Kubernetes allows unless told otherwise.

@@ -1,0 +1,143 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes its own time, so
+its figures and file names may be out of date. The [manual](../README.md#documentation) describes the product as it is.
+A patch beside an entry holds an option that was not chosen. The [bugs](bugs/README.md) have an index of their own.
+
+## Aims and first choices
+
+- [The main job and its target](main-job.md)
+- [What the prior art taught](prior-art.md)
+- [The first version](first-version.md)
+- [Our own log, or etcd](etcd.md)
+- [Who owns jobs and servers](ownership.md)
+- [Layout, words and the manual](layout-and-words.md)
+- [Leads that nobody has followed](leads.md)
+
+## Routing
+
+- [Routing by a job's chance of success](routing.md)
+- [Predicted tokens in the choice of model](predicted-tokens.md)
+- [The router's formulas in 0.4.0](routing-formulas.md)
+- [Routing with scores: what went back to 0.3.0's way, and why](back-to-0.3.0.md)
+- [What time is worth](value-of-time.md)
+- [How far misses can fall, and what was left to take](misses-near-the-ceiling.md)
+- [Routing without scores](routing-without-scores.md)
+- [Routing by prefix caches](prefix-caches.md)
+- [Sessions](sessions.md)
+- [Which models a step may use](which-models-a-step-may-use.md)
+- [Background jobs and trials](background-jobs.md)
+- [The router's cost](router-cost.md)
+- [Planning](planning.md)
+
+## Learning quality
+
+- [Reading scores without labels](reading-scores.md)
+- [Quality without a score](agreement.md)
+- [Labels, weak scores and names](labels-and-weak-scores.md)
+- [What labels can give](what-labels-can-give.md)
+- [Labels: a Kalman filter for each tenant](labels-by-tenant.md)
+- [A model of the pool as judge](judge.md)
+- [Noticing a model that gets worse](worse-models.md)
+- [Tuning on random worlds, and trusting scores by degrees](random-worlds.md)
+
+## Overload and shares
+
+- [Whom to refuse, and who waits](overload.md)
+- [Overload that lasts](lasting-overload.md)
+- [One price for an overload](pricing-an-overload.md)
+- [Serving an overload by predicted work left](overload-by-work-left.md)
+- [Tenants' shares, and counting the mechanisms](tenant-shares.md)
+- [Counting a tenant's tokens over the whole cluster](quotas.md)
+- [When a worker's CPU is the limit](saturation.md)
+- [One admission controller, and a flood at a single leader](one-admission-controller.md)
+- [Refusing no more than a shortage of CPU requires](recovering-from-a-loss.md)
+- [One queue for CPU, and what overload still costs](one-cpu-queue.md)
+- [Quicker refusals under overload](quicker-refusals.md)
+- [Sharing the API among tenants, and what a tenant may see](sharing-the-api.md)
+
+## Jobs and the API
+
+- [The HTTP layer](http-api.md)
+- [Agent jobs](agent-jobs.md)
+- [Parallel steps: ids, progress and branches](job-progress-and-branches.md)
+- [Long open jobs](long-open-jobs.md)
+- [Images](images.md)
+- [Anthropic's Messages API, and Codex](anthropic-and-codex.md)
+- [Stored types apart from clients' bodies, and repeats by digest](stored-types-and-repeats.md)
+- [The feed, feedback, reports and tags](results.md)
+- [Keys that the API issues](keys-api.md)
+- [A submit goes straight to its leader](one-retry-loop.md)
+- [Carrying drafts to their watchers](draft-feed.md)
+- [Live text goes past the leader](live-text-past-the-leader.md)
+
+## Model servers
+
+- [What counts as an answer](output-check.md)
+- [Whose fault a failure is](blame.md)
+- [Reading model streams](stream-reading.md)
+- [Fewer events, fewer reads, and a small module in C](fewer-reads.md)
+- [Lending slots between partitions and executors](lending-slots.md)
+
+## Replication and membership
+
+- [The replicated log, and how its bugs were found](replication.md)
+- [One `Ready`, and a read-only status](replica-seam.md)
+- [One leader for each partition, and slow disks](one-leader.md)
+- [Leaders apart from executors](leaders-and-executors.md)
+- [Quick fail-over, and no elections under load](fail-over.md)
+- [Fail-over on machines that are barely fast enough](slow-hosts.md)
+- [Uneven slow disks, and compaction](slow-disks.md)
+- [Why three intact disks and an old one of five must wait](old-disk-of-five.md)
+- [Changing the membership, and restarting into a bare majority](membership.md)
+- [The command that changes a cluster's nodes](reconfigure.md)
+- [Counting before the archive is copied](backfilling.md)
+- [Forming a cluster only on request](forming.md)
+- [Recovering under a new id, in place of restoring by a vouch](recover.md)
+- [Settings belong to the cluster](committed-settings.md)
+- [A range of protocol versions, and a committed one](protocol-versions.md)
+- [More partitions while running](more-partitions.md)
+
+## Storage
+
+- [How a node keeps its log and its ended jobs](storage.md)
+- [Half the disk for each kept job](record-size.md)
+- [Sealed segments in place of the catalog](segments.md)
+- [Inputs that nodes do not read, and checkpoints beside the log](large-inputs-and-checkpoints.md)
+- [Retention through an outage](retention-and-outages.md)
+- [Ended jobs in a bucket](bucket.md)
+
+## Operations
+
+- [One list of alerts](alerts.md)
+- [How long a planned stop waits](planned-stops.md)
+- [The Helm chart](kubernetes.md)
+
+## Speed and scale
+
+- [Where a node's time goes](node-speed.md)
+- [What a step costs when CPU is the limit](cpu-limit.md)
+- [When to look for cyclic garbage](garbage-collection.md)
+- [One beat for commits and outputs, and how many executors](commit-beat.md)
+- [What a job costs the processes that keep its partition](partition-cost.md)
+- [Jobs stay off the processes that keep partitions](sparing-the-log.md)
+- [Many runners, and changes under load](scaling-out.md)
+- [The three failures that appear only at scale](three-failures.md)
+- [Ten times, on separate machines](ten-times.md)
+- [Ten times the load, on separate machines](ten-times-on-separate-machines.md)
+- [The figures of release 0.3.0](performance-of-0.3.0.md)
+- [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
+
+## Benchmarks and checks
+
+- [Simulated servers and the load generator](simulated-servers.md)
+- [A fair test of routing](fair-test.md)
+- [A harder routing benchmark](harder-benchmark.md)
+- [The router on the second held-out worlds](held-out-results.md)
+- [The routing results of 0.3.0](routing-of-0.3.0.md)
+- [A routing benchmark that can see a loss](routing-benchmark-that-sees-a-loss.md)
+- [Measuring the cluster](cluster-benchmark.md)
+- [A cluster benchmark with real servers' streams and agents' prompts](realistic-benchmark.md)
+- [Checking the promises from outside](fault-tests.md)
+- [Keeping the check of every promise in the project](stories.md)
+- [Rechecking the wrong results on running clusters](rechecking-wrong-results.md)

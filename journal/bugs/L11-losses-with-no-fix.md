@@ -1,0 +1,19 @@
+# L11: the losses that no rule can prevent
+
+**Found by** a reading of the project's own docs (a model). The design review gave the arguments, which were checked
+here.
+
+Each has a test in `tests/consensus/test_limits_of_recovery.py` that is expected to fail. In each, the nodes in reach see
+exactly what a harmless fault shows, and the contract says that they must go on after that fault.
+
+| case | why there is no fix | what narrows it |
+| --- | --- | --- |
+| Two old disks of four | a, b and c commit. a is away, and b and c are put back to a moment after which d heard nothing. That is a power loss of b, c and d at that moment. `TWO_OLD` in `spec/restarts.pml` gives the trace. | Any node in reach that saw either disk later makes it untrusted. One old disk beside an empty one is now safe. |
+| Two empty disks of three | Those two may have held the only copies. | The nodes wait, so it takes a vouch. That now begins an epoch, so a disk that turns up later is never overwritten. |
+| An old and an empty disk of three | The same, and the old one looks like a restart. One empty disk must recover unaided. | It is caught if the third node saw the old disk later, which it does within a heartbeat unless it is cut off. |
+| A snapshot resumed with its memory | It is a pause, as far as the process and a peer that missed the interval can tell. | It recovers again at the first heartbeat from a peer that saw it later, before it reads anything else there. |
+
+**Options.** Committing to every node would cover the first three, and stop at any one failure. Waiting for every node
+after a start would cover the first, and break the promise that a majority of an even cluster recovers. A jump of the
+wall clock hints at a resumed snapshot, but is neither sure to come nor rare, and recovering at each would stop a bare
+majority. Missing mounts have [their own entry](L11-every-mount-missing.md).
