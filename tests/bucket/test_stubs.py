@@ -16,7 +16,7 @@ from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.records import Facts, Verdict
 from keelhaul.jobs.uploads import Uploads
 from keelhaul.storage.any_format import copy_archive, remains_of
-from keelhaul.storage.archive import Archive, frames, reader, segment, upkeep
+from keelhaul.storage.archive import Archive, frames, listing, reader, segment, upkeep
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket import expiry, upload
 from keelhaul.storage.bucket.client import Bucket
@@ -157,6 +157,23 @@ def test_no_text_stays_and_only_old_jobs_need_the_bucket(stubbed, far, tmp_path)
             read()
     with far.reading():
         assert all_rows(stubbed, 0)[:19] == ROWS[1:]
+
+
+def test_a_list_asks_many_stubs_at_once_and_an_emptied_one_only_once(tmp_path, far, monkeypatch):
+    waves, together = [], listing.together
+    monkeypatch.setattr(listing, "_STUBS_FOR_S", math.inf)
+    monkeypatch.setattr(listing, "together", lambda own: waves.append(len(own)) or together(own))
+    with closing(Archive(tmp_path)) as archive, far.reading():
+        for row in ROWS:
+            archive.store([RowRange(0, [row], row.index, row.index - 1)])
+            archive.seal()
+            far.add(0, [row])
+        far.offload(archive)
+        archive.store([RowRange(0, [deletion_row(20 + n, f"0-{n}") for n in range(2, 20)], 40, 20)])
+        for expected in [1, 19], [1, 1]:
+            listed = archive.summaries(None, None, (ROWS[-1].created_at, "z"), 100, {})
+            assert ([job.id for job in listed.jobs], waves) == (["job_0-20", "job_0-1"], expected)
+            waves.clear()
 
 
 def test_a_verdict_stays_counted_when_it_is_deleted_with_its_uploaded_job(stubbed):

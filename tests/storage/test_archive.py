@@ -10,7 +10,16 @@ from support.archive_model import ArchiveModel, change, compare, random_change
 from support.archive_rows import all_rows, deletion_row, job_row, segment_files, slot_of, text_in
 
 from keelhaul.jobs.coverage import Coverage, RowRange
-from keelhaul.storage.archive import Archive, directory, frames, reader, segment, text, upkeep
+from keelhaul.storage.archive import (
+    Archive,
+    directory,
+    frames,
+    listing,
+    reader,
+    segment,
+    text,
+    upkeep,
+)
 from keelhaul.storage.archive.reader import MAX_PAGE_ROWS
 
 
@@ -27,6 +36,7 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(segment, "TEXT_BYTES", 8000)
     monkeypatch.setattr(text, "_SLICE_BYTES", 4000)
     monkeypatch.setattr(reader, "_SEGMENTS_A_CALL", 2)
+    monkeypatch.setattr(listing, "_SEGMENTS_A_CALL", 2)
     monkeypatch.setattr(upkeep, "_MOST_ERASED", 3)
     monkeypatch.setattr(directory, "_PAGE_ENTRIES", 5)
     monkeypatch.setattr(directory, "_PAGE_BYTES", frames.HEADER.size + 8 * 5)

@@ -99,9 +99,10 @@ class _Search:
         # One that has ended since it was found in memory is here too.
         known = {job.id for job in self.found}
         self._add([job for job in stored if _matches(job, query) and job.id not in known])
+        limit = _PAGE
         if len(listed.jobs) < self._page.limit:
-            self.obstacle = _MANY_OTHERS
-        self._page = replace(self._page, before=listed.before, limit=_PAGE)
+            self.obstacle, limit = _MANY_OTHERS, self._page.limit
+        self._page = replace(self._page, before=listed.before, limit=limit)
         return (
             listed.before is None
             or listed.before[0] < query.created_since

@@ -4,10 +4,9 @@ import math
 import random
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
-from functools import partial
 from itertools import takewhile
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -15,10 +14,10 @@ from keelhaul.jobs.aggregates import TICK_S, Dimension, Sums
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.records import Upload
 from keelhaul.jobs.row import Row
-from keelhaul.jobs.view import JobSummary
 from keelhaul.storage.archive import index, rollups, tally
 from keelhaul.storage.archive.contents import Contents
-from keelhaul.storage.archive.index import Address, filter_term, key_term
+from keelhaul.storage.archive.index import Address
+from keelhaul.storage.archive.listing import Filters, Listing, Search
 from keelhaul.storage.archive.remains import Stray
 from keelhaul.storage.archive.segment import Segment
 from keelhaul.storage.archive.stub import encode_stub, may_wait
@@ -40,12 +39,6 @@ StandIns = Mapping[tuple[int, int], Row]
 NO_STAND_INS: StandIns = {}
 _T = TypeVar("_T")
 _decode_addresses = msgspec.json.Decoder(list[Address]).decode
-
-
-class Listing(msgspec.Struct, frozen=True, array_like=True):
-    jobs: list[JobSummary]
-    # Where the next call goes on. None if no job is left.
-    before: tuple[float, str] | None
 
 
 class ShardSums(msgspec.Struct, frozen=True, array_like=True):
@@ -255,44 +248,14 @@ class Reader:
 
         The work is bounded, so it may stop short of `limit`.
         """
-        start, key = before or (math.inf, ""), None if tag is None else index.tag_key(tag, tenant)
-        sql = index.listing(
-            failed, by_tenant=tenant is not None, by_workflow=workflow is not None, by_tag=bool(key)
-        )
+        key = None if tag is None else index.tag_key(tag, tenant)
+        filters, start = Filters(tenant, workflow, key, failed), before or (math.inf, "")
 
         def read() -> Listing:
             view = self._contents.view
-            segments = view.having(_terms(tenant, workflow, failed))
-            if key is not None:
-                segments &= view.having([key_term(key)])
-            found: list[Any] = []
-            asked, floor = 0, -math.inf
-            # An open segment's changes as it grows.
-            infos = [(segment.info, segment) for segment in segments]
-            for info, segment in sorted(infos, key=lambda each: -each[0].last_created_at):
-                expiry = self.expired(info.shard), expired_through_s.get(info.shard, -math.inf)
-                if info.last_created_at < floor:
-                    break
-                is_kept = (
-                    (info.rows or info.uploads)
-                    and info.last_index > expiry[0]
-                    and info.last_ended_s > expiry[1]
-                )
-                if not is_kept or info.first_created_at > min(start[0], info.last_created_at):
-                    continue
-                ceiling = math.nextafter(info.last_created_at, math.inf)
-                # The caller may have enough without the bucket.
-                if (asked >= _SEGMENTS_A_CALL or info.uploads) and ceiling < start[0]:
-                    return Listing(_summaries([j for j in found if j[0] >= ceiling]), (ceiling, ""))
-                found += segment.query(sql, tenant, workflow, key, *start, floor, *expiry, limit)
-                if info.uploads:
-                    query = partial((far := segment.uploaded()).query, sql, tenant, workflow, key)
-                    expiry = expiry[0], max(expiry[1], far.expired_s)
-                    found += self._undeleted(segment, partial(query, *start, floor, *expiry), limit)
-                found, asked = sorted(found, key=lambda job: job[:2])[::-1][:limit], asked + 1
-                if len(found) == limit:
-                    floor = found[-1][0]
-            return Listing(_summaries(found), found[-1][:2] if len(found) == limit else None)
+            shards = {each.info.shard for each in view.unlisted}.union(view.by_shard)
+            expired = {n: (self.expired(n), expired_through_s.get(n, -math.inf)) for n in shards}
+            return Search(view, filters, start, limit, expired).run()
 
         return despite_removals(read)
 
@@ -318,18 +281,6 @@ class Reader:
         for segment, wanted in stubs.items():
             versions += versions_in(segment, wanted, segment.uploaded().query)
         return _by_key(versions) if stubs else newest
-
-    def _undeleted(
-        self, stub: Segment, listed: Callable[[int], list[Any]], limit: int
-    ) -> list[Any]:
-        """At least the first `limit` jobs of a listing that no deletion hides."""
-        most = limit
-        while True:
-            jobs = listed(most)
-            deleted = self._contents.view.deleted_among(stub, [job[5:] for job in jobs])
-            if most - len(deleted) >= limit or len(jobs) < most:
-                return [job for job in jobs if job[6] not in deleted]
-            most = limit + 4 * len(deleted)
 
     def _read(self, segment: Segment, addresses: list[Address], stand_ins: StandIns) -> list[Row]:
         if not segment.info.uploads or not (
@@ -360,7 +311,7 @@ class Reader:
         start = max(after, self.expired(shard))
         segments = view.after(shard, start)
         if wanted.tenant is not None:
-            segments = list(filter(view.having(_terms(wanted.tenant)).__contains__, segments))
+            segments = list(filter(Filters(wanted.tenant).segments(view).__contains__, segments))
         values = [wanted.tenant] * (wanted.sql == index.JOBS_AFTER)
         rows: list[Row] = []
         room = wanted.max_bytes
@@ -432,16 +383,3 @@ def _read(
                 damage.args = (f"{damage}, in {row.job_id or 'the feedback on a job'}",)
                 raise
             known[row.index] = row
-
-
-def _terms(
-    tenant: str | None, workflow: str | None = None, failed: bool | None = None
-) -> list[int]:
-    return [filter_term(tenant, workflow, each) for each in (False, True) if failed in (None, each)]
-
-
-def _summaries(found: list[Any]) -> list[JobSummary]:
-    return [
-        JobSummary(job_id, "failed" if failed else "completed", tenant, created_at, workflow)
-        for created_at, job_id, failed, tenant, workflow, *_ in found
-    ]

@@ -125,6 +125,9 @@ class Segment:
     keys: set[bytes] | None = None
     # Whether it is a stub, and has been found unable to say which keys its uploads hold.
     lacks_terms = False
+    # The filters for which a stub's uploads have no job left. The directory still leads here, so
+    # each call that deletes a tag would otherwise ask the bucket for all that the last had deleted.
+    empty_lists: tuple[object, ...] = ()
     _journal_bytes = _weight = 0
     _due_at = math.inf
     _has_dropped = False

@@ -6,15 +6,17 @@ Each node cuts its own segments, so a stub has a part of each of its uploads.
 """
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
+from functools import partial
 from typing import Any
 
 import msgspec
 import numpy as np
 import zstandard
 
+from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.jobs.records import Upload
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import index
@@ -74,6 +76,12 @@ def may_wait() -> bool:
     return _access.get() is not None
 
 
+def together(calls: Sequence[Callable[[], list[Any]]]) -> list[list[Any]]:
+    """Has them wait for the bucket at the same time."""
+    others = [on_own_thread(partial(copy_context().run, call)) for call in calls[1:]]
+    return [call() for call in calls[:1]] + [each.result() for each in others]
+
+
 class UploadedRows:
     """Those of some uploads that are in (after, through]. Some may have been deleted since."""
 
@@ -91,7 +99,8 @@ class UploadedRows:
     def query(self, sql: str, *values: Any) -> list[Any]:
         """Each upload's answer, end to end."""
         asked = index.within_range(sql), self._range, *values
-        return [row for each in self._uploads for row in upload.query(self._bucket, each, *asked)]
+        calls = [partial(upload.query, self._bucket, each, *asked) for each in self._uploads]
+        return [row for answer in together(calls) for row in answer]
 
     def read(self, addresses: Sequence[Address]) -> list[Row]:
         rows: list[Row] = []

@@ -31,7 +31,7 @@ FIRST_START = 1 << 40
 _NONCE_BYTES = 12
 # What encryption adds to a piece.
 _SEAL_BYTES = 16
-_HEAD_BYTES = 16 << 10
+_HEAD_BYTES, _FIRST_READ_BYTES = 16 << 10, 256 << 10
 # A request takes about as long for this many compressed pages as for one.
 _PAGES_A_CHUNK = 32
 _CACHED_CHUNKS, _OPEN_INDEXES = 128, 16
@@ -108,7 +108,7 @@ def erase(bucket: Bucket, upload: Upload, rows: Collection[int]) -> None:
     """The text goes first, so that a repeat still finds whatever is left to do."""
     cipher, index_name = _Cipher(upload), f"{name_of(upload)}/index"
     whole, index_version = bucket.get(index_name)
-    memory = MemoryIndex(_Image(bucket, upload, whole[:_HEAD_BYTES]).pages_of(whole))
+    memory = MemoryIndex(_Image(bucket, upload, whole).pages())
     victims = [Address(*at) for at in memory.query(index.ADDRESSES, index.as_json(rows))]
     for name, own in _by_part(upload, victims).items():
         before, version = bucket.get(name)
@@ -144,10 +144,11 @@ class _Cipher:
 class _Image(PagedDatabase):
     """A head says where the chunks of pages are. Each version of an index draws new places."""
 
-    def __init__(self, bucket: Bucket, upload: Upload, head: bytes = b"") -> None:
+    def __init__(self, bucket: Bucket, upload: Upload, whole: bytes = b"") -> None:
         self._bucket, self._cipher = bucket, _Cipher(upload)
         self._name = f"{name_of(upload)}/index"
-        head = head or bucket.ranges(self._name, [(0, _HEAD_BYTES)])[0]
+        self._held = whole or bucket.ranges(self._name, [(0, _FIRST_READ_BYTES)])[0]
+        head = self._held[:_HEAD_BYTES]
         self._place = int.from_bytes(head[:_NONCE_BYTES]) >> 1
         if (plain := self._cipher.open(self._place, head[_NONCE_BYTES:])) is None:
             raise Changed(f"{self._name} is damaged")
@@ -160,14 +161,15 @@ class _Image(PagedDatabase):
             self._last_chunk = chunk, zstandard.decompress(_fetched(self, chunk))
         return self._last_chunk[1][within * PAGE_BYTES : (within + 1) * PAGE_BYTES]
 
-    def pages_of(self, whole: bytes) -> Iterator[bytes]:
+    def pages(self) -> Iterator[bytes]:
         for chunk in range(len(self._bounds) - 1):
-            pages = zstandard.decompress(self.chunk(chunk, whole))
+            pages = zstandard.decompress(self.chunk(chunk))
             yield from (pages[at : at + PAGE_BYTES] for at in range(0, len(pages), PAGE_BYTES))
 
-    def chunk(self, number: int, whole: bytes = b"") -> bytes:
+    def chunk(self, number: int) -> bytes:
         start, end = self._bounds[number : number + 2]
-        sealed = whole[start:end] or self._bucket.ranges(self._name, [(start, end - start)])[0]
+        if len(sealed := self._held[start:end]) < end - start:
+            (sealed,) = self._bucket.ranges(self._name, [(start, end - start)])
         if (plain := self._cipher.open(self._place + 1 + number, sealed)) is None:
             raise Changed(f"{self._name} is damaged, or was changed meanwhile")
         return plain
