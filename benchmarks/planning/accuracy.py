@@ -12,6 +12,7 @@ import gc
 import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
+from functools import partial
 from random import Random
 from statistics import fmean
 
@@ -40,12 +41,12 @@ def draw(number):
     return before, replace(before, servers=servers, jobs_per_s=load * before.jobs_per_s), load
 
 
-def truth(after):
+def truth(after, with_gains):
     """What happens, and the misses an hour that a further server of each model saves."""
     seconds = min(max(300, MEASURED_JOBS / after.jobs_per_s), 1500)
     measured, added = after.measure(seconds), max(round(ADDED_SHARE * sum(after.servers)), 1)
     saved = {}
-    for place, model in enumerate(WORLDS[after.world].models):
+    for place, model in enumerate(WORLDS[after.world].models * with_gains):
         servers = [count + added * (n == place) for n, count in enumerate(after.servers)]
         gain = measured.miss_rate - replace(after, servers=servers).measure(seconds).miss_rate
         saved[model.name] = 3600 * after.jobs_per_s * gain / added
@@ -53,14 +54,15 @@ def truth(after):
     return measured, saved
 
 
-def run(number):
+def run(options, number):
     gc.set_threshold(200_000)
     before, after, load = draw(number)
+    before, after = (replace(each, labelled_share=options.labelled) for each in (before, after))
     traffic = before.traffic(TRAFFIC_S)
     servers = {m.name: count for m, count in zip(traffic.models, after.servers, strict=True)}
     began = time.process_time()
     plan = make_plan(traffic, servers, load)
-    cpu_s, (measured, saved) = time.process_time() - began, truth(after)
+    cpu_s, (measured, saved) = time.process_time() - began, truth(after, not options.no_gains)
     named = max(plan.next_server, key=plan.next_server.get)
     cells = (
         *(number, before.world, f"{before.servers} to {after.servers}", load),
@@ -72,7 +74,7 @@ def run(number):
     )
     print("|", " | ".join(map(str, cells)), "|", flush=True)
     errors = [abs(each.miss_rate - measured.miss_rate) for each in (plan.planned, plan.now)]
-    return *errors, saved[named] == max(saved.values())
+    return *errors, named == max(saved, key=saved.get, default=None)
 
 
 def main():
@@ -80,6 +82,8 @@ def main():
     parser.add_argument("--first", type=int, default=1000)
     parser.add_argument("--cases", type=int, default=10)
     parser.add_argument("--at-once", type=int, default=3)
+    parser.add_argument("--labelled", type=float, default=1.0, help="the share with feedback")
+    parser.add_argument("--no-gains", action="store_true", help="skip the runs with more servers")
     options = parser.parse_args()
     print(
         "| case | world | servers | load | now | planned | true | refused, planned / true "
@@ -87,11 +91,12 @@ def main():
     )
     with ProcessPoolExecutor(options.at_once) as processes:
         numbers = range(options.first, options.first + options.cases)
-        errors, unchanged, named = zip(*processes.map(run, numbers), strict=True)
+        errors, unchanged, named = zip(*processes.map(partial(run, options), numbers), strict=True)
     for title, found in ("The plan", errors), ("Expecting no change", unchanged):
         near = sum(error <= 0.02 for error in found)
         print(f"{title}: {near} within 2 points, {100 * fmean(found):.1f} off in the mean.")
-    print(f"The best server was named in {sum(named)} of {len(named)}.")
+    if not options.no_gains:
+        print(f"The best server was named in {sum(named)} of {len(named)}.")
 
 
 if __name__ == "__main__":

@@ -61,7 +61,10 @@ class Setting:
         return Traffic(seconds, 0.0, seconds, len(accepted), jobs, refused, models)
 
     def measure(self, seconds: float, seed: int = 2) -> Measured:
-        case = Case(lead_in_s=100, measured_s=seconds, lead_out_s=30)
+        source = Ground(WORLDS[self.world]).jobs(0)
+        deadline_s = fmean(source.next_job().request.deadline_s or 0.0 for _ in range(200))
+        # An empty queue takes in a deadline's worth of work, which hides an overload for a while.
+        case = Case(lead_in_s=min(max(2 * deadline_s, 100), 500), measured_s=seconds, lead_out_s=30)
         (engine := self.engine(case, seed)).run()
         jobs = [*filter(engine.is_measured, engine.arrivals.values())]
         return Measured(
