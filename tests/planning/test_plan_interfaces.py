@@ -75,7 +75,7 @@ async def test_a_bad_question_names_its_fault(name, value, cause):
         result = await keelhaul_plan(api, f"--{name}={value}")
         assert result.exit_code and cause in result.stderr
         reply = await api.ask("GET", "/v1/plan", params={name: value})
-        assert reply.status == 400 and cause in reply.data["detail"]
+        assert reply.status == {"servers": 422, "load": 400}[name] and cause in reply.data["detail"]
 
 
 async def test_a_plan_takes_an_operators_key():

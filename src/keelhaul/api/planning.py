@@ -8,7 +8,7 @@ from aiohttp import web
 from keelhaul.api import replies
 from keelhaul.api.call import Call
 from keelhaul.api.parsing import decode_query
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.planning.plan import PlanError, PlanQuery, TrafficQuery, check_servers, parse_servers
 from keelhaul.planning.process import plan_in_a_process
 
@@ -25,7 +25,7 @@ async def plan(call: Call) -> web.Response:
         servers = parse_servers(query.servers)
         check_servers(servers, [model.name for model in call.service.config.base_models])
     except PlanError as error:
-        raise Problem(400, "invalid_request", f"`servers`: {error}") from None
+        raise invalid(f"`servers`: {error}") from None
     with call.waiting():
         async with call.shared.planning:
             recent = await _traffic(call, TrafficQuery().wait)

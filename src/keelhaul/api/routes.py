@@ -131,7 +131,7 @@ ROUTES = (
 
     Route("GET", "/v1/pool", cluster.pool, "operator", "Every model server's load", reply=Pool),
     Route("GET", "/v1/plan", planning.plan, "operator", "Forecast another pool or load",
-          query=PlanQuery, reply=Plan, refusals=(409,)),
+          query=PlanQuery, reply=Plan, refusals=(409, 422)),
     Route("GET", "/v1/traffic", planning.traffic, "operator", "Sample recent jobs, without text",
           query=TrafficQuery, reply=Traffic, refusals=(409,)),
     Route("GET", "/v1/cluster", cluster.members, "operator", "Every node's state", reply=Members),
