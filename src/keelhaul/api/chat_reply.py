@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
 from itertools import chain, repeat
 from typing import Any, Literal, Protocol
 
@@ -169,9 +168,12 @@ class ReplyFormat(Protocol):
 
 
 class ChatFormat:
+    __slots__ = ("_heading", "_template", "_with_usage")
+
     def __init__(self, heading: Heading, *, with_usage: bool) -> None:
         self._heading = heading
         self._with_usage = with_usage
+        self._template = b""
 
     def whole(self, outcome: Outcome) -> ChatCompletion:
         heading, calls = self._heading, outcome.tool_calls or None
@@ -186,12 +188,10 @@ class ChatFormat:
         return self._chunk({"role": "assistant", "content": ""})
 
     def text(self, text: str) -> bytes:
-        before, _, after = self._around_text
-        return b"".join((before, msgspec.json.encode(text), after))
-
-    @cached_property
-    def _around_text(self) -> tuple[bytes, bytes, bytes]:
-        return self._chunk({"content": ""}).rpartition(b'""')
+        if not self._template:
+            before, _, after = self._chunk({"content": ""}).replace(b"%", b"%%").rpartition(b'""')
+            self._template = before + b"%b" + after
+        return self._template % msgspec.json.encode(text)
 
     def heartbeat(self) -> bytes:
         return self._chunk({})

@@ -11,12 +11,16 @@ from keelhaul.api.call import Call
 class ChatStream:
     """A stream whose status is sent only with its first event, so that it may yet be a 400."""
 
+    __slots__ = ("_call", "_ends_by_closing", "_idle", "_opening", "_writing", "response")
+
     def __init__(self, call: Call, opening: bytes) -> None:
         self.response = replies.event_stream()
         self._call, self._opening = call, opening
         # HTTP/1.0 ends a reply by closing the connection, and so does a crash.
         self._ends_by_closing = call.http.version < HttpVersion11
         self._writing: asyncio.Task[None] | None = None
+        # The transport, while the reply is chunked and no task is writing to it.
+        self._idle: asyncio.Transport | None = None
 
     @property
     def has_begun(self) -> bool:
@@ -29,15 +33,13 @@ class ChatStream:
     @property
     def is_clear(self) -> bool:
         """Whether the kernel has all that was written, so that `write_now` may be called."""
-        transport, writing = self._call.connection.transport, self._writing
-        if self._ends_by_closing or writing is None or transport is None or transport.is_closing():
-            return False
-        return writing.done() and not transport.get_write_buffer_size()
+        idle = self._idle
+        return idle is not None and not (idle.is_closing() or idle.get_write_buffer_size())
 
     def write_now(self, events: bytes) -> None:
         """For live text, whose way through a task and aiohttp would cost more than sending it."""
-        if events and (transport := self._call.connection.transport) is not None:
-            transport.write(b"%x\r\n%b\r\n" % (len(events), events))
+        if events and self._idle is not None:
+            self._idle.write(b"%x\r\n%b\r\n" % (len(events), events))
 
     async def write(self, events: bytes) -> None:
         """Events go out in the order of these calls, even if a caller is then cancelled."""
@@ -55,6 +57,7 @@ class ChatStream:
             call.connection.reset_at_close(resets=False)
 
     def _write_in_turn(self, events: bytes) -> asyncio.Task[None]:
+        self._idle = None
         self._writing = asyncio.create_task(self._write_after(self._writing, events))
         self._writing.add_done_callback(_mark_seen)
         return self._writing
@@ -69,6 +72,8 @@ class ChatStream:
             events, self._opening = self._opening + events, b""
         if events:
             await self.response.write(events)
+        if self._writing is asyncio.current_task() and not self._ends_by_closing:
+            self._idle = self._call.connection.transport
 
 
 def _mark_seen(write: asyncio.Task[None]) -> None:

@@ -17,6 +17,17 @@ class DraftStream:
     character. Whatever is still held at the end is only in the Completion.
     """
 
+    __slots__ = (
+        "_has_new_closing",
+        "_held",
+        "_is_in_closing_line",
+        "_is_opened",
+        "_offset",
+        "_pieces_seen",
+        "_tag",
+        "_watcher",
+    )
+
     def __init__(self, watcher: Watcher, reasoning_tag: str | None) -> None:
         self._watcher = watcher
         self._tag = reasoning_tag
