@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 
 import pytest
 from support.scripted_server import (
@@ -206,3 +207,15 @@ async def test_watched_streams_gather_text_only_while_they_are_many(
         await asyncio.sleep(3 * relays.GATHER_S)
         last.set()
         await until(lambda: seen[0][-1] == "end")
+
+
+async def test_text_gathers_for_longer_only_while_cpu_is_short(monkeypatch):
+    now_s, cpu_s, is_late, periods_ms = 0, 0.0, False, []
+    clocks = SimpleNamespace(monotonic=lambda: now_s, process_time=lambda: cpu_s)
+    monkeypatch.setattr(relays, "time", clocks)
+    watched = relays.Relays(lambda: is_late)
+    for share in 0.7, 0.9, 0.7, 0.5, 0.1, 0.1:
+        now_s, cpu_s, is_late = now_s + 1, cpu_s + share, now_s == 4
+        watched._relay_later()
+        periods_ms.append(round(1000 * watched.period_s))
+    assert periods_ms == [45, 90, 90, 45, 90, 45]

@@ -5,6 +5,7 @@ at one moment shares the wake-up, and lets each read and write carry several tok
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 
 from keelhaul.backends.stream import Stream
@@ -13,11 +14,16 @@ from keelhaul.eventloop.ticks import until_tick_s
 # With the time that the work takes, text is then at most 50 ms late. A first token never waits.
 GATHER_S = 0.045
 MOST_READ_AT_ONCE = 16
+# Smooth text is given up before second attempts or jobs are. So past the first share of a core, it
+# gathers for twice as long, until the process is back under the second.
+_FULL, _RELIEVED, _MEASURED_S = 0.8, 0.6, 1.0
 
 
 class Relays:
-    def __init__(self, is_short_of_cpu: Callable[[], bool]) -> None:
-        self._is_short_of_cpu = is_short_of_cpu
+    def __init__(self, is_late: Callable[[], bool]) -> None:
+        self._is_late = is_late
+        self.period_s = GATHER_S
+        self._measured_at, self._cpu_s = time.monotonic(), time.process_time()
         self._streams: dict[Stream, None] = {}
         self._is_gathering = False
 
@@ -38,9 +44,12 @@ class Relays:
             stream.gather(on)
 
     def _relay_later(self) -> None:
-        # Smooth text is given up before any job is refused.
-        period_s = 2 * GATHER_S if self._is_short_of_cpu() else GATHER_S
-        asyncio.get_running_loop().call_later(until_tick_s(period_s), self._relay)
+        if (elapsed_s := time.monotonic() - self._measured_at) >= _MEASURED_S:
+            used_s = time.process_time() - self._cpu_s
+            self._measured_at, self._cpu_s = self._measured_at + elapsed_s, self._cpu_s + used_s
+            is_full = used_s > elapsed_s * (_RELIEVED if self.period_s > GATHER_S else _FULL)
+            self.period_s = 2 * GATHER_S if is_full or self._is_late() else GATHER_S
+        asyncio.get_running_loop().call_later(until_tick_s(self.period_s), self._relay)
 
     def _relay(self) -> None:
         if len(self._streams) > MOST_READ_AT_ONCE // 2:
