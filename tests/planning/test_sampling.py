@@ -26,6 +26,8 @@ TRACE = traffic().jobs[0]
 @pytest.fixture(autouse=True)
 def still_clock(monkeypatch):
     monkeypatch.setattr(time, "time", lambda: NOW)
+    for pace in "_PAGE_S", "_READ_S":
+        monkeypatch.setattr(sampling, pace, 0)
 
 
 async def sample(*ages_by_partition, refused=(), taken=()):

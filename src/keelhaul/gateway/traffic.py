@@ -45,12 +45,12 @@ WINDOW_S, _LULL_S = 600.0, 60.0
 LEAST_S = 58.0
 # A partition with a minute's jobs, and this many, lists no further back.
 _MOST_LISTED = 30_000
-_PAGE, _READ_AT_ONCE = 1000, 20
+_PAGE, _READ_AT_ONCE = 1000, 48
 _LEAST_READING_S = 2.0
 # Steps and items, of which one job may have thousands.
 _MOST_PARTS = 50_000
-# After each read it rests this many times as long, which leaves the CPU to the cluster's work.
-_REST = 1.0
+# A partition is asked for a page, or for jobs, no more often than this. That spares its CPU.
+_PAGE_S, _READ_S = 0.08, 0.1
 _MOST_KEYS = 256
 _OUT_OF_SERVICE = ("down", "failing", "degraded")
 
@@ -72,19 +72,20 @@ async def read_traces(
     job_ids: Sequence[str], jobs: LocalJobs, shards: int, read_barrier: ReadBarrier
 ) -> list[Traced]:
     """One partition's part. It leaves out background jobs, and those that were cancelled."""
-    found = []
+
+    async def trace(job_id: str) -> Traced | None:
+        key_hash = key_hash_of_id(job_id) or b""
+        # One damaged job must not prevent a plan.
+        with suppress(Problem):
+            job = await jobs.load(shard_of(key_hash, shards), requests.Read(key_hash, job_id, None))
+            is_cancelled = job and job.error and job.error.code == "cancelled"
+            if job and not (job.request.is_background or is_cancelled):
+                return _traced(job)
+        return None
+
     async with in_time():
         await read_barrier.catch_up_all()
-        for job_id in job_ids:
-            key_hash = key_hash_of_id(job_id) or b""
-            # One damaged job must not prevent a plan.
-            with suppress(Problem):
-                read = requests.Read(key_hash, job_id, None)
-                job = await jobs.load(shard_of(key_hash, shards), read)
-                is_cancelled = job and job.error and job.error.code == "cancelled"
-                if job and not (job.request.is_background or is_cancelled):
-                    found.append(_traced(job))
-    return found
+        return [each for each in await all_of([*map(trace, job_ids)]) if each is not None]
 
 
 def _traced(job: JobState) -> Traced:
@@ -158,7 +159,7 @@ class TrafficSampler:
         listed, before = _Listed(math.ceil(ended_at - WINDOW_S)), (ended_at, "~")
         while True:
             query = requests.ListJobs(None, None, before, _PAGE, created_since=listed.whole_from)
-            listed.add(page := await _paced(self._list(partition, query)))
+            listed.add(page := await _paced(self._list(partition, query), _PAGE_S))
             if len(page) < _PAGE:
                 return listed
             before = page[-1].created_at, page[-1].id
@@ -176,14 +177,18 @@ class TrafficSampler:
         while tried < len(ids) and now() < until and parts < _MOST_PARTS:
             batch = ids[tried : tried + _READ_AT_ONCE * self._known.partitions]
             tried += len(batch)
-            for each in await _paced(self._read([entry[1:] for entry in batch])):
-                if each.continues_a_session:
-                    continue
-                if each.session is not None:
-                    each.trace = await _paced(self._read_session(each.trace, *each.session))
-                jobs.append(each.trace)
-                parts += sum([len(step.parts) for step in each.trace.steps])
+            found = await _paced(self._read_whole([entry[1:] for entry in batch]), _READ_S)
+            jobs += found
+            parts += sum([len(step.parts) for job in found for step in job.steps])
         return jobs, max(tried, 1)
+
+    async def _read_whole(self, ids: Sequence[tuple[int, str]]) -> list[JobTrace]:
+        """A session is sampled by its first call."""
+        found = [each for each in await self._read(ids) if not each.continues_a_session]
+        sessions = await all_of(
+            [self._read_session(e.trace, *e.session) for e in found if e.session]
+        )
+        return sessions + [each.trace for each in found if each.session is None]
 
     async def _read_session(self, first: JobTrace, session: str, deadline_s: float) -> JobTrace:
         query = requests.ListJobs(
@@ -254,10 +259,10 @@ class _Listed:
             self.sample = [each for each in self.sample if each[0] < self.share]
 
 
-async def _paced(work: Awaitable[_T]) -> _T:
+async def _paced(work: Awaitable[_T], least_s: float) -> _T:
     began = time.monotonic()
     result = await work
-    await asyncio.sleep(_REST * (time.monotonic() - began))
+    await asyncio.sleep(began + least_s - time.monotonic())
     return result
 
 
