@@ -23,6 +23,10 @@ from keelhaul.routing.prediction.quality import ordered_margin
 from keelhaul.routing.predictor import Predictor
 
 
+# A paid model is never explored, so its place in the order earns it only this much.
+PAID_EDGE = 0.2
+
+
 class RouterState:
     def __init__(self, seed: int) -> None:
         self.rng = Random(seed)
@@ -71,7 +75,7 @@ class RouterState:
         self.models.clear()
         self.servers = {}
         self.permits.configure(models)
-        order = [config.name for config in models if config.is_ordered]
+        order = [config.name for config in models if config.is_ordered and not config.cost]
         # An adapter's steps wait and run as its base's, so the two cannot exceed their slots.
         for rank, config in enumerate(config for config in models if config.base is None):
             model = old_models.get(config.name) or ModelState(
@@ -82,8 +86,7 @@ class RouterState:
                 model.profiles.clear()
                 model.most_accepted_tokens = model.most_accepted_chars = 0
             model.config, model.rank, model.servers = config, rank, []
-            place = (order.index(config.name), len(order)) if config.is_ordered else (0, 1)
-            model.margin = model.ordered_margin = ordered_margin(*place)
+            model.margin = model.ordered_margin = _margin_by_place(config, models)
             model.is_paid = config.cost is not None
             self.models.append(model)
             for url in config.servers:
@@ -106,7 +109,6 @@ class RouterState:
         self.paid = [model for model in self.models if model.is_paid]
         self.backlog.set_apart(self.paid)
         by_name = {model.name: model for model in self.models if not model.is_paid}
-        order = [name for name in order if name in by_name]
         for model in self.models:
             judge = model.config.quality_model or (order[-1] if order else model.name)
             model.judge = by_name.get(judge) if model.config.quality == "judge" else None
@@ -119,3 +121,17 @@ class RouterState:
             if not server.runs:
                 server.lost.clear()
         self.leaving = {url: server for url, server in old_servers.items() if server.runs}
+
+
+def _margin_by_place(config: Model, models: Sequence[Model]) -> float:
+    """Adding a paid model changes no belief about the free ones."""
+    if not config.is_ordered:
+        return ordered_margin(0, 1)
+    ordered = [model for model in models if model.is_ordered]
+    free = [model.name for model in ordered if model.cost is None] or [m.name for m in ordered]
+    if config.name in free:
+        return ordered_margin(free.index(config.name), len(free))
+    names = [model.name for model in ordered]
+    place = names.index(config.name)
+    nearest = max(sum(name in free for name in names[:place]) - 1, 0)
+    return ordered_margin(nearest, len(free)) + PAID_EDGE * (place - names.index(free[nearest]))

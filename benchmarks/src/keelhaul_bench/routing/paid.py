@@ -1,7 +1,7 @@
 """`keelhaul bench paid`: how many misses a day's budget saves, by how it is spent.
 
 Each world gains a paid model that is as good as its strongest or better. A day of its traffic, with
-a quiet night, a busy afternoon and three surges, is played in `DAY_S`, and the ledger's clock runs
+a quiet night, a busy afternoon and three surges, is shortened to 3,000 jobs, and the ledger's clock runs
 faster to match. The day begins at a random hour.
 """
 
@@ -11,7 +11,9 @@ import multiprocessing
 import os
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import count, islice
 from random import Random
+from statistics import median
 from typing import NamedTuple
 
 import click
@@ -41,11 +43,11 @@ from keelhaul_bench.routing.server import Request, Server
 from keelhaul_bench.routing.summary import run_and_summarise
 from keelhaul_bench.routing.trial import Pool
 
-DAY_S = 600.0
 COST = Cost(3.0, 15.0)
 # A paid request waits this long for its money to be committed.
 _COMMIT_S = 0.03
 _SCALE = 1 / 100
+_JOBS_AT_CAPACITY = 3500
 NONE, FIRST_COME, OURS = "no paid model", "first come", "ours"
 
 
@@ -80,10 +82,12 @@ class PayingEngine(Engine):
         self._purse, self._funds, self._body = Purse[Attempt](1), Funds(most_prompt_tokens), b""
         self.billed = 0.0
         router.use_funds(self._funds)
-        self.watch = self._report
+        self._reported_at = -math.inf
+        self.watch = lambda: self._report() if self.now - self._reported_at > 0.45 else None
 
     def _report(self) -> None:
-        book = ledger.Ledger(self._body, self.now * ledger.DAY_S / DAY_S, [self._paid])
+        self._reported_at, clock_s = self.now, ledger.DAY_S * min(self.now / self.case.measured_s, 1)
+        book = ledger.Ledger(self._body, clock_s, [self._paid])
         grants, router = book.take(self._purse.report()), self.routers[0]
         self._body, self._funds.is_in_reach = book.pack(), True
         self._funds.balances = book.balances([1])
@@ -130,19 +134,26 @@ class Figures(NamedTuple):
     paid_steps: float
 
 
-def _case(rng: Random, *, is_quiet: bool) -> Case:
-    case = Case(measured_s=DAY_S, load=0.3, has_scores=rng.random() < 0.75)
-    peak, noon, hour_s = rng.uniform(0.5, 1.2), rng.random(), DAY_S / 24
-    surges = [
-        Surge(
-            hour * hour_s, (hour + 1) * hour_s, peak * math.cos(math.pi * (hour / 24 - noon)) ** 2
-        )
-        for hour in range(0, 24, 2)
-    ]
-    surges = [replace(each, end_s=each.end_s + hour_s) for each in surges]
-    for start_s in (rng.uniform(0, DAY_S - 45) for _ in range(3)):
-        surges.append(Surge(start_s, start_s + rng.uniform(15, 45), rng.uniform(0.5, 1.5)))
+def _case(rng: Random, day_s: float, *, is_quiet: bool) -> Case:
+    case = Case(measured_s=day_s, load=0.3, has_scores=rng.random() < 0.75)
+    peak, noon, hour_s, surges = rng.uniform(0.5, 1.2), rng.random(), day_s / 24, []
+    for hour in range(0, 24, 2):
+        load = peak * math.cos(math.pi * (hour / 24 - noon)) ** 2
+        surges.append(Surge(hour * hour_s, (hour + 2) * hour_s, load))
+    for start_s in [rng.uniform(0, 23) * hour_s for _ in range(3)]:
+        surges.append(Surge(start_s, start_s + hour_s, rng.uniform(0.5, 1.5)))
     return case if is_quiet else replace(case, surges=tuple(surges))
+
+
+def _day_s(pool: Pool) -> float:
+    return _JOBS_AT_CAPACITY / pool.capacity
+
+
+def has_short_deadlines(world: int) -> bool:
+    """In any other world, jobs could outwait the peak of so short a day."""
+    jobs = (ground := Source().ground(world)).jobs(0)
+    usual_s = median(jobs.next_job().request.deadline_s or 0.0 for _ in range(200))
+    return usual_s < _day_s(Pool(ground, _SCALE)) / 20
 
 
 def _whole_cost(ground: Ground, arrivals: list[Arrival]) -> float:
@@ -170,7 +181,7 @@ def play(day: Day) -> Figures:
         token_ms_per_request=0.0,
         prefill_stall=0.0,
     )
-    case = _case(rng, is_quiet=day.is_quiet)
+    case = _case(rng, _day_s(pool), is_quiet=day.is_quiet)
     arrivals = schedule(ground, case, pool.capacity, day.world)
     ground.world = replace(ground.world, models=(*models, paid))
     engine, router = (
@@ -191,10 +202,11 @@ def play(day: Day) -> Figures:
 @click.option("--processes", type=click.IntRange(1), default=os.cpu_count() or 1)
 def paid(worlds: int, first: int, processes: int) -> None:
     """Spend a day's budget as the router does, and on the first steps that find no slot."""
+    numbers = list(islice(filter(has_short_deadlines, count(first)), worlds))
     with multiprocessing.get_context("fork").Pool(processes, maxtasksperchild=1) as workers:
 
         def measure(share: float, rule: str, is_quiet: bool) -> np.ndarray:
-            days = [Day(number, share, rule, is_quiet) for number in range(first, first + worlds)]
+            days = [Day(number, share, rule, is_quiet) for number in numbers]
             return np.transpose(100 * np.array(workers.map(play, days, chunksize=1)))
 
         click.echo("| day | budget | rule | missed % | saved | lead | spent % | paid steps % |")
