@@ -69,9 +69,9 @@ class _Account(msgspec.Struct, array_like=True):
 def paced_share(periods: int = 1) -> float:
     """The most of a budget that steps with another way to run may use in so many periods.
 
-    The root lets a surge have 8% in ten minutes, and a busy afternoon half in six hours.
+    A surge may have 9% in ten minutes, and a busy afternoon two thirds in six hours.
     """
-    return _PACED_SHARE * math.sqrt(min(periods / _PERIODS_A_DAY, 1.0))
+    return _PACED_SHARE * min(math.log1p(periods / 2) / math.log1p(_PERIODS_A_DAY / 2), 1.0)
 
 
 class Ledger:

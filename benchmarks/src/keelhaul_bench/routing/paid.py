@@ -86,7 +86,10 @@ class PayingEngine(Engine):
         self.watch = lambda: self._report() if self.now - self._reported_at > 0.45 else None
 
     def _report(self) -> None:
-        self._reported_at, clock_s = self.now, ledger.DAY_S * min(self.now / self.case.measured_s, 1)
+        self._reported_at, clock_s = (
+            self.now,
+            ledger.DAY_S * min(self.now / self.case.measured_s, 1),
+        )
         book = ledger.Ledger(self._body, clock_s, [self._paid])
         grants, router = book.take(self._purse.report()), self.routers[0]
         self._body, self._funds.is_in_reach = book.pack(), True

@@ -84,6 +84,8 @@ class Dispatcher:
             seconds = model.speed.seconds(step.prompt_chars, tokens, cached) + job.extra_s
             prospect = step.prospects[model]
             choices.append(Choice(model, prospect, stretch, tokens, seconds, limit, stall_s))
+        if self._state.paid:
+            self.paid.charge(step, choices)
         if self._state.has_judges and self._may_repeat(step):
             self.grading.offer(step, choices)
         return choices

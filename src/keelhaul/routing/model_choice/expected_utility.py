@@ -83,6 +83,8 @@ def _plan(step: Step, later: int, choices: Sequence[Choice]) -> Plan:
     last = step.job.last_server and step.job.last_server.model
     usual, fastest, least_s = choices[len(choices) // 2], choices[0], math.inf
     for choice in choices:
+        if choice.fee:
+            continue
         if choice.model is last:
             usual = choice
         if (seconds := choice.seconds + choice.wait_s) < least_s:

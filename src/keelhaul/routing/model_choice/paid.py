@@ -20,11 +20,13 @@ from keelhaul.routing.server_choice.fitting import MaxTokens
 from keelhaul.routing.state import RouterState
 
 # The fee for a step of usual cost: with nothing spent, and what half of the pace adds to that.
-LEAST_FEE, HALF_PACE_FEE = 0.05, 0.05
+LEAST_FEE, HALF_PACE_FEE = 0.01, 0.01
 MOST_PRESSURE = 0.99
 # What a job is worth that would otherwise be refused.
 REFUSED_WORTH = 0.7
 MEAN_OF = 300
+FIRST, SECOND, FLAT, QUIET = 8, 8, 0, 0
+RELIEF, WAY, ADMIT = 0, 8, 0
 # A step with no `max_tokens` may reserve its slot's share of the money, or else this many times its
 # predicted length. So a small budget still runs several at once, and loses little with one.
 AMPLE_ROOM = 8
@@ -83,6 +85,8 @@ class PaidModels:
         for choice in choices:
             if choice.model.is_paid and not is_prepaid:
                 choice.fee = self._fee(choice.model, step.prompt_chars, choice.tokens)
+                choice.fee *= SECOND if step.drafts else FIRST
+                choice.fee += FLAT + QUIET * self._state.backlog.room
 
     def way_out(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
         """A paid model that beats waiting in the shared queue."""
@@ -93,6 +97,11 @@ class PaidModels:
         for choice in free:
             choice.wait_s = choice.model.wait_s() + ahead / steps_per_s
         utility, step.plan = ExpectedUtility(now, step, choices, state.predictor.lengths, 0.0), None
+
+        for choice in choices:
+            if choice.fee:
+                choice.fee = WAY * self._fee(choice.model, step.prompt_chars, choice.tokens)
+                choice.fee -= RELIEF * step.tokens / self._tokens
 
         def worth(choice: Choice) -> float:
             value = utility.right(choice.confidence)
@@ -115,23 +124,25 @@ class PaidModels:
             ahead = max(len(self._overflow), model.taken + len(model.waiting))
             if (
                 model.slots
-                and run_s * max((ahead + job.chains) / model.slots, 1) ** 2 < job.deadline_s
+                and ((fits := run_s * max((ahead + job.chains) / model.slots, 1) ** 2 < job.deadline_s) or (ADMIT and model.open))
                 and steps * self._fee(model, step.prompt_chars, tokens) < REFUSED_WORTH * job.weight
-                and self._pressure(model, (ahead + 1) * steps) < 1
+                and self._pressure(model, ahead + steps) < 1
                 and fitting.room(step, model) > tokens
                 and all(
                     model in fitting.permitted_models(job, index, self._state.models)
                     for index in range(len(request.steps))
                 )
             ):
-                self._overflow[job] = None
+                if fits and ADMIT < 2:
+                    self._overflow[job] = None
                 return True
         return False
 
     def _is_well_served(self, now: float, step: Step, strongest: ModelState) -> bool:
         """Whether its strongest free model can start it at once, and have its job on time."""
         job = step.job
-        if step.drafts or step.history.is_choosy or strongest.waiting or not strongest.open:
+        is_busy = strongest.waiting or not strongest.open or self._state.backlog.is_crowded
+        if is_busy or step.drafts or step.history.is_choosy:
             return False
         return now + strongest.speed.seconds(step.prompt_chars, job.path_tokens) < job.due_at
 

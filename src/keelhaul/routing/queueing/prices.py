@@ -56,6 +56,7 @@ Levels = dict[str, tuple[float, float, float]]
 @dataclass(slots=True)
 class _Market:
     level: float = FIRST_PRICE
+    floor: float = 0.0
     step_s: float = 1.0
     # What a second's delay costs the steps that run there.
     haste: float = 0.0
@@ -89,7 +90,7 @@ class _Market:
 class Prices:
     def __init__(self) -> None:
         self._markets = defaultdict[str, _Market](_Market)
-        self._floor = self._fullness = 0.0
+        self._fullness = 0.0
         # The part of the queues for stronger models that the pool can afford.
         self.room = 0.0
 
@@ -101,7 +102,7 @@ class Prices:
         pressure = market.pressure(model.load, self.room)
         price = market.level * math.exp(pressure if pressure < 8 else 8.0)
         # The floor is outside the limit, or in an overload a long queue could not deter anyone.
-        price = self._floor + (price if price < MOST_PRICE else MOST_PRICE)
+        price = market.floor + (price if price < MOST_PRICE else MOST_PRICE)
         crowding = model.taken / (market.slots / CROWDING - model.taken)
         return price / market.step_s + market.haste * crowding
 
@@ -128,14 +129,15 @@ class Prices:
     def update(self, elapsed_s: float, step_s: dict[ModelState, float], floor: float) -> None:
         """`step_s` is a typical step's time on each model that has slots.
 
-        `floor` is what a step costs on any model, for the waiting jobs that it holds back.
+        `floor` is what a step costs on any free model, for the waiting jobs that it holds back.
         """
-        self._floor = floor
-        taken = sum([model.taken for model in step_s]) / max(sum([m.slots for m in step_s]), 1)
+        own = [model for model in step_s if not model.is_paid]
+        taken = sum([model.taken for model in own]) / max(sum([model.slots for model in own]), 1)
         self._fullness = max(taken - NEARLY_FULL, 0.0) / (1 - NEARLY_FULL)
         for model, seconds in step_s.items():
             market = self._markets[model.name]
             market.step_s = max(seconds, 0.001)
+            market.floor = 0.0 if model.is_paid else floor
             market.aim(model.slots, self._fullness)
             waits = SETTLING_WAITS * self.room * market.patience if model.waiting else 0.0
             rate = min(elapsed_s / ((SETTLING_STEPS + waits) * market.step_s), 0.2)
