@@ -42,15 +42,22 @@ def test_a_light_load_costs_nothing_and_no_side_request_or_grade_is_paid_for():
     assert {attempt.model for attempt in pool.sent if attempt.is_side} == {"free"}
 
 
-def test_an_overload_overflows_and_less_so_as_spending_nears_its_pace():
+def test_an_overload_overflows_until_spending_reaches_its_pace():
     paid, on_time = [], []
-    for pressure in 0.0, 0.97, 1.0:
+    for pressure in 0.0, 1.0:
         pool = pool_with(pressure)
         pool.run(40, 10, deadline_s=4)
         paid.append(sent(pool)["paid"])
         on_time.append(sum(pool.ended_at[t] - t.accepted_at <= 4 for t in pool.completed))
-    assert paid[0] > 2 * paid[1] and paid[2] == 0
-    assert on_time[0] > 360 and 100 < on_time[2] < 160
+    assert paid[0] < 300 and paid[1] == 0
+    assert on_time[0] > 360 and 100 < on_time[1] < 160
+
+
+def test_a_step_must_gain_more_as_spending_nears_its_pace():
+    rich, poor = pool_with(0.0), pool_with(0.95)
+    for pool in rich, poor:
+        pool.run(60, 3.5, deadline_s=30)
+    assert sent(rich)["paid"] > 20 + 4 * sent(poor)["paid"]
 
 
 def test_an_idle_paid_model_with_no_money_admits_no_more_jobs():
@@ -113,3 +120,13 @@ def test_a_request_that_gets_no_money_costs_its_step_nothing():
         pool.run(0.2)
     pool.run(3)
     assert pool.completed == [task] and task.results[0].attempts == 1
+
+
+def test_an_outage_whose_failures_count_in_full_gets_few_trials():
+    pool = pool_with()
+    pool.servers["paid-0"].fault = Fault.BROKEN
+    pool.run(180, 1, step=ONLY_PAID, timeout_s=3600)
+    assert sum(attempt.started_at > pool.now - 170 for attempt in pool.sent) <= 5
+    pool.servers["paid-0"].fault = None
+    pool.run(180)
+    assert len(pool.completed) > 170

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import check_rules
-from keelhaul.config.schema import Cluster, Config, Key, Model, Node, Tenant, Workflow
+from keelhaul.config.schema import Cluster, Config, Cost, Key, Model, Node, Tenant, Workflow
 from keelhaul.jobs.compression import decompress
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.trials import Trial
@@ -210,3 +210,14 @@ def test_a_recovered_cluster_keeps_its_settings_and_takes_its_keys_from_the_file
     assert after.entries.keys == hashed_keys([new], SALT)
     with pytest.raises(ConfigError, match="operator's key"):
         changes.recovered(settings, b"new id", ())
+
+
+@pytest.mark.parametrize("name", ["large", "its old name"])
+def test_only_apply_makes_a_paid_model_free(name):
+    paid = file(models=(model("large", cost=Cost(3.0, 15.0), budget_per_day=5.0),))
+    older = file(models=(replace(model("large", slots=3), name=name),))
+    reloaded = reload(first(paid), paid, older)
+    (kept,) = reloaded.settings.entries.models
+    assert (kept.slots, kept.cost, kept.budget_per_day) == (3, Cost(3.0, 15.0), 5.0)
+    assert "`keelhaul apply`" in reloaded.left_out[0]
+    assert apply(first(paid), older).entries.models[0].cost is None

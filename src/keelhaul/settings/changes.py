@@ -61,6 +61,7 @@ def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> 
         for section in NAMED_SECTIONS
     }
     merged["models"] = _in_order(merged["models"], entries.models, last.models, read.models)
+    merged["models"] = tuple(_still_paid(m, entries.models, left_out) for m in merged["models"])
     try:
         if differences(whole := replace(entries, **merged), settings.entries):
             check(whole)
@@ -150,6 +151,15 @@ def _merged_keys(
         keeps_all = not (read and has_operator(before))
         keys |= {key.digest: key for key in before if keeps_all or key.tenant is None}
     return sorted_keys(keys.values())
+
+
+def _still_paid(model: Model, present: Sequence[Model], left_out: list[str]) -> Model:
+    """One node's older file must not lift the whole cluster's budget."""
+    for paid in present if model.cost is None else ():
+        if paid.cost and (paid.name == model.name or set(paid.servers) & set(model.servers)):
+            left_out.append(f"the removal of {paid.name}'s cost, which needs `keelhaul apply`")
+            return replace(model, cost=paid.cost, budget_per_day=paid.budget_per_day)
+    return model
 
 
 def _merged(present: Iterable[Any], last: Iterable[Any], read: Iterable[Any]) -> tuple[Any, ...]:

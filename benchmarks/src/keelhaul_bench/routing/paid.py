@@ -29,6 +29,7 @@ from keelhaul.money.purse import Purse, Tokens
 from keelhaul.routing.interface import Attempt
 from keelhaul.routing.model_choice.paid import PaidModels
 from keelhaul.routing.model_choice.planner import Planner
+from keelhaul.routing.pool.step_history import DEFAULT_MAX_TOKENS
 from keelhaul.routing.pool.work import Choice, RoutedJob, Step
 from keelhaul.routing.router import PolicyRouter
 from keelhaul.routing.server_choice.fitting import MaxTokens
@@ -66,7 +67,10 @@ class FirstCome(PaidModels):
 
     def admits(self, now: float, job: RoutedJob) -> bool:
         (model,) = self._state.paid
-        return bool(model.open) and self._state.funds.of(model.config).free > 0.1 * UNITS
+        funds = self._state.funds
+        most = funds.most_prompt_tokens(job.task.inputs, model.config), DEFAULT_MAX_TOKENS
+        is_covered = cost_of(COST, *most) < funds.of(model.config).free
+        return is_covered and bool(model.open)
 
 
 class PayingEngine(Engine):
@@ -128,6 +132,14 @@ class Day(NamedTuple):
     share: float
     rule: str
     is_quiet: bool = False
+
+
+_ROWS = [
+    Day(0, 0.0, NONE),
+    *(Day(0, share, rule) for share in (0.01, 0.04, 0.16) for rule in (FIRST_COME, OURS)),
+    Day(0, 0.0, NONE, is_quiet=True),
+    Day(0, 1.0, OURS, is_quiet=True),
+]
 
 
 class Figures(NamedTuple):
@@ -200,29 +212,30 @@ def play(day: Day) -> Figures:
 
 
 @click.command()
-@click.option("--worlds", default=20, show_default=True, help="How many.")
-@click.option("--first", default=100, show_default=True, help="Constants were tuned on 0 to 29.")
+@click.option("--worlds", default=16, show_default=True, help="How many.")
+@click.option("--first", default=100, show_default=True, help="Constants were tuned on lower ones.")
 @click.option("--processes", type=click.IntRange(1), default=os.cpu_count() or 1)
 def paid(worlds: int, first: int, processes: int) -> None:
     """Spend a day's budget as the router does, and on the first steps that find no slot."""
     numbers = list(islice(filter(has_short_deadlines, count(first)), worlds))
+    days = [row._replace(world=number) for number in numbers for row in _ROWS]
     with multiprocessing.get_context("fork").Pool(processes, maxtasksperchild=1) as workers:
-
-        def measure(share: float, rule: str, is_quiet: bool) -> np.ndarray:
-            days = [Day(number, share, rule, is_quiet) for number in numbers]
-            return np.transpose(100 * np.array(workers.map(play, days, chunksize=1)))
-
-        click.echo("| day | budget | rule | missed % | saved | lead | spent % | paid steps % |")
-        click.echo("| --- " * 8 + "|")
-        for is_quiet, shares in (False, (0.02, 0.1, 0.3)), (True, (1.0,)):
-            name, without = "quiet" if is_quiet else "busy", measure(0.0, NONE, is_quiet)[0]
-            click.echo(f"| {name} | | {NONE} | {mean(without):.1f} | | | | |")
-            for share in shares:
-                found = {rule: measure(share, rule, is_quiet) for rule in (FIRST_COME, OURS)}
-                for rule, (miss, spent, steps) in found.items():
-                    lead = f"{mean(found[FIRST_COME][0] - miss):.2f}" if rule == OURS else ""
-                    click.echo(
-                        f"| {name} | {share:.0%} | {rule} | {mean(miss):.1f} "
-                        f"| {mean(without - miss):.2f} | {lead} "
-                        f"| {mean(spent):.0f} | {mean(steps):.1f} |"
-                    )
+        played = 100 * np.array(workers.map(play, days, chunksize=1))
+    found = dict(zip(_ROWS, played.reshape(worlds, len(_ROWS), -1).transpose(1, 2, 0), strict=True))
+    click.echo(
+        "| day | budget | rule | missed | saved | spent | paid steps | lead | median | ahead |"
+    )
+    click.echo("| --- " * 10 + "|")
+    for row, (miss, spent, steps) in found.items():
+        saved = found[row._replace(share=0.0, rule=NONE)][0] - miss
+        cells = ["quiet" if row.is_quiet else "busy", f"{row.share:.0%}", row.rule]
+        cells += [
+            f"{mean(miss):.1f}",
+            f"{mean(saved):.2f}",
+            f"{mean(spent):.0f}",
+            f"{mean(steps):.1f}",
+        ]
+        if row.rule == OURS and not row.is_quiet:
+            lead = found[row._replace(rule=FIRST_COME)][0] - miss
+            cells += [f"{mean(lead):.2f}", f"{np.median(lead):.2f}", f"{sum(lead > 0)} of {worlds}"]
+        click.echo(f"| {' | '.join(cells)} |")

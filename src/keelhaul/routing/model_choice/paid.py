@@ -20,13 +20,14 @@ from keelhaul.routing.server_choice.fitting import MaxTokens
 from keelhaul.routing.state import RouterState
 
 # The fee for a step of usual cost: with nothing spent, and what half of the pace adds to that.
-LEAST_FEE, HALF_PACE_FEE = 0.01, 0.01
+LEAST_FEE, HALF_PACE_FEE = 0.04, 0.04
+# A pool with room adds this, and so keeps its money for a busier time.
+QUIET_FEE = 0.1
 MOST_PRESSURE = 0.99
-# What a job is worth that would otherwise be refused.
-REFUSED_WORTH = 0.7
+# The most in fees for a job that would otherwise be refused. It is four times such a job's worth,
+# since that is certain, while other steps gain far less than predicted. See journal/paid-models.md.
+REFUSED_WORTH = 2.8
 MEAN_OF = 300
-FIRST, SECOND, FLAT, QUIET = 8, 8, 0, 0
-RELIEF, WAY, ADMIT = 0, 8, 0
 # A step with no `max_tokens` may reserve its slot's share of the money, or else this many times its
 # predicted length. So a small budget still runs several at once, and loses little with one.
 AMPLE_ROOM = 8
@@ -85,8 +86,7 @@ class PaidModels:
         for choice in choices:
             if choice.model.is_paid and not is_prepaid:
                 choice.fee = self._fee(choice.model, step.prompt_chars, choice.tokens)
-                choice.fee *= SECOND if step.drafts else FIRST
-                choice.fee += FLAT + QUIET * self._state.backlog.room
+                choice.fee += QUIET_FEE * self._state.backlog.room
 
     def way_out(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
         """A paid model that beats waiting in the shared queue."""
@@ -97,11 +97,6 @@ class PaidModels:
         for choice in free:
             choice.wait_s = choice.model.wait_s() + ahead / steps_per_s
         utility, step.plan = ExpectedUtility(now, step, choices, state.predictor.lengths, 0.0), None
-
-        for choice in choices:
-            if choice.fee:
-                choice.fee = WAY * self._fee(choice.model, step.prompt_chars, choice.tokens)
-                choice.fee -= RELIEF * step.tokens / self._tokens
 
         def worth(choice: Choice) -> float:
             value = utility.right(choice.confidence)
@@ -124,7 +119,7 @@ class PaidModels:
             ahead = max(len(self._overflow), model.taken + len(model.waiting))
             if (
                 model.slots
-                and ((fits := run_s * max((ahead + job.chains) / model.slots, 1) ** 2 < job.deadline_s) or (ADMIT and model.open))
+                and run_s * max((ahead + job.chains) / model.slots, 1) ** 2 < job.deadline_s
                 and steps * self._fee(model, step.prompt_chars, tokens) < REFUSED_WORTH * job.weight
                 and self._pressure(model, ahead + steps) < 1
                 and fitting.room(step, model) > tokens
@@ -133,8 +128,7 @@ class PaidModels:
                     for index in range(len(request.steps))
                 )
             ):
-                if fits and ADMIT < 2:
-                    self._overflow[job] = None
+                self._overflow[job] = None
                 return True
         return False
 

@@ -3,11 +3,13 @@
 import math
 from collections.abc import Collection
 
+from keelhaul.routing.interface import Fault
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Step
 
 NEWCOMERS_S = 1.0
+FIRST_PAID_PAUSE_S, LONGEST_PAID_PAUSE_S = 2.0, 1800.0
 
 
 class Canaries:
@@ -16,6 +18,8 @@ class Canaries:
         self.servers: dict[Server, None] = {}
         # For a full server that is failing: a step whose tenant it has not failed, which goes next.
         self.next_up: dict[Server, Step] = {}
+        # By a paid server's URL: the times of the first and the last trial in its latest outage.
+        self._paid_trials: dict[str, tuple[float, float]] = {}
 
     def withdraw(self, step: Step) -> None:
         for server in [server for server, waiting in self.next_up.items() if waiting is step]:
@@ -43,6 +47,8 @@ class Canaries:
                 if _may_doubt_throttling(step, server):
                     return server
                 continue
+            if (is_costly := _is_costly_to_try(server)) and not self._is_due(now, server):
+                continue
             has_failed_tenant = step.job.tenant in server.breaker.strikes
             if not server.has_free_slot:
                 if choice is None and server.down_at is None and not has_failed_tenant:
@@ -54,9 +60,25 @@ class Canaries:
                 server.breaker.canary_at = math.inf
             elif server.down_at is not None or not _may_try_early(now, step, server, choice):
                 continue
+            if is_costly:
+                self._paid_trials[server.url] = self._paid_trials.get(server.url, [now])[0], now
             self.withdraw(step)
             return server
         return None
+
+    def _is_due(self, now: float, server: Server) -> bool:
+        """Each pause is as long as the outage has been."""
+        first_at, last_at = self._paid_trials.get(server.url, (-math.inf, -math.inf))
+        if server.breaker.worked_at >= first_at:
+            self._paid_trials.pop(server.url, None)
+            return True
+        return now - last_at >= min(FIRST_PAID_PAUSE_S + last_at - first_at, LONGEST_PAID_PAUSE_S)
+
+
+def _is_costly_to_try(server: Server) -> bool:
+    """Such failures leave it unknown what was billed, so each counts in full."""
+    failure = server.breaker.failure if server.model.is_paid else None
+    return failure is not None and failure.fault in (Fault.BROKEN, Fault.DISCONNECTED)
 
 
 def _may_doubt_throttling(step: Step, server: Server) -> bool:
