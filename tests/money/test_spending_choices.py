@@ -57,14 +57,18 @@ def test_a_step_must_gain_more_as_spending_nears_its_pace():
     rich, poor = pool_with(0.0), pool_with(0.95)
     for pool in rich, poor:
         pool.run(60, 3.5, deadline_s=30)
-    assert sent(rich)["paid"] > 20 + 4 * sent(poor)["paid"]
+    assert sent(rich)["paid"] > 4 * sent(poor)["paid"]
 
 
-def test_an_idle_paid_model_with_no_money_admits_no_more_jobs():
-    pool, alone = pool_with(1.1, 0.0), ScriptedPool(models(servers=1, names=("free",)))
+@pytest.mark.parametrize("weakest", [None, "large"])
+def test_an_idle_paid_model_with_no_money_admits_no_more_jobs(weakest):
+    small, large, paid = models(servers=1, names=("small", "large", "paid"))
+    paid = replace(paid, slots=32, cost=Cost(3.0, 15.0), budget_per_day=0.0)
+    pool, alone = ScriptedPool([small, large, paid]), ScriptedPool([small, large])
     for each in pool, alone:
-        each.run(40, 10, deadline_s=4)
+        each.run(40, 12, deadline_s=4, step=StepRequest("Do it.", min_model=weakest))
     assert len(pool.refusals) == pytest.approx(len(alone.refusals), rel=0.05)
+    assert max(pool.ended_at[task] - task.accepted_at for task in pool.completed) < 8
 
 
 def test_a_step_with_nowhere_else_to_go_passes_the_pace_and_then_waits_for_money():

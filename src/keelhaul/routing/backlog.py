@@ -170,7 +170,6 @@ class Backlog:
         steps_per_s = sum([t.slots / max(self._least_step_s(t), 1e-6) for t in models])
         for t, idle in self._idle_paid_slots().items() if self._paid else ():
             steps_per_s -= idle / max(self._least_step_s(t), 1e-6)
-            models.remove(t)
         drain_s = STEP_MARGIN * jobs * job_steps / steps_per_s
         if self.tokens_per_s and any(model.speed.samples for model in models):
             drain_s = min(drain_s, max(self._tokens - passed_tokens, 0.0) / self.tokens_per_s)
@@ -189,6 +188,8 @@ class Backlog:
         slots = self.slots
         coming = self._active - sum([model.running + len(model.waiting) for model in self._models])
         coming -= len(self._shared_queue.places) - self._shared_queue.ahead_of(priority)
+        if self._paid:
+            models = [model for model in models if model.slots and not model.is_paid] or models
         waits = [
             (
                 (model.taken + model.queue.ahead_of(priority) + 1) / model.slots
