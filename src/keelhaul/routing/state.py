@@ -22,7 +22,6 @@ from keelhaul.routing.pool.work import Step
 from keelhaul.routing.prediction.quality import ordered_margin
 from keelhaul.routing.predictor import Predictor
 
-
 # A paid model is never explored, so its place in the order earns it only this much.
 PAID_EDGE = 0.2
 

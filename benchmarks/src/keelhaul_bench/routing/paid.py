@@ -1,8 +1,8 @@
 """`keelhaul bench paid`: how many misses a day's budget saves, by how it is spent.
 
 Each world gains a paid model that is as good as its strongest or better. A day of its traffic, with
-a quiet night, a busy afternoon and three surges, is shortened to 3,000 jobs, and the ledger's clock runs
-faster to match. The day begins at a random hour.
+a quiet night, a busy afternoon and three surges, is shortened to about 3,000 jobs, and the ledger's
+clock runs faster to match. The day begins at a random hour.
 """
 
 import gc
