@@ -85,6 +85,9 @@ async def unpacked(cpu: CpuQueue, read: Read, answer: Rendered) -> Rendered:
     """Finishes a read that `unpacks_itself`. Runners can be added, and a node's CPU cannot."""
     if not answer.records:
         return answer
+    if cpu.is_full:
+        # A crowd waits while it still holds little.
+        await cpu.take_turn((read.tenant, "unpacking"))
     job = await Unpacking(cpu).unpack(unpack_history(answer.records))
     return job.render(with_request=read.with_request, from_step=read.from_step)
 
