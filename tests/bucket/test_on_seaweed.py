@@ -87,9 +87,16 @@ def test_an_outage_fails_no_job_and_hides_none(tmp_path, seaweed):
             assert within(60, lambda: "bucket" in m.call("n3", path)[1].get("detail", ""))
             m.kill("n2")
             load.go_on()
-            # The other node may still have the upload's index in memory.
-            assert m.call("n3", "/v1/jobs?tag=old")[0] == 503
-            assert m.call("n3", "/v1/tags/old", method="DELETE")[0] == 503
+            # A node may still have the upload's index in memory.
+            status, listed = m.call("n3", "/v1/jobs?tag=old")
+            assert status == 503 or len(listed["jobs"]) == 6
+            for method, action, is_done in ("DELETE", "", False), ("POST", "/cancel", True):
+                unbound = f"/v1/tags/old{action}"
+                bound = (
+                    f"{unbound}?through={patiently(m, 'n3', unbound, method=method)[1]['through']}"
+                )
+                reply = patiently(m, "n3", bound, method=method, seconds=20 * is_done)[1]
+                assert reply.get("done", False) is is_done
             for node in "n1", "n3":
                 reads = path, "/v1/ended", f"{path}/timing"
                 assert [m.call(node, each)[0] for each in reads] == [503] * 3

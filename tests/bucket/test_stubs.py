@@ -184,15 +184,18 @@ def test_a_verdict_stays_counted_when_it_is_deleted_with_its_uploaded_job(stubbe
     assert stubbed.sums(0, 0, "workflow", None).by_name[""]["labelled"] == 1
 
 
-@pytest.mark.parametrize("lacking", ["a row", "a part", "the index", "the segment's row"])
+@pytest.mark.parametrize("lacking", ["a row", "a part", "a byte", "the index", "the segment's row"])
 def test_a_copy_stays_unless_the_upload_matches_it(tmp_path, far, lacking):
     with closing(Archive(tmp_path)) as archive:
         own = ROWS[lacking == "the segment's row" :]
         archive.store([RowRange(0, own, 20)])
         archive.seal()
         far.add(0, [row for row in ROWS if (lacking, row.index) != ("a row", 5)])
+        folder = upload.name_of(far.uploads[0].kept[0])
         name = {"a part": "1", "the index": "index"}.get(lacking)
-        far.bucket.delete([f"{upload.name_of(far.uploads[0].kept[0])}/{name}"])
+        far.bucket.delete([f"{folder}/{name}"])
+        if lacking == "a byte":
+            far.store.objects.put(f"{folder}/1", far.bucket.get(f"{folder}/1")[0][:-1])
         with suppress(BucketError):
             far.offload(archive)
         assert text_in(tmp_path).count(b"<text") == (1 if lacking == "a row" else len(own))

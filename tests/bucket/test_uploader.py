@@ -123,7 +123,23 @@ async def test_the_bucket_ends_up_with_just_the_kept_jobs(tmp_path, seed):
 
         leader.propose(0, 0, Expired(1e9))
         await leader.run(leader.uploader.expire)
-        assert ["/expired/" in name for name in store.contents()] == [True]
+        assert not any("/uploads/" in name for name in store.contents())
+
+
+async def test_nothing_goes_to_another_bucket_and_a_lost_upload_is_noticed(tmp_path):
+    store, other = FaultyStore(random.Random(0)), FaultyStore(random.Random(0))
+    async with leading(tmp_path, store, b"a") as leader:
+        leader.end_job()
+        await leader.run(leader.uploader.upload)
+        await leader.run(leader.uploader.patrol)
+        store.delete(f"{upload.name_of(leader.ledger.uploads.kept[0])}/1")
+        with pytest.raises(BucketError, match="some of"):
+            await leader.run(leader.uploader.patrol)
+        leader.end_job()
+        leader.archiver.bucket._bucket = Bucket(lambda: other)
+        with pytest.raises(BucketError, match="another one"):
+            await leader.run(leader.uploader.upload)
+        assert not other.contents()
 
 
 async def test_a_recovered_cluster_changes_only_its_own_uploads_until_it_adopts(tmp_path):
@@ -139,11 +155,12 @@ async def test_a_recovered_cluster_changes_only_its_own_uploads_until_it_adopts(
         uploads = recovered.ledger.uploads = live.ledger.uploads.copy()
         first, second, *_, last = uploads.kept
 
-        # It follows the live cluster's expiry, where it would otherwise find jobs missing.
+        # It lets go of what the live cluster has removed, but not of its own copies.
         live.propose(0, 0, Expired(first.last_ended_s))
         await live.run(live.uploader.expire)
-        await recovered.run(recovered.uploader.expire)
-        assert recovered.ledger.expired_through_s == first.last_ended_s
+        await recovered.run(recovered.uploader.patrol)
+        assert uploads.expired_s == first.last_ended_s and uploads.kept[0] == second
+        assert recovered.ledger.expired_through_s < 0
 
         before, own = store.contents(), recovered.uploader
         recovered.end_job()

@@ -41,7 +41,10 @@ class BucketLink:
         """On a thread of its own, which may read the archive's stubs."""
         if (bucket := self._bucket) is None:
             raise BucketError("this node's file has no [archive]")
-        times_s = {s.number: s.ledger.expired_through_s for s in self._replica.shards}
+        times_s = {
+            s.number: max(s.ledger.expired_through_s, s.ledger.uploads.expired_s)
+            for s in self._replica.shards
+        }
 
         def run() -> _T:
             with reading(bucket, times_s):

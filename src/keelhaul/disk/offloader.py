@@ -51,6 +51,7 @@ class Offloader:
                 tasks.create_task(lead("upload to", uploader.upload, periods=1.0))
                 tasks.create_task(lead("erase deleted jobs from", uploader.erase))
                 tasks.create_task(lead("remove expired jobs from", uploader.expire))
+                tasks.create_task(lead("find its jobs in", uploader.patrol))
                 drop = partial(self._drop_copies, shard)
                 tasks.create_task(self._repeat(shard, "free its copies of what is in", drop))
 
@@ -75,7 +76,7 @@ class Offloader:
         if self._has_bucket and self._link.settings is None:
             troubles = [("use", "its file has no [archive]")]
         for work, cause in troubles[:1]:
-            message = f"Node {node} cannot {work} the bucket: {cause}. New jobs stay on its disk."
+            message = f"Node {node} cannot {work} the bucket: {cause}."
             yield Alert("bucket_failing", "ticket", message, (node,))
         if self._has_bucket and any(uploader.awaits_adoption for uploader in self._uploaders):
             message = (

@@ -8,18 +8,16 @@ from contextlib import suppress
 from functools import partial
 from operator import methodcaller
 
-from msgspec.structs import replace
-
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
 from keelhaul.disk.bucket_link import READ_S
 from keelhaul.jobs.problem import not_leader
-from keelhaul.jobs.records import Adopted, Erased, Record, Upload, Uploading
+from keelhaul.jobs.records import Adopted, Erased, Record, Removed, Upload, Uploading
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.storage.bucket import expiry, upload
 from keelhaul.storage.bucket.upload import Draft, folder_of, name_of
-from keelhaul.storage.errors import BucketError
+from keelhaul.storage.errors import BucketError, Missing
 
 # An erasure writes a part and the index again, which these keep to a few megabytes each.
 PART_BYTES, UPLOAD_ROWS = 4 << 20, 65_536
@@ -31,6 +29,8 @@ _PAUSE_A_ROW_S = 60e-6
 # row and the reason why that is gone.
 SETTLING_S = READ_S + 1.0
 _POLL_S = 0.05
+# An empty object, which shows that this is where the shard's uploads are.
+_HOME = "home"
 
 
 class Uploader:
@@ -52,6 +52,7 @@ class Uploader:
         self._done, self._done_s = 0, -1.0
         # By cluster: the index before which this process has removed its uploads.
         self._removed: dict[bytes, int] = {}
+        self._patrolled = 0
 
     @property
     def awaits_adoption(self) -> bool:
@@ -115,16 +116,39 @@ class Uploader:
         due = {cluster: end for cluster, end in ends.items() if end > self._removed.get(cluster, 0)}
         await asyncio.sleep(SETTLING_S * bool(due))
         for cluster, end in due.items():
+            await self._require_home()
             folder = folder_of(cluster, self._replica.partition, shard.number)
             await self._link.call(partial(expiry.remove, folder=folder, before=end))
             self._removed[cluster] = end
-        kept = list(shard.ledger.uploads.kept)
-        if kept and (last := await self._link.call(partial(expiry.last_removed, kept=kept))):
-            self._propose(replace(shard.ledger.last_expiry, through_s=last.last_ended_s))
+
+    async def patrol(self) -> None:
+        """Looks for one upload, so that a loss shows before a client meets it."""
+        await self._require_home()
+        if not (kept := list(self._shard.ledger.uploads.kept)):
+            return
+        if last := await self._link.call(partial(expiry.last_removed, kept=kept)):
+            self._propose(Removed(last.last_ended_s))
+            return
+        due = next((each for each in kept if each.through > self._patrolled), kept[0])
+        await self._link.call(partial(upload.require_whole, upload=due))
+        self._patrolled = due.through
+
+    async def _require_home(self) -> None:
+        """A node with another bucket or prefix in its file would put jobs where no other looks."""
+        if kept := self._shard.ledger.uploads.kept:
+            try:
+                await self._link.call(methodcaller("get", f"{folder_of(*kept[-1].origin)}/{_HOME}"))
+            except Missing as error:
+                raise Missing(
+                    f"{error}, so it is another one than before, or was emptied"
+                ) from None
 
     async def _fill(self, draft: Draft, end: int) -> int:
         """Returns the index through which it has all that there is to upload."""
         after, until_s, sending = draft.upload.after, math.inf, deque[asyncio.Task[None]]()
+        settings = self._link.settings
+        await self._require_home()
+        await self._create(f"{folder_of(*draft.upload.origin)}/{_HOME}", b"")
         try:
             while after < end and not _is_full(draft, until_s):
                 self._require_lead()
@@ -142,6 +166,8 @@ class Uploader:
             await asyncio.gather(*sending)
             if draft.rows:
                 await self._create(*await asyncio.to_thread(draft.index))
+            if self._link.settings != settings:
+                raise BucketError("[archive] changed meanwhile")
             self._require_lead()
             return after
         except Exception:

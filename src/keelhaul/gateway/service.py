@@ -220,9 +220,16 @@ class NodeService(Generic[_Worker]):
         return newest(chain.from_iterable(pages), limit)
 
     async def newest_times(self, tenant: str, tag: str) -> list[float]:
-        pages = await self._scan(
-            partial(self._pages, requests.ListJobs(tenant, None, None, 1, tag), ())
-        )
+        def newest(tag: str | None) -> Awaitable[list[list[JobSummary]]]:
+            query = requests.ListJobs(tenant, None, None, 1, tag)
+            return self._scan(partial(self._pages, query, ()))
+
+        try:
+            pages = await newest(tag)
+        except Problem:
+            # It may be in a bucket that is down, which must not keep running jobs from being
+            # cancelled. The tenant's newest job is as good a bound.
+            pages = await newest(None)
         return [float(page[0].created_at) if page else 0.0 for page in pages]
 
     async def _pages(

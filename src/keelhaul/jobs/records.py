@@ -234,7 +234,16 @@ class Adopted(_Record, frozen=True, tag=23):
     cluster: bytes
 
 
-BucketRecord = Uploading | Upload | Erased | Adopted
+class Removed(_Record, frozen=True, tag=24):
+    """The cluster that this was recovered from has removed the uploads that ended by this time.
+
+    Their jobs are gone from stubs. Any that the backup had on disk are kept.
+    """
+
+    through_s: float
+
+
+BucketRecord = Uploading | Upload | Erased | Adopted | Removed
 Record = (
     Accepted
     | StepDone

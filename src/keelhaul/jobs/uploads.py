@@ -7,7 +7,7 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.jobs.records import Adopted, BucketRecord, Erased, Upload, Uploading
+from keelhaul.jobs.records import Adopted, BucketRecord, Erased, Removed, Upload, Uploading
 
 _THROUGH = attrgetter("through")
 
@@ -17,8 +17,9 @@ class Uploads(msgspec.Struct, array_like=True):
     kept: list[Upload] = []
     # The rows through this index may have been read for an upload.
     announced: int = 0
-    # Where the last upload to have expired ends.
+    # Where and when the last upload to have expired ends.
     expired: int = 0
+    expired_s: float = -1.0
     # The indexes of deleted rows that an upload may still hold.
     to_erase: set[int] = set()
     # The cluster that may change those of its predecessors, and since when on the shard's clock.
@@ -40,6 +41,8 @@ class Uploads(msgspec.Struct, array_like=True):
                 self.kept.append(record)
             case Erased():
                 self.to_erase.difference_update(record.rows)
+            case Removed():
+                self.expire(record.through_s)
             case Adopted() if record.cluster != self.adopter:
                 self.adopter, self.adopted_s = record.cluster, time_s
 
@@ -49,7 +52,8 @@ class Uploads(msgspec.Struct, array_like=True):
 
     def expire(self, through_s: float) -> None:
         if count := bisect_right(self.kept, through_s, key=attrgetter("last_ended_s")):
-            self.expired = self.kept[count - 1].through
+            last = self.kept[count - 1]
+            self.expired, self.expired_s = last.through, last.last_ended_s
             del self.kept[:count]
             self.to_erase = {row for row in self.to_erase if row > self.expired}
 

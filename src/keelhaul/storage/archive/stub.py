@@ -93,6 +93,8 @@ class UploadedRows:
         self._range = index.as_json((after, through))
 
     def require_whole(self) -> None:
+        """Later queries see them as they are now."""
+        upload.forget_indexes()
         for each in self._uploads:
             upload.require_whole(self._bucket, each)
 

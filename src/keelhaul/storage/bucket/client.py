@@ -55,9 +55,12 @@ class Bucket:
 
     def names(self, folder: str) -> Iterator[str]:
         """All that are below it, in order."""
+        return (name for name, _ in self.sizes(folder))
+
+    def sizes(self, folder: str) -> Iterator[tuple[str, int]]:
         with self._errors(folder):
             for page in self._store.list(folder, chunk_size=1000):
-                yield from [each["path"] for each in page]
+                yield from [(each["path"], each["size"]) for each in page]
 
     def delete(self, names: Sequence[str]) -> None:
         if names:

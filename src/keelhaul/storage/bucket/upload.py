@@ -81,15 +81,18 @@ def query(bucket: Bucket, upload: Upload, sql: str, *values: Any) -> list[Any]:
     try:
         return _opened(bucket, upload).query(sql, *values)
     except Changed:
-        _opened.cache_clear()
+        forget_indexes()
         return _opened(bucket, upload).query(sql, *values)
 
 
 def require_whole(bucket: Bucket, upload: Upload) -> None:
-    """Later queries see its index as it is now."""
+    sizes = dict(bucket.sizes(name := name_of(upload)))
+    if not sizes.pop(f"{name}/index", 0) or sum(sizes.values()) != upload.size:
+        raise Missing(f"some of {name} is missing")
+
+
+def forget_indexes() -> None:
     _opened.cache_clear()
-    if len(list(bucket.names(name_of(upload)))) <= upload.parts:
-        raise Missing(f"some of {name_of(upload)} is missing")
 
 
 def read(bucket: Bucket, upload: Upload, addresses: Iterable[Address]) -> Iterator[Row]:
