@@ -2,13 +2,16 @@
 
 import time
 
+from msgspec.structs import replace
 from playwright.async_api import expect
 from support.browser import dashboard, needs_chromium, submit
 from support.machines import machines_in
 from support.scripted_api import report
 from support.waiting import within
 
+from keelhaul.config.schema import Cost
 from keelhaul.jobs.result import Decision, Option
+from keelhaul.money.amounts import UNITS, Balance
 from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import Vitals
 
@@ -146,3 +149,14 @@ async def test_the_timeline_says_where_the_time_went():
         await expect(page.locator("#job-timing")).to_contain_text("1.5 s waiting for a slot")
         boxes = [await each.bounding_box() for each in await page.locator(".spans i").all()]
         assert round(boxes[0]["width"] / boxes[1]["width"]) == 3
+
+
+async def test_a_paid_model_shows_what_it_has_spent():
+    async with dashboard() as (api, page):
+        small, large = api.service.config.models
+        paid = replace(large, cost=Cost(3.0, 15.0), budget_per_day=50.0)
+        api.service.config = replace(api.service.config, models=(small, paid))
+        balances = {"large": Balance(50 * UNITS, 46 * UNITS)}
+        api.service.worker_reports[0] = report("a", balances=balances)
+        await page.goto(api.url)
+        await expect(page.locator("#models")).to_contain_text("46.00 of 50.00")

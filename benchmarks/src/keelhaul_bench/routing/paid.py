@@ -182,7 +182,6 @@ def _whole_cost(ground: Ground, arrivals: list[Arrival]) -> float:
 
 
 def play(day: Day) -> Figures:
-    gc.disable()
     rng, ground = Random(f"paid {day.world}"), Source().ground(day.world)
     pool, models = Pool(ground, _SCALE), ground.world.models
     slots = sum(count * model.slots for count, model in zip(pool.counts, models, strict=True))
@@ -219,7 +218,9 @@ def paid(worlds: int, first: int, processes: int) -> None:
     """Spend a day's budget as the router does, and on the first steps that find no slot."""
     numbers = list(islice(filter(has_short_deadlines, count(first)), worlds))
     days = [row._replace(world=number) for number in numbers for row in _ROWS]
-    with multiprocessing.get_context("fork").Pool(processes, maxtasksperchild=1) as workers:
+    with multiprocessing.get_context("fork").Pool(
+        processes, gc.disable, maxtasksperchild=1
+    ) as workers:
         played = 100 * np.array(workers.map(play, days, chunksize=1))
     found = dict(zip(_ROWS, played.reshape(worlds, len(_ROWS), -1).transpose(1, 2, 0), strict=True))
     click.echo(
