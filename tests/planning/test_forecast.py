@@ -44,8 +44,13 @@ def test_the_next_server_goes_to_the_model_that_an_adapters_steps_are_short_of()
     recent.models[0].adapters = ["tuned"]
     made = plan(recent, 3, large=30)
     assert made.planned.miss_rate > 0.4
-    # The server would run 1,800 more jobs an hour.
-    assert 400 < made.next_server["small"] < 3600 and made.next_server["large"] == 0
+    assert made.next_server["small"] > 400 and made.next_server["large"] == 0
+
+
+def test_in_an_overload_one_more_server_saves_the_jobs_that_it_can_run():
+    made = make_plan(traffic(servers={"small": 8}), {}, 6, steps=2000)
+    # It runs 1,800 an hour, and a shorter queue also makes fewer late.
+    assert 1200 < made.next_server["small"] < 3600
 
 
 def test_more_of_a_stronger_model_makes_fewer_jobs_wrong():
