@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from keelhaul.local.processes import KEELHAUL
 from keelhaul_chaos.stories import checks
 from keelhaul_chaos.stories.checks.history import History, Job
-from keelhaul_chaos.stories.plans import MODELS, PLANS
+from keelhaul_chaos.stories.plans import MODELS, PAID, PLANS
 from keelhaul_chaos.stories.record import NEVER, Call, Change, Fault, Record, Rewind
 from keelhaul_chaos.stories.recorder.faults import Faults
 from keelhaul_chaos.stories.recorder.haste.sitecustomize import CONSTANTS
@@ -651,6 +651,47 @@ def grade_unasked(h):
 def show_a_step_to_a_forbidden_judge(h):
     graded = next(each for each in h.record.gradings if h.jobs_of[each.mark] and not each.step)
     h.jobs_of[graded.mark][0].steps[0]["models"] = ["small"]
+
+
+@spoils("budget_holds")
+@spoils("spending_is_shown")
+def spend_with_no_budget(h):
+    h.record.plan = "paid"
+    next(request for request in h.record.requests if request.model == PAID).finish = None
+    h.record.requests *= 5
+
+
+@spoils("budget_holds", "paid")
+@spoils("spending_is_shown", "paid")
+def forget_one_broken_request(h):
+    paid = (request for request in h.record.requests if request.model == PAID)
+    h.record.requests.append(max(paid, key=checks.money.bill))
+
+
+@spoils("only_paid_steps_need_money")
+def refuse_a_free_job_for_money(h):
+    h.record.plan = "paid"
+    refuse(call := h.sends[kept_job(h, lambda job: job.submission.body).mark][0], 503, "busy")
+    call.reply["detail"] = "Too little is left of `budget_per_day`."
+
+
+@spoils("only_old_jobs_need_the_bucket")
+def blame_a_sound_bucket(h):
+    refuse(call := first_call(h, "feed"), 503, "unavailable")
+    call.reply["detail"] = "The bucket is away."
+
+
+@spoils("only_old_jobs_need_the_bucket")
+def refuse_a_new_job_in_an_outage(h):
+    h.record.faults.append(Fault("bucket_hang", ["bucket"], [], 0))
+    job = kept_job(h, lambda job: not job.submission.key)
+    refuse(call := h.sends[job.mark][0], 503, "unavailable")
+    call.job, call.reply["detail"] = None, "The bucket is away."
+
+
+@spoils("text_leaves_the_bucket")
+def keep_deleted_text_in_the_bucket(h):
+    h.record.scans[-1].bucket = [job.mark for job in h.jobs]
 
 
 def test_every_check_has_a_spoiler_and_is_listed_beside_its_promises():

@@ -7,10 +7,12 @@ from msgspec.structs import replace
 from keelhaul_chaos.stories.checks import (
     accounts,
     answers,
+    bucket,
     cluster,
     contents,
     graphs,
     lifetimes,
+    money,
     operators,
     reads,
     results,
@@ -23,10 +25,10 @@ from keelhaul_chaos.stories.checks.registry import CHECKS
 from keelhaul_chaos.stories.record import Record, Rewind
 
 __all__ = [
-    "CHECKS", "accounts", "answers", "cluster", "contents", "graphs", "lifetimes", "operators",
-    "reads", "results", "settings", "shares", "streams", "violations",
+    "CHECKS", "accounts", "answers", "bucket", "cluster", "contents", "graphs", "lifetimes",
+    "money", "operators", "reads", "results", "settings", "shares", "streams", "violations",
 ]  # fmt: skip
-NEED_THE_END = ("jobs_end", "text_leaves_disks")
+NEED_THE_END = ("jobs_end", "text_leaves_disks", "text_leaves_the_bucket")
 
 
 def before_loss(record: Record, rewind: Rewind) -> Record:

@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 
 from keelhaul_chaos.checks.timing import ANSWER_S
+from keelhaul_chaos.stories.checks.bucket import blames_bucket
 from keelhaul_chaos.stories.checks.history import History
+from keelhaul_chaos.stories.checks.money import blames_budget
 from keelhaul_chaos.stories.checks.registry import covers
 from keelhaul_chaos.stories.record import BUSY, Call
 
@@ -66,7 +68,7 @@ def majority_serves(h: History) -> Iterator[str]:
     for call in h.record.calls:
         failed = call.code in ("unavailable", "outcome_unknown") or call.fate == "unsent"
         failed = failed or (call.op == "ready" and call.status == 503)
-        if failed and h.timeline.settled(call.at, call.start, call.end):
+        if failed and not blames_bucket(call) and h.timeline.settled(call.at, call.start, call.end):
             yield f"{call} was refused by a connected majority: {call.reply}"
 
 
@@ -74,7 +76,7 @@ def majority_serves(h: History) -> Iterator[str]:
 def busy_has_cause(h: History) -> Iterator[str]:
     """Outside the overload plan the normal jobs need under half of the slots."""
     for call in h.record.calls:
-        if call.code != "busy":
+        if call.code != "busy" or blames_budget(call):
             continue
         # The documents allow refusals for lack of CPU, which only the reply's words tell apart.
         blames_cpu = call.reply["detail"].startswith("The scheduler has")
@@ -104,7 +106,7 @@ def minority_is_no_cause(h: History) -> Iterator[str]:
             if h.timeline.settled(call.at, call.start, call.end)
             if h.timeline.servers_well(call.start - 10, call.end)
         ]
-        refused = [call for call in calls if call.code == "busy"]
+        refused = [call for call in calls if call.code == "busy" and not blames_budget(call)]
         for_cpu = all(call.reply["detail"].startswith("The scheduler has") for call in refused)
         if len(refused) > (3 + 0.05 * len(calls) if for_cpu else 0):
             share = f"{len(refused)} of {len(calls)} jobs"

@@ -197,6 +197,16 @@ class History:
         return [calls for calls in rounds.values() if calls[-1].reply.get("done")]
 
     @cached_property
+    def erased_for_good(self) -> list[Job]:
+        """Leaves out those whose mark was sent again, and so may have had a later job."""
+        return [
+            job
+            for job in self.jobs
+            if max(call.end for call in self.sends[job.mark]) < job.erasable_from
+            if len(self.jobs_of[job.mark]) == 1 and job.erased_by < NEVER
+        ]
+
+    @cached_property
     def unseen(self) -> list[Submission]:
         """Those that may have made a job which no client saw whole."""
         return [

@@ -13,7 +13,7 @@ from keelhaul_chaos.stories.record import BUSY, NEVER, Call, has_ended
 SPOILED_NEEDED = {"attempts_exhausted": 4, "unusable_output": 2}
 
 
-@covers("P1 P16 P45 P51 P61 P67 P69 P71 P74")
+@covers("P1 P16 P45 P51 P61 P67 P69 P71 P74 P85")
 def not_found(h: History) -> Iterator[str]:
     for job in h.jobs:
         for call in job.calls:
@@ -22,7 +22,7 @@ def not_found(h: History) -> Iterator[str]:
                 yield f"{job} was acknowledged and still kept, but {call} did not find it"
 
 
-@covers("P1 P2 P23")
+@covers("P1 P2 P23 P84")
 def jobs_end(h: History) -> Iterator[str]:
     for job in h.jobs:
         if job.ended_by == NEVER and job.kept_until > h.record.calls[-1].end:
@@ -41,7 +41,7 @@ def refusals_create_nothing(h: History) -> Iterator[str]:
             yield f"{mark} made {made} jobs from {', '.join(map(str, calls))}"
 
 
-@covers("P8 P9 P32 P41 P50 P51 P61 P69")
+@covers("P8 P9 P32 P41 P50 P51 P61 P69 P85")
 def keys(h: History) -> Iterator[str]:
     calls_of: dict[tuple[str, str], list[Call]] = defaultdict(list)
     jobs_of: dict[tuple[str, str], list[Job]] = defaultdict(list)

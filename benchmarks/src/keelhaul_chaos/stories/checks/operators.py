@@ -24,24 +24,19 @@ def private_files(h: History) -> Iterator[str]:
 
 @covers("P53")
 def text_leaves_disks(h: History) -> Iterator[str]:
-    # A mark that was sent again may have had a later job.
-    erased = [
-        job for job in h.jobs if max(call.end for call in h.sends[job.mark]) < job.erasable_from
-        if len(h.jobs_of[job.mark]) == 1
-    ]  # fmt: skip
     told = set()
     for scan in h.record.scans:
         for place, limit_s in ("archive", ARCHIVE_ERASED_S), ("log", LOG_ERASED_S):
             if not h.timeline.sound(scan.node, scan.start - limit_s, scan.end):
                 continue
             marks = set(getattr(scan, place))
-            for job in erased:
+            for job in h.erased_for_good:
                 age_s, where = scan.start - job.erased_by, f"the {place} of {scan.node}"
                 if age_s > limit_s and job.mark in marks and (job.id, where) not in told:
                     told.add((job.id, where))
                     yield f"the text of {job} was in {where} {age_s:.1f} s after its deletion"
     kept = any(job.kept_until > h.record.calls[-1].end for job in h.jobs)
-    if kept and h.record.scans and not any(scan.archive for scan in h.record.scans):
+    if kept and h.record.scans and not any(scan.archive or scan.bucket for scan in h.record.scans):
         yield "the scans found no job's text at all, so they prove nothing"
 
 

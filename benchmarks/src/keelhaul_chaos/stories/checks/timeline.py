@@ -5,15 +5,16 @@ from keelhaul_chaos.stories.plans import Plan
 from keelhaul_chaos.stories.record import NEVER, Fault, Life, Record
 
 GENTLE = ("reload", "stop", "stop_bare")
+OUTSIDE = ("servers", "file_", "bucket_")  # These harm no machine.
+BUCKET_BACK_S = 5
 ENDINGS = ("kill", "empty_disk", "old_disk", "restored_disk", "damage")
 
 
 class Timeline:
     def __init__(self, record: Record, plan: Plan) -> None:
         self.record = record
-        self.faults = [
-            f for f in record.faults if f.targets and not f.kind.startswith(("servers", "file_"))
-        ]
+        self.faults = [f for f in record.faults if f.targets and not f.kind.startswith(OUTSIDE)]
+        self.bucket_faults = [f for f in record.faults if f.kind.startswith("bucket_")]
         self.server_faults = [f for f in record.faults if f.kind.startswith("servers")]
         self.first_nodes = [f"n{i + 1}" for i in range(plan.nodes)]
         self.turns = sorted(t for f in self.faults for t in (f.start, f.eased, f.end) if t < NEVER)
@@ -97,3 +98,8 @@ class Timeline:
 
     def servers_well(self, start: float, end: float) -> bool:
         return not any(f.start <= end and start - SETTLE_S <= f.end for f in self.server_faults)
+
+    def bucket_well(self, start: float, end: float) -> bool:
+        return not any(
+            f.start <= end and start - BUCKET_BACK_S <= f.end for f in self.bucket_faults
+        )

@@ -142,6 +142,7 @@ class Client:
             call.reply = {
                 "leaders": [name for name, count in led.items() if count],
                 "warnings": body["warnings"],
+                "spent": sum(model.get("spent") or 0 for model in body["models"]),
                 "runners_tokens": [
                     sum(runner["load"]["counters"]["output_tokens_used"].values())
                     for runner in body["runners"]

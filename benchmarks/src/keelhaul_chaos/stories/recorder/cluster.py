@@ -19,9 +19,19 @@ import psutil
 import tomli_w
 
 from keelhaul_chaos.loopback import claim_network
-from keelhaul_chaos.stories.plans import MODELS, QUOTA, TENANTS, THINKER, TRIAL, Plan
+from keelhaul_chaos.stories.plans import (
+    LOCAL_S,
+    MODELS,
+    PAID,
+    QUOTA,
+    TENANTS,
+    THINKER,
+    TOP_UP,
+    TRIAL,
+    Plan,
+)
 from keelhaul_chaos.stories.record import SECRET_WORD, Json, Life, Record, Request
-from keelhaul_chaos.stories.recorder import bodies, servers
+from keelhaul_chaos.stories.recorder import bodies, bucket, servers
 
 API_PORT, PEER_PORT = 7400, 7500
 FIRST_RUNNER = 100
@@ -92,6 +102,9 @@ class Cluster:
              "tricky": plan.tricky, "out": str(folder / "requests.json")},
         )  # fmt: skip
         self.relays = self.start_relays() if plan.relays else None
+        self.bucket_host, self.objects = f"127.{self.net}.{SERVER_BLOCK}.250", self.data("bucket")
+        settings = {"host": self.bucket_host, "seed": record.seed, "folder": str(self.objects)}
+        self.bucket = Sidecar("bucket", settings) if plan.bucket else None
         if plan.slow_disks:
             source, library = Path(__file__).with_name("slow_sync.c"), folder / "slow_sync.so"
             subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
@@ -125,6 +138,8 @@ class Cluster:
         rng = random.Random(f"{self.record.seed}/{name}/{self.edition}")
         rng.shuffle(urls)
         change = rng.choice(["drain", "drop", "slots", None]) if self.edition else None
+        budget = TOP_UP * (1 + len(self.record.top_ups))
+        price = {"cost": {"input": 0, "output": 10**6}, "budget_per_day": budget}
         return {
             "name": name,
             "servers": urls[1:] if change == "drop" else urls,
@@ -136,6 +151,7 @@ class Cluster:
             "api_key": f"{SECRET_WORD}-model-key",
             **({"reasoning_tag": "think"} if name == THINKER else {}),
             **({"quality": "judge"} if self.plan.judged else {}),
+            **(price if self.plan.paid and name == PAID else {}),
         }
 
     def workflows(self) -> list[Json]:
@@ -162,6 +178,14 @@ class Cluster:
             "tenants": [{"name": "acme", "weight": 2 + self.edition % 2}] + [QUOTA] * plan.metered,
             "trials": [TRIAL],
         }  # fmt: skip
+        if plan.bucket:
+            config["archive"] = {
+                "url": f"s3://{bucket.NAME}",
+                "endpoint": f"http://{self.bucket_host}:{bucket.PORT}",
+                "access_key": f"{SECRET_WORD}-access-key",
+                "secret_key": f"{SECRET_WORD}-secret-key",
+                "local_s": LOCAL_S,
+            }
         match self.stale.get(machine):
             case "revoked":
                 config["keys"][2:2] = map(guest_key, range(self.guest))
@@ -216,7 +240,9 @@ class Cluster:
         life = Life(machine, monotonic())
         self.record.lives.append(life)
         self.running[machine] = process, life
-        self.watchers.append(asyncio.create_task(self.watch(machine, process, life)))
+        self.watchers.append(watcher := asyncio.create_task(self.watch(process, life)))
+        # An interrupt cancels every task, and `close` must not then wait for this one's news.
+        watcher.add_done_callback(lambda _: self.forget(machine))
 
     async def command(self, *arguments: object, patience_s: float = 90) -> tuple[int | None, str]:
         """Runs a keelhaul command, and gives its exit code, or None if it was interrupted."""
@@ -232,16 +258,18 @@ class Cluster:
             return None, ""
         return process.returncode, output.decode()
 
-    async def watch(self, machine: str, process: subprocess.Popen[bytes], life: Life) -> None:
+    async def watch(self, process: subprocess.Popen[bytes], life: Life) -> None:
         while process.poll() is None:
             await asyncio.sleep(0.05)
         life.end, life.exit_code = monotonic(), process.returncode
         while (left := group_members(process.pid)) and monotonic() < life.end + 5:
             await asyncio.sleep(0.1)
         life.leftovers = len(left)
-        if left:
+
+    def forget(self, machine: str) -> None:
+        process, life = self.running.pop(machine)
+        if life.leftovers or process.poll() is None:
             signal_group(process, signal.SIGKILL)
-        del self.running[machine]
 
     def processes(self, machine: str) -> list[psutil.Process]:
         return group_members(self.running[machine][0].pid) if machine in self.running else []
@@ -279,9 +307,8 @@ class Cluster:
 
     async def close(self) -> None:
         await asyncio.gather(*(self.kill(machine) for machine in list(self.running)))
-        if self.relays:
-            self.relays.close()
-        self.servers.close()
+        for sidecar in filter(None, [self.relays, self.bucket, self.servers]):
+            sidecar.close()
         self.lock.close()
         requests = self.folder / "requests.json"
         self.record.requests, self.record.gradings = msgspec.json.decode(

@@ -7,7 +7,8 @@ import shutil
 from pathlib import Path
 from time import monotonic
 
-from keelhaul_chaos.stories.plans import TENANTS, Plan
+from keelhaul_chaos.checks.timing import SETTLE_S
+from keelhaul_chaos.stories.plans import BUCKET_ERASED_S, TENANTS, Plan
 from keelhaul_chaos.stories.record import Record, has_ended
 from keelhaul_chaos.stories.recorder import watchers
 from keelhaul_chaos.stories.recorder.client import Client
@@ -65,6 +66,7 @@ class Run:
                     watchers.watch_status,
                     watchers.watch_guests,
                     watchers.watch_issued_keys,
+                    watchers.top_up,
                     watchers.watch_disks,
                     watchers.watch_cores,
                     watchers.watch_own_delays,
@@ -151,6 +153,9 @@ class Run:
             await watchers.look_at(client, at)
             for by in watchers.REPORTS:
                 await watchers.report(client, at, self.rng.choice([None, None, *TENANTS]), by, 3600)
+        if self.plan.bucket:
+            last_fault = max(min(fault.end, record.audit_start) for fault in record.faults)
+            await asyncio.sleep(last_fault + BUCKET_ERASED_S + SETTLE_S - monotonic())
         await watchers.scan_disks(client)
         keyed = [s for s in record.submissions.values() if s.key and s.mark in kept and not s.chat]
         if self.plan.retention_s > 3600 and not record.not_ready:

@@ -173,7 +173,7 @@ class Story:
         await self.read(job)
         if curious := self.chance(0.15):
             await self.look_closer(job)
-        await self.nap(self.rng.choice([0, 0, 3, 12]))
+        await self.nap(self.rng.choice([0, 3, 30, 30] if self.plan.bucket else [0, 0, 3, 12]))
         if curious:
             await self.look_closer(job)
         if self.chance(0.1):

@@ -9,7 +9,7 @@ from time import monotonic
 import msgspec
 import psutil
 
-from keelhaul_chaos.stories.plans import TENANTS
+from keelhaul_chaos.stories.plans import TENANTS, TOP_UP_S
 from keelhaul_chaos.stories.record import NEVER, Json, Scan
 from keelhaul_chaos.stories.recorder.client import Client
 
@@ -131,11 +131,21 @@ async def watch_issued_keys(client: Client) -> None:
             await asyncio.sleep(7)
 
 
+async def top_up(client: Client) -> None:
+    """The budget runs out again and again. A raise that fails is made with the next."""
+    cluster = client.cluster
+    while cluster.plan.paid:
+        await asyncio.sleep(TOP_UP_S)
+        client.record.top_ups.append(monotonic())
+        file, urls = cluster.write_config("n99", cluster.nodes), cluster.urls(cluster.nodes)
+        await cluster.command("apply", "--config", file, "--url", urls, patience_s=TOP_UP_S)
+
+
 async def scan_disks(client: Client) -> None:
     for node in list(client.cluster.nodes):
         scanner = await asyncio.create_subprocess_exec(
             sys.executable, "-B", "-m", f"{__package__}.scanner", client.cluster.data(node),
-            stdout=asyncio.subprocess.PIPE,
+            client.cluster.objects, stdout=asyncio.subprocess.PIPE,
         )  # fmt: skip
         client.record.scans.append(msgspec.json.decode((await scanner.communicate())[0], type=Scan))
 

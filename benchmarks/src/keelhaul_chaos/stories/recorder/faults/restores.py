@@ -94,6 +94,8 @@ class RestoreFaults(MembershipFaults):
             if change.exit_codes[-1] != 0:
                 raise Stuck
             cluster.nodes = change.new
+            if self.plan.bucket:
+                await self.expect_success("adopt-bucket", "--url", cluster.urls(cluster.nodes))
         await asyncio.sleep(8)
 
     async def vouch_in_bare_majority(self) -> None:

@@ -1,4 +1,4 @@
-"""Model servers that die, hang or answer as another model."""
+"""Model servers that die, hang or answer as another model, and a bucket that fails."""
 
 import asyncio
 
@@ -38,3 +38,20 @@ class ServerFaults(ProcessFaults):
             await self.rolling_restart()
             await asyncio.sleep(5)
             self.cluster.servers.order("revive", hosts)
+
+    async def harm_bucket(self, action: str) -> None:
+        assert self.cluster.bucket, "the plan has no bucket"
+        if "bucket" not in self.taken:
+            async with self.fault(f"bucket_{action}", ["bucket"]):
+                self.cluster.bucket.order(action, [])
+                await self.hold()
+                self.cluster.bucket.order("revive", [])
+
+    async def hang_bucket(self) -> None:
+        await self.harm_bucket("hang")
+
+    async def bucket_refuses(self) -> None:
+        await self.harm_bucket("refuse")
+
+    async def bucket_falters(self) -> None:
+        await self.harm_bucket("falter")
