@@ -51,7 +51,7 @@ class Objects(Bucket):
 
 
 def marks_in_upload(objects: Objects, which: Upload) -> set[str]:
-    ((indexes,),) = upload.query(objects, which, INDEXES)
+    ((indexes,),) = upload.query(objects, which, INDEXES, "[]")
     addresses = [Address(*at) for at in upload.query(objects, which, ADDRESSES, indexes)]
     return marks_in(msgspec.msgpack.encode(list(upload.read(objects, which, addresses))))
 
@@ -65,7 +65,7 @@ def uploaded_marks(folder: Path, objects: Objects) -> set[str]:
     keys = {hashlib.sha256(key).hexdigest()[:16]: key for key in KEY.findall(manifests)}
     marks: set[str] = set()
     for path in objects.folder.glob("now/*index"):
-        cluster, place, _, name, _ = path.name.split("%2F")
+        cluster, place, _, name, _ = path.name.split("%2F")[-5:]
         (partition, shard), (after, unique) = map(int, place.split("-")), name.split("-")
         if key := keys.get(unique):
             which = Upload((bytes.fromhex(cluster), partition, shard), key, int(after), 0)
