@@ -36,16 +36,17 @@ def budget_at(h: History, time: float) -> int:
 @covers("P83")
 def budget_holds(h: History) -> Iterator[str]:
     """Even if each request that is open had used all its `max_tokens`."""
-    billed, unused = 0, list[tuple[float, int]]()
+    billed, unused, least_left = 0, list[tuple[float, int]](), TOP_UP
     for request, amount in bills(h):
         billed += amount
         unused = [(end, rest) for end, rest in unused if end > request.start]
         unused.append((request.last_sent, json.loads(request.options)["max_tokens"] - amount))
         at_worst, budget = billed + sum(rest for _, rest in unused), budget_at(h, request.start)
+        least_left = min(least_left, budget - at_worst)
         if at_worst > budget:
             yield f"with request {request.n}, the bill could have been {at_worst} of {budget}"
-    if h.plan.paid and billed < TOP_UP / 2:
-        yield f"only {billed} was spent, so the run proves nothing about the budget"
+    if h.plan.paid and least_left > TOP_UP / 2:
+        yield "the budget never came near its end, so the run proves nothing about it"
 
 
 @covers("P84")

@@ -65,7 +65,7 @@ def uploaded_marks(folder: Path, objects: Objects) -> set[str]:
     keys = {hashlib.sha256(key).hexdigest()[:16]: key for key in KEY.findall(manifests)}
     marks: set[str] = set()
     for path in objects.folder.glob("now/*index"):
-        cluster, place, _, name, _ = path.name.split("%2F")[-5:]
+        cluster, place, _, name, _ = path.name.split("%2F")
         (partition, shard), (after, unique) = map(int, place.split("-")), name.split("-")
         if key := keys.get(unique):
             which = Upload((bytes.fromhex(cluster), partition, shard), key, int(after), 0)

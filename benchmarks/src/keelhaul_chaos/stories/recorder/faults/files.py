@@ -6,6 +6,7 @@ import signal
 from time import monotonic
 
 from keelhaul_chaos.stories.record import Revocation
+from keelhaul_chaos.stories.recorder.cluster import number
 from keelhaul_chaos.stories.recorder.faults.network import NetworkFaults
 
 NOTICED_S = 16  # A difference is reported after 10 s.
@@ -63,6 +64,34 @@ class FileFaults(NetworkFaults):
             await self.revoke()
             await asyncio.sleep(7)
             self.cluster.signal(machine, signal.SIGCONT)
+
+    async def revoke_behind_a_leader(self) -> None:
+        """The runners go on hearing only from a leader that the other nodes have replaced."""
+        cluster = self.cluster
+        side = [await self.leader(), *cluster.runners]
+        links = [(number(a), number(b)) for a in side for b in cluster.nodes if b not in side]
+        async with self.fault("isolate", side):
+            with self.blocked(links + [(b, a) for a, b in links]):
+                await self.revoke()
+                await asyncio.sleep(8)
+
+    async def revoke_before_a_fail_over(self) -> None:
+        """A node and the runners sleep through it, and wake to find the leader dead."""
+        cluster, leader = self.cluster, await self.leader()
+        sleepers = [self.rng.choice([n for n in cluster.nodes if n != leader]), *cluster.runners]
+        async with self.fault("pause", sleepers):
+            for machine in sleepers:
+                cluster.signal(machine, signal.SIGSTOP)
+            await self.revoke()
+            death = self.note("kill", [leader], [leader])
+            await cluster.kill(leader)
+            await asyncio.sleep(self.rng.choice([0, 3, 6]))
+            for machine in sleepers:
+                cluster.signal(machine, signal.SIGCONT)
+        self.restart([leader])
+        death.eased = monotonic()
+        await self.ready([leader])
+        death.end = monotonic()
 
     async def revoked_keys_return(self) -> None:
         await self.stale("revoked")
