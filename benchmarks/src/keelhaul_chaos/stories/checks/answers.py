@@ -68,7 +68,10 @@ def majority_serves(h: History) -> Iterator[str]:
     for call in h.record.calls:
         failed = call.code in ("unavailable", "outcome_unknown") or call.fate == "unsent"
         failed = failed or (call.op == "ready" and call.status == 503)
-        if failed and not blames_bucket(call) and h.timeline.settled(call.at, call.start, call.end):
+        # A list may also run out of time, in a bucket that answers only now and then.
+        is_slowed = call.op == "list" and not h.timeline.bucket_well(call.start, call.end)
+        failed = failed and not (is_slowed or blames_bucket(call))
+        if failed and h.timeline.settled(call.at, call.start, call.end):
             yield f"{call} was refused by a connected majority: {call.reply}"
 
 

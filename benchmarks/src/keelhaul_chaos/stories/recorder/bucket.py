@@ -19,6 +19,7 @@ PORT = 9100
 NAME = "jobs"
 MODIFIED = {"Last-Modified": "Thu, 01 Jan 2026 00:00:00 GMT"}
 FLAKY_SHARE = 0.5
+FAR_S = 0.03  # About what a hosted bucket takes to answer.
 
 
 class Bucket:
@@ -36,6 +37,7 @@ class Bucket:
     async def handle(self, request: web.BaseRequest) -> web.Response:
         """A request that hangs, or that falters and gets an error, takes effect later."""
         body = await request.content.read()
+        await asyncio.sleep(FAR_S if self.state == "far" else 0)
         await self.awake.wait()
         if self.state == "refuse":
             return error(403, "AccessDenied")
@@ -101,7 +103,7 @@ def error(status: int, code: str) -> web.Response:
 
 
 async def main() -> None:
-    """Obeys a line of JSON at a time: hang, refuse, falter or revive."""
+    """Obeys a line of JSON at a time: hang, refuse, falter, far or revive."""
     settings = json.loads(sys.argv[1])
     bucket = Bucket(Path(settings["folder"]), settings["seed"])
     server = web.Server(bucket.handle, access_log=None)

@@ -55,3 +55,6 @@ class ServerFaults(ProcessFaults):
 
     async def bucket_falters(self) -> None:
         await self.harm_bucket("falter")
+
+    async def bucket_is_far(self) -> None:
+        await self.harm_bucket("far")
