@@ -3,10 +3,12 @@
 A few need a long plan of their own. For those, KEELHAUL_STORIES names a folder for the runs.
 """
 
+import asyncio
 import json
 import os
 import random
 import re
+import signal
 import subprocess
 from functools import cache
 from importlib import import_module
@@ -20,6 +22,7 @@ from keelhaul_chaos.stories import checks
 from keelhaul_chaos.stories.checks.history import History, Job
 from keelhaul_chaos.stories.plans import MODELS, PAID, PLANS
 from keelhaul_chaos.stories.record import NEVER, Call, Change, Fault, Record, Rewind
+from keelhaul_chaos.stories.recorder.cluster import Cluster
 from keelhaul_chaos.stories.recorder.faults import Faults
 from keelhaul_chaos.stories.recorder.haste.sitecustomize import CONSTANTS
 
@@ -658,7 +661,6 @@ def show_a_step_to_a_forbidden_judge(h):
 def spend_with_no_budget(h):
     h.record.plan = "paid"
     next(request for request in h.record.requests if request.model == PAID).finish = None
-    h.record.requests *= 5
 
 
 @spoils("budget_holds", "paid")
@@ -710,6 +712,16 @@ def test_every_fault_of_a_plan_exists():
 def test_every_constant_that_a_plan_hurries_exists():
     for module, values in CONSTANTS.items():
         assert values.keys() <= vars(import_module(module)).keys()
+
+
+@pytest.mark.cluster
+async def test_a_run_whose_tasks_are_cancelled_still_ends(tmp_path):
+    cluster = Cluster(PLANS["single"], Record("single", 1), tmp_path)
+    cluster.start("n1")
+    process, _ = cluster.running["n1"]
+    assert all(watcher.cancel() for watcher in cluster.watchers)
+    await asyncio.wait_for(cluster.close(), 100)
+    assert process.wait(60) == -signal.SIGKILL
 
 
 @pytest.fixture(scope="module")
