@@ -46,9 +46,11 @@ def main():
     parser.add_argument("--world", default="quillmark")
     parser.add_argument("--load", type=float, default=0.7)
     parser.add_argument("--cells", type=int, default=1)
+    parser.add_argument("--servers", type=int, default=50, help="for each cell")
+    parser.add_argument("--seconds", type=int, nargs=2, default=(70, 50), help="untimed, and timed")
     options = parser.parse_args()
-    pool = Pool(Ground(WORLDS[options.world]), options.cells / 12, options.cells)
-    case = Case(lead_in_s=70, measured_s=50, load=options.load)
+    pool = Pool(Ground(WORLDS[options.world]), options.cells * options.servers / 600, options.cells)
+    case = Case(lead_in_s=options.seconds[0], measured_s=options.seconds[1], load=options.load)
     engine, end_s = Trial(pool, case).set_up(OURS), case.lead_in_s + case.measured_s
     router = Timed(engine)
     engine.routers = [router, *engine.routers[1:]]

@@ -21,6 +21,9 @@ from keelhaul.routing.statistics.forecast import Forecast
 RUN_TIMES, OWN_POWER, LEAST_S = 8.0, 0.25, 3.0
 # The variance of the logarithm of the time that it really has.
 DEADLINE_VARIANCE = 0.9
+# Each earlier reply moves a call forward in the queues by this part of its time. Otherwise all
+# conversations would take turns, and end late together.
+TURN_LEAD = 0.1
 # Calls with a turn more or a turn less must be this common. A prompt with fixed examples has
 # earlier turns too, but is no conversation.
 LEAST_CALLS, LEAST_PART = 5.0, 0.3
@@ -78,6 +81,8 @@ class Conversations:
         allowed_s = self._state.backlog.token_s * max(RUN_TIMES * tokens, job.path_tokens)
         job.deadline_s = min(job.deadline_s, max(allowed_s, LEAST_S))
         job.due_at, job.deadline_variance = job.began_at + job.deadline_s, DEADLINE_VARIANCE
+        if (key := _key(job.task.request)) is not None:
+            job.began_at -= TURN_LEAD * min(key[2], RECALLED_STEPS) * job.deadline_s
 
     def _recent(self, now: float, key: _Key) -> tuple[float, float]:
         calls, tokens, at = self._calls.get(key, (0.0, 0.0, now))

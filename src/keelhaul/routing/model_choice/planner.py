@@ -31,8 +31,8 @@ USUAL_SLOWDOWN = 2.0
 LEAST_SHARED_LENGTH = 0.65
 # A step that is redone for being short has about this part of its predicted length.
 REDONE_LENGTH = 0.6
-# With no scores, prices count for more in a longer job: by this power, and at most this factor.
-MARKUP_POWER, MOST_MARKUP = 0.8, 3.0
+# Prices count for more in a longer job: by these powers of its length, and at most this factor.
+MARKUP_POWER, BLIND_MARKUP_POWER, MOST_MARKUP = 0.4, 0.8, 3.0
 # Only a stated deadline allows a long queue. Another job's steps have this many run times each.
 UNDATED_RUNS = 3.5
 
@@ -124,13 +124,13 @@ class Planner(Pacing):
                 self.prices.note_slack(choice.model, min(allowed_s, most_s) - 2 * choice.seconds)
 
     def _markup(self, job: RoutedJob) -> float:
-        """A strong model gains a step more if the job's other steps get it too.
+        """A step gains more from a strong model if its job's other steps get one too.
 
-        So with no scores to say where it is needed, it does whole jobs, and the shortest first.
+        So strong models do whole jobs, the shortest first, unless scores show a greater need.
         """
         size = job.most_remaining_tokens / self._shedding.mean_tokens
-        markup = math.pow(size, MARKUP_POWER * self.prices.room)
-        return min(max(markup, 1 / MOST_MARKUP), MOST_MARKUP)
+        power = BLIND_MARKUP_POWER if job.forecast.is_blind else MARKUP_POWER
+        return min(max(math.pow(size, power * self.prices.room), 1 / MOST_MARKUP), MOST_MARKUP)
 
     def _score(self, now: float, step: Step, choices: Sequence[Choice]) -> ExpectedUtility:
         """Fill in each choice's price, wait and cost, and plan the job's rest on those terms."""
@@ -145,7 +145,7 @@ class Planner(Pacing):
         if step.comparison is not None:
             time_cost += self._opinions.time_cost(step, self._step_tokens)
         utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
-        markup = self._markup(step.job) if step.job.forecast.is_blind else 1.0
+        markup = self._markup(step.job)
         for choice in choices:
             price, seconds = markup * choice.price, choice.seconds
             if choice.judge is not None:
