@@ -31,6 +31,9 @@ TURN = 0.9
 # It comes sooner by this part of its run time. It keeps that lead as it goes on, or all
 # jobs would take turns and end together.
 HEAD_START = 0.6
+# Somebody is waiting for a live step's first text, so in a pool with room it also comes sooner by
+# this part of its deadline.
+LIVE_LEAD = 0.8
 # With less than this part of its run time left, a job yields for this many deadlines more, up to
 # these seconds.
 HOPELESS = 0.55
@@ -88,6 +91,8 @@ class Pacing(Policy):
             turn = min(job.due_at + yield_s, job.last_chance_at - run_s)
             return self._shedding.late_turn(now, job, turn)
         lead_s = HEAD_START * run_s * job.most_remaining_tokens / job.remaining_tokens
+        if job.task.is_live:
+            lead_s += LIVE_LEAD * self.prices.room * job.deadline_s
         turn = self._turn(job) - lead_s + self._shedding.delay_s(job)
         if item_of(job.step_id) is None:
             return turn
