@@ -43,11 +43,11 @@ class ExpectedUtility:
         self._variances = lengths.variances
         self._if_late = preferences.late_worth(job) * job.weight
         self._for_punctuality = job.weight - self._if_late
-        # A log-logistic curve stands in for the log-normal. Its median is the mean, for safety.
+        # A log-logistic curve stands in for the log-normal, whose median lies below its mean.
         self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE + job.deadline_variance)
         if job.forecast.is_blind:
             self._steepness *= BLIND_STEEPNESS
-        self._slack_s = max(job.due_at - now, NO_TIME_S)
+        self._slack_s = max(job.due_at - now, NO_TIME_S) * math.exp(variance / 2)
         # The job's chance of ending right if this step is wrong, and how much higher if it is not.
         power = BLIND_EARLIER_RISK if job.forecast.is_blind else EARLIER_RISK
         self.if_wrong, self.stake = job.forecast.stakes(step.index, job.forecast.sound**power)
