@@ -35,12 +35,13 @@ Two of those looked like dead code, so the real router was run without them on r
 | A model's wordiness on one job | the same | +1.5 ± 1.3 | +7.8 |
 | Agreement | 40 of text | +2.2 ± 1.9, and 15 points in one world | +10.3 |
 | Redoing short steps | 12 with no scores | +2.4 ± 1.2 | −1.1 |
-OVER
+| A long job's head start | 8 lasting overloads; 10 surges | +0.5 ± 0.6; −1.4 ± 1.7 | +3.8; +0.3 |
+| Putting back jobs that are probably wrong | the same | +1.4 ± 0.9; +0.2 ± 1.0 | −8.4; −0.2 |
 
-So **our guess was wrong**: what does nothing in one family is there for another, and the rest are a line or two each. Only two terms went: a discount on redoing, and a correction from a job's mean time to its median.
+So **our guess was wrong**: what does nothing in one family is there for another, and the rest are a line or two each. Only one term went, a discount on redoing.
 Do not delete a mechanism on the evidence of the simulated worlds alone. Much of the rest handles failing servers, limits and tenants, which the miss rate of a healthy pool does not test.
 
 ## CPU
 
 In a crowded pool, working out every running request's remaining tokens was the largest item. A model now samples about 12 to 24 of its requests, however many it has. With three small shortcuts, that took a step from 22,500 bytecodes in 592 calls to 20,700 in 528.
-After it no function has over 4% of them. COST
+After it no function has over 4% of them.

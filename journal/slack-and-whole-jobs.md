@@ -11,7 +11,7 @@ We ran 50 more tuning worlds, and printed every loss. A rule was over a point ah
 
 ## Instruments
 
-The [stand-in](back-to-0.3.0.md#instruments) now reads recorded answers too, without agreement. It runs 100 worlds of text with two seeds each in two seconds. [A patch](slack-and-whole-jobs.patch) has it, with every lever below.
+The [stand-in](back-to-0.3.0.md#instruments) now reads recorded answers too, without agreement. It runs 100 worlds of text with two seeds each in two seconds. [A patch](slack-and-whole-jobs.patch) has those changes, with every lever below.
 A real run of a text world has a noise of about 0.7 points, which had hidden most of these.
 
 ## Each lever alone
@@ -56,17 +56,18 @@ The real router, against itself before, in 40 tuning worlds of text:
 
 So **most of the gain is for load that ends or varies**. A queue adds no capacity, and under endless steady load little more than the last row remains.
 
-FRESH
+On fresh tuning worlds it was 2.2 ± 0.5 points ahead of 0.5.0 in 40 of text, and 2.3 ± 0.7 in 12 simulated ones. On text it was never more than 0.6 behind `slack-40` or `split-90`.
+Those runs took a job's mean time for its median, which was then undone, as told below.
 
 ## With scores
 
 There the queue would miss the target for time. The markup, at a power of 0.4, saved 2.6% of the time at no cost in misses (−0.2 ± 0.4%, stand-in, 100 worlds). Taking a job's mean time for its median saved 1.3% (0.0 ± 0.4%).
-Together, in the real router on 32 fresh worlds, they gave **3.5% less time** and −0.7 ± 0.9% misses.
+Together, in the real router on 32 fresh worlds, they gave 3.5% less time and −0.7 ± 0.9% misses. But the second kept `prefer: "quality"` from a slow model that just fitted the deadline, so only the markup stays.
 
 Nothing else beat the usual trade of 1% of misses for 3.5% of time. We tried queues by shortest step, by shortest rest and by the cμ rule; second attempts first and last; stakes that follow ease or slack;
 and other weights for a retry on the same model or on one that was tried.
 
-A live step now passes others in a pool with room. LIVE
+A live step now passes others in a pool with room. In four runs where a quarter of the jobs were live chats, their wait for a slot at p99 went from 0.9–1.5 s to under 0.1 s. The other jobs missed 9.4% either way.
 
 ## Calls with no headers
 
