@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Sequence
+from random import Random
 
 import msgspec
 
@@ -23,7 +24,7 @@ from keelhaul.routing.quality_signals.labels import Labels
 from keelhaul.routing.quality_signals.score_groups import GroupNews, SavedGroup, ScoreGroups
 from keelhaul.routing.quality_signals.voting import Voting
 from keelhaul.routing.statistics import score_scale
-from keelhaul.routing.statistics.features import FeatureReader
+from keelhaul.routing.statistics.features import FeatureReader, Features
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import SavedRegression
 from keelhaul.routing.statistics.weight_table import MODELS, Table
@@ -32,6 +33,9 @@ FORMAT = 11
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
+
+# The bulks and consequences of a list of steps.
+_Shape = tuple[list[float], list[tuple[float, float]]]
 
 
 class _Shared(msgspec.Struct, array_like=True):
@@ -81,8 +85,9 @@ class Predictor:
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = self._turn = 0
         self._is_blind = False
-        # The bulks and consequences of each list of steps that was seen in the last few ticks.
-        self._shapes: dict[object, tuple[list[float], list[tuple[float, float]]]] = {}
+        self._rng = Random(0)
+        # Those that were seen in the last few ticks.
+        self._shapes: dict[object, _Shape] = {}
         self._table.on_eviction.append(self._shapes.clear)
 
     def position(self, model: str) -> int:
@@ -90,25 +95,37 @@ class Predictor:
 
     def forecast(self, task: Task, weights: Weights | None = None) -> Forecast:
         features, tenant = self._reader.read(task.request), task.request.tenant or DEFAULT_TENANT
-        weights = weights or self.corrections.tenants.get(tenant)
+        is_label, weights = weights is not None, weights or self.corrections.tenants.get(tenant)
         size, ease = self.lengths.size(features), self.quality.ease(features)
-        if (shape := self._shapes.get(key := (features.steps, weights))) is None:
-            consequences = stakes.predict(bulks := self.lengths.bulks(features))
-            if weights is not None:
-                consequences = stakes.corrected(consequences, self._labels.kinds(features), weights)
-            shape = self._shapes[key] = bulks, consequences
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
         noise = self.quality.split_noise(ease)
-        forecast = Forecast(features, size, ease, noise, *shape, topics, tenant)
+        forecast = Forecast(features, size, ease, noise, *self._shape(features, None), topics, tenant)
         forecast.is_blind = self._is_blind
         if weights is not None:
             forecast.unlabelled = msgspec.structs.replace(forecast, ease=ease.copy())
+            forecast.consequences = self._shape(features, weights)[1]
             self._labels.correct(forecast, weights, self._models)
             forecast.readings = {
                 model.position: self._calibration.own_reading(model, tenant, weights)
                 for model in self._models
             }
+            if features.steps and not is_label:
+                index = self._rng.randrange(len(features.steps))
+                claims = [self._claim(each, index) for each in (forecast, forecast.unlabelled)]
+                forecast.worth = weights.worth(*claims)
         return forecast
+
+    def _shape(self, features: Features, weights: Weights | None) -> _Shape:
+        if (shape := self._shapes.get(key := (features.steps, weights))) is None:
+            consequences = stakes.predict(bulks := self.lengths.bulks(features))
+            if weights is not None:
+                consequences = stakes.corrected(consequences, self._labels.kinds(features), weights)
+            shape = self._shapes[key] = bulks, consequences
+        return shape
+
+    def _claim(self, forecast: Forecast, index: int) -> float:
+        prospects = self.quality.prospects(forecast, index, self._models)
+        return stakes.claim(forecast.consequences, index, prospects.values())
 
     def recall(self, forecast: Forecast, results: Sequence[StepResult]) -> None:
         self._labels.recall(forecast, results, {model.name: model for model in self._models})

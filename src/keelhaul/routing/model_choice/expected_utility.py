@@ -57,6 +57,8 @@ class ExpectedUtility:
             self.later_s = plan.fixed_s + max(job.path_tokens - step.tokens, 0) * plan.token_s
             self.if_wrong = plan.mended + plan.kept * self.if_wrong
             self.stake *= plan.kept
+        self.if_wrong *= job.forecast.worth
+        self.stake *= job.forecast.worth
 
     def if_right(self, seconds: float) -> float:
         """The worth of a right answer, if this step is predicted to take this many seconds."""

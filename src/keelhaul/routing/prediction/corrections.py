@@ -61,6 +61,8 @@ FIRST_SHARED, SHARED_A_SECOND = 10_000.0, 10.0
 MAX_SHARED = 200
 HEARD_A_SECOND, MAX_HEARD = 600, 5000
 USUAL_RATE = 0.01
+MOST_WORTH = 1.0
+LOWEST_WORTH = 0.0
 
 
 class Observation(msgspec.Struct, array_like=True):
@@ -102,6 +104,14 @@ class Weights:
         self.taught_at = 0
         # How many more of its labels may be shared.
         self.credit = FIRST_SHARED
+        # What its latest steps have claimed, with its labels and without.
+        self._claims = 0.0, 0.0
+
+    def worth(self, claim: float, unlabelled: float) -> float:
+        """What its next job counts for. Labels may move its claims, but not raise their sum."""
+        kept = 1 - USUAL_RATE
+        self._claims = kept * self._claims[0] + claim, kept * self._claims[1] + unlabelled
+        return max(min(self._claims[1] / self._claims[0], MOST_WORTH), LOWEST_WORTH)
 
     def get(self, sort: str, key: int = 0) -> float:
         place = self._places.get((sort, key))

@@ -1,10 +1,10 @@
 """Which steps matter. A wrong step may spoil a sound job, and a right one mend a spoiled job."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from keelhaul.routing.prediction.corrections import Weights
-from keelhaul.routing.statistics.probability import judged
+from keelhaul.routing.statistics.probability import Prospect, judged
 
 # Until labels say otherwise: the chances of harm and of repair.
 HARM = 0.78
@@ -34,6 +34,14 @@ def corrected(
         (moved(min(harm, SUREST_HARM), "harm", index), moved(repair, "repair", index))
         for index, (harm, repair) in enumerate(chances)
     ]
+
+
+def claim(
+    chances: Sequence[tuple[float, float]], index: int, prospects: Iterable[Prospect]
+) -> float:
+    """What the step stands to lose, summed over the models. Its bids for slots follow that."""
+    lasting = math.prod([1 - repair for _, repair in chances[index + 1 :]])
+    return chances[index][0] * lasting * sum([1 - prospect.chance for prospect in prospects])
 
 
 def keys(kinds: Sequence[int], index: int) -> tuple[int, ...]:

@@ -43,6 +43,8 @@ class Forecast(msgspec.Struct):
     own: OwnMargins | None = None
     # By model: how those labels say that its outputs should be read.
     readings: dict[int, Reading] = {}
+    # Scales its stakes, so that those labels cannot outbid other tenants.
+    worth: float = 1.0
     # What would be believed without those labels. Only that teaches what tenants share.
     unlabelled: "Forecast | None" = None
     # How much wordier than usual each model has been on this job, also as a logarithm.
