@@ -99,7 +99,9 @@ class Predictor:
         size, ease = self.lengths.size(features), self.quality.ease(features)
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
         noise = self.quality.split_noise(ease)
-        forecast = Forecast(features, size, ease, noise, *self._shape(features, None), topics, tenant)
+        forecast = Forecast(
+            features, size, ease, noise, *self._shape(features, None), topics, tenant
+        )
         forecast.is_blind = self._is_blind
         if weights is not None:
             forecast.unlabelled = msgspec.structs.replace(forecast, ease=ease.copy())
@@ -111,7 +113,7 @@ class Predictor:
             }
             if features.steps and not is_label:
                 index = self._rng.randrange(len(features.steps))
-                claims = [self._claim(each, index) for each in (forecast, forecast.unlabelled)]
+                claims = [self._claims(each, index) for each in (forecast, forecast.unlabelled)]
                 forecast.worth = weights.worth(*claims)
         return forecast
 
@@ -123,9 +125,9 @@ class Predictor:
             shape = self._shapes[key] = bulks, consequences
         return shape
 
-    def _claim(self, forecast: Forecast, index: int) -> float:
+    def _claims(self, forecast: Forecast, index: int) -> tuple[float, float]:
         prospects = self.quality.prospects(forecast, index, self._models)
-        return stakes.claim(forecast.consequences, index, prospects.values())
+        return stakes.claims(forecast.consequences, index, prospects.values())
 
     def recall(self, forecast: Forecast, results: Sequence[StepResult]) -> None:
         self._labels.recall(forecast, results, {model.name: model for model in self._models})

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from collections import Counter
 from statistics import fmean
 
 import pytest
@@ -43,6 +44,29 @@ def test_labels_reroute_only_their_own_tenant(labels):
             pool.router.feedback(pool.now, task, task.results[0].model == "small")
     for each in pool, restarted(pool):
         assert (share_on_large(each), share_on_large(each, "zenith")) == (1, 0)
+
+
+@pytest.mark.parametrize("if_small", [0.1, 0.85], ids=["gloomy", "hopeful"])
+def test_labels_neither_win_nor_lose_their_tenant_the_strong_model(if_small):
+    small, large = models(1, 64)
+    pool, rng = ScriptedPool([small, replace(large, slots=8)]), random.Random(1)
+    lengths = {f"size{n}": round(20 * 1.5**n) for n in range(7)}
+    pool.length = lambda attempt: lengths[attempt.task.request.input]
+    for _ in range(150):
+        seen = len(pool.completed)
+        for _ in range(10):
+            for tenant in rng.sample(("acme", "zenith"), 2):
+                pool.submit(text=rng.choice(list(lengths)), tenant=tenant)
+            pool.run(0.1)
+        for task in pool.completed[seen:]:
+            if task.request.tenant == "zenith":
+                is_right = rng.random() < (if_small if task.results[0].model == "small" else 1)
+                pool.router.feedback(pool.now, task, is_right)
+    tokens = Counter()
+    for task in pool.completed[-1500:]:
+        if task.results[0].model == "large":
+            tokens[task.request.tenant] += task.results[0].output_tokens
+    assert tokens["zenith"] / tokens.total() == pytest.approx(0.5, abs=0.1)
 
 
 @pytest.mark.parametrize(

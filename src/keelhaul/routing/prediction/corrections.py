@@ -23,10 +23,10 @@ Name = tuple[str, int]
 # The prior's standard deviation for each sort of weight.
 SPREADS = {
     # A step's margin, and how it rises with a model's place in the order and with the job's length.
-    "level": 0.15,
+    "level": 0.3,
     "model": 0.16,
-    "kind": 0.1,
-    "order": 0.12,
+    "kind": 0.15,
+    "order": 0.25,
     "size": 0.08,
     # How far to believe what scores have taught: of models, of steps and words, and of this job.
     "learned model": 0.45,
@@ -61,8 +61,9 @@ FIRST_SHARED, SHARED_A_SECOND = 10_000.0, 10.0
 MAX_SHARED = 200
 HEARD_A_SECOND, MAX_HEARD = 600, 5000
 USUAL_RATE = 0.01
-MOST_WORTH = 1.0
-LOWEST_WORTH = 0.0
+# True labels mostly lower a tenant's claims. They are raised again by up to this factor, or giving
+# labels would cost it slots.
+MOST_WORTH = 3.0
 
 
 class Observation(msgspec.Struct, array_like=True):
@@ -105,13 +106,14 @@ class Weights:
         # How many more of its labels may be shared.
         self.credit = FIRST_SHARED
         # What its latest steps have claimed, with its labels and without.
-        self._claims = 0.0, 0.0
+        self._claims = self._plain_claims = [0.0, 0.0]
 
-    def worth(self, claim: float, unlabelled: float) -> float:
-        """What its next job counts for. Labels may move its claims, but not raise their sum."""
-        kept = 1 - USUAL_RATE
-        self._claims = kept * self._claims[0] + claim, kept * self._claims[1] + unlabelled
-        return max(min(self._claims[1] / self._claims[0], MOST_WORTH), LOWEST_WORTH)
+    def worth(self, claims: Sequence[float], plain_claims: Sequence[float]) -> float:
+        """What its next job counts for. Labels may move its claims, but not raise their sums."""
+        self._claims = _faded(self._claims, claims)
+        self._plain_claims = _faded(self._plain_claims, plain_claims)
+        sums = zip(self._plain_claims, self._claims, strict=True)
+        return min([MOST_WORTH] + [plain / own for plain, own in sums if own])
 
     def get(self, sort: str, key: int = 0) -> float:
         place = self._places.get((sort, key))
@@ -232,6 +234,10 @@ class Corrections:
         for tenant, each in saved.items():
             (weights := Weights()).restore(each)
             self.tenants[tenant] = weights
+
+
+def _faded(sums: Sequence[float], latest: Sequence[float]) -> list[float]:
+    return [(1 - USUAL_RATE) * total + each for total, each in zip(sums, latest, strict=True)]
 
 
 def _words_of(seen: Observation) -> Positions:

@@ -22,12 +22,12 @@ from keelhaul.routing.statistics.regression import Regression
 from keelhaul.routing.statistics.weight_table import MARGIN_PRIOR, Table
 
 # Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
-WEAKEST_MARGIN = 0.5
+WEAKEST_MARGIN = 0.65
 MARGIN_RANGE = 1.3
 MOST_MARGIN = 3.2
 # With no scores, little can show that a pool errs more than was thought, and hoping for too much
 # costs more than fearing it. So its margins are this much lower.
-BLIND_DOUBT = 0.4
+BLIND_DOUBT = 0.55
 # The part of a step's noise that all models share. Scores cannot tell it from a model's skill.
 SHARED_NOISE = 0.4
 # Until scores say otherwise, long jobs and the longer steps of a job are taken to be harder.
@@ -85,7 +85,7 @@ def ordered_margin(rank: int, models: int) -> float:
 class Quality:
     def __init__(self, table: Table, reader: FeatureReader) -> None:
         self.regression = Regression(MARGIN_PRIOR, table)
-        self._pairs = reader.pairs
+        self._pairs, self._misfits = reader.pairs, reader.misfits
         self.traits = Traits()
         self.bounds = USUAL_BOUNDS
 
@@ -98,11 +98,6 @@ class Quality:
         )
         total = 1 + job + random_effect
         return Effect(self.regression.job_mean(features.words), job / total, random_effect / total)
-
-    def step_ease(self, forecast: Forecast, index: int) -> float:
-        """What was learned of the step and its job, on any model."""
-        weights, (_, kind, detail) = self.regression.weights, forecast.features.steps[index]
-        return float(weights[kind] + weights[detail] + forecast.ease.prior_mean)
 
     def noise(self, forecast: Forecast) -> Effect:
         """Of a new step, as far as another attempt would share it."""
@@ -130,7 +125,7 @@ class Quality:
             position = model.position
             by_kind, by_workflow = self._pairs(kind, workflow, position)
             learned = base + weights[position] + weights[by_kind] + weights[by_workflow]
-            learned += topics.get(position, 0.0)
+            learned += topics.get(position, 0.0) + model.scale.shift
             job_mean, job_shared, job_own = ease.on(position)
             if noise is not None:
                 step_mean, step_shared, step_own = noise.on(position)
@@ -164,6 +159,20 @@ class Quality:
         labels = forecast.features.steps[index]
         pairs = self._pairs(labels[1], forecast.features.workflow, model.position)
         self.regression.learn((*labels, model.position, *pairs), 1.0, lesson)
+
+    def learn_from_rank(
+        self, forecast: Forecast, index: int, model: ModelState, lesson: Lesson
+    ) -> None:
+        """Ranks show which steps are harder for a model, but not how good the model is.
+
+        What they seem to say of that is only the misfit of our assumptions, which flatters models
+        that get the hard steps. So it goes to weights that steer nothing.
+        """
+        _, kind, detail = forecast.features.steps[index]
+        pairs = self._pairs(kind, forecast.features.workflow, model.position)
+        weights, (common, own) = self.regression.weights, self._misfits(model.position)
+        lesson = lesson[0] - lesson[1] * (weights[common] + weights[own]), lesson[1]
+        self.regression.learn((kind, detail, *pairs, common, own), 1.0, lesson)
 
     def learn_spreads(self, ease: Effect, model: ModelState, lesson: Lesson) -> None:
         """Learns how much jobs differ, from how well their earlier steps predict later ones."""

@@ -36,12 +36,14 @@ def corrected(
     ]
 
 
-def claim(
+def claims(
     chances: Sequence[tuple[float, float]], index: int, prospects: Iterable[Prospect]
-) -> float:
-    """What the step stands to lose, summed over the models. Its bids for slots follow that."""
-    lasting = math.prod([1 - repair for _, repair in chances[index + 1 :]])
-    return chances[index][0] * lasting * sum([1 - prospect.chance for prospect in prospects])
+) -> tuple[float, float]:
+    """What the step could gain, over a middling model: by the best one, and by further attempts."""
+    harm = chances[index][0] * math.prod([1 - repair for _, repair in chances[index + 1 :]])
+    risks = [1 - prospect.chance for prospect in prospects]
+    risk = sum(risks) / len(risks)
+    return harm * (risk - min(risks)), harm * risk
 
 
 def keys(kinds: Sequence[int], index: int) -> tuple[int, ...]:

@@ -36,9 +36,6 @@ LOGPROBS_SEPARATION = 0.5
 JUDGE_SEPARATION = 1.5
 # Between these separations, scores come to be trusted to show an error rate.
 UNTRUSTED, TRUSTED = 0.3, 1.2
-# Until then, each output draws its model's level back toward its scale's with this precision.
-ANCHORING = 0.2
-LEVEL_RATE = 0.05
 # Each correction's size for a weight of 1. They are in a score's deviations, and in log-odds for a
 # unit of overrun. The correction to a scale's error rate is a margin.
 SEPARATION_UNIT = 2.5
@@ -61,8 +58,6 @@ class Calibration:
         self._regression = regression
         self._positions = lru_cache(CACHED)(self._locate)
         table.on_eviction.append(self._positions.cache_clear)
-        # By model: the mean learned margin.
-        self._levels: dict[int, float] = {}
 
     def correct(self, model: ModelState, scale: Scale) -> None:
         positions, estimate = self._positions(model.position), scale.estimate
@@ -76,8 +71,9 @@ class Calibration:
             separation = JUDGE_SEPARATION
         separation += SEPARATION_UNIT * self._sum(positions.separation)
         scale.free_separation = separation
-        margin = scale.expected_margin + self._sum(positions.margin)
-        margin += trust(separation) * (estimate.margin - scale.expected_margin)
+        credit = trust(separation) if model.judge is None else 0.0
+        scale.shift = credit * (estimate.margin - scale.expected_margin)
+        margin = scale.expected_margin + scale.shift + self._sum(positions.margin)
         scale.read_as(margin, _in_range(separation))
 
     def own_reading(self, model: ModelState, tenant: str, weights: Weights) -> Reading:
@@ -88,15 +84,6 @@ class Calibration:
             _in_range(_separation(scale) + weights.get("separation")),
             scale.length_slope,
         )
-
-    def anchor(self, model: ModelState, tenant: str, learned: float, weight: int) -> None:
-        """Weak scores say so little of a model's level that any bias would carry it away."""
-        scale, position = model.scale_of(tenant), model.position
-        if scale.estimate is not None and (distrust := 1 - trust(scale.separation)):
-            level = self._levels.get(position, learned)
-            self._levels[position] = level = level + LEVEL_RATE * (learned - level)
-            residual = scale.margin - scale.expected_margin - level
-            self._regression.observe((position,), residual, 1 / (ANCHORING * distrust * weight))
 
     def learn(
         self, forecast: Forecast, model: ModelState, signals: Signals, lesson: Lesson

@@ -118,10 +118,7 @@ class Declines:
             if self._history.advance(now) or self._cases:
                 self._review(now, has_outlier)
         for model in self._models:
-            model.margin = model.ordered_margin
-            # Scores teach a fall within seconds by themselves, and agreement only in minutes.
-            if not model.scale.is_telling:
-                model.margin -= model.degradation.markdown
+            model.margin = model.ordered_margin - model.degradation.markdown
 
     def share(self) -> Histories:
         return self._history.share(), self._styles.history.share()

@@ -21,9 +21,6 @@ MOST_OVERRUN = 8.0
 MOST_EXCESS = 1.0
 # A score is a surprise if it moves an output's chance of being right by this much.
 SURPRISE = 0.35
-USUAL_RATE = 0.005
-# Until a model has this many, all steps' weights move too fast to say which steps are hard.
-EARLY_SCORES = 300
 
 
 class Judge:
@@ -32,7 +29,6 @@ class Judge:
         self._groups = groups
         self._quality = quality
         self._favour = Favour()
-        self._usual_ease = 0.0
 
     def weigh(self, draft: Draft, overrun: float, weight: int) -> None:
         """Set the draft's evidence, and learn from it as from `weight` outputs.
@@ -66,14 +62,10 @@ class Judge:
             draft.beside_best = probability.second_chances(
                 best.prospect, draft.prospect, same_model
             )
-        level = draft.prospect.learned
         if score is not None and weight is not None:
-            ease = self._quality.step_ease(forecast, step.index) - self._usual_ease
-            self._usual_ease += USUAL_RATE * ease
-            if model.scale.total > EARLY_SCORES:
-                level -= ease / draft.prospect.deviation
             expected = prior if best is None else _chance_beside(best, draft)
             # A model that is given the hard steps will score low, and its scale allows for that.
+            level = (model.scale.shift - model.degradation.markdown) / draft.prospect.deviation
             expected = probability.chance(probability.probit(expected) - level)
             self._groups.note(forecast.tenant, model, score, expected)
             if weight:
@@ -83,8 +75,6 @@ class Judge:
         reading = model.reading(forecast)
         if rank is not None and weight is not None:
             self._favour.note(forecast.tenant, model, rank)
-            if weight:
-                self._calibration.anchor(model, forecast.tenant, level, weight)
         if score is None or not reading.separation:
             length = probability.bounded(overrun, MOST_OVERRUN) if best is None else 0.0
             draft.signals = Signals(rank, length)
@@ -104,8 +94,7 @@ class Judge:
             best.evidence /= by_length
             prior = _chance_beside(best, draft)
         unscored = probability.judged(prior, by_length)
-        bias = self._favour.bias(forecast, model)
-        by_score, scored = _read_score(score, bias, reading, forecast, unscored)
+        by_score = self._odds(forecast, model, score, reading)
         draft.evidence = by_length * by_score
         if weight is None:
             if best is not None and forecast.own is not None and reading.is_telling:
@@ -118,6 +107,7 @@ class Judge:
             # If the judge is then dropped, no later grades would undo what these had taught.
             forecast.has_doubtful_grades = True
             return
+        scored = probability.judged(unscored, by_score)
         if best is None or model is not best.run.choice.model:
             server_decline.note_score(draft.run.host, unscored, scored)
         # Surprises are few and say the most, so none is passed over and each stands for itself.
@@ -157,12 +147,7 @@ class Judge:
         forecast.advance(step.index, draft.confidence)
 
     def recall(
-        self,
-        forecast: Forecast,
-        model: ModelState,
-        prospect: Prospect,
-        score: float | None,
-        overrun: float,
+        self, forecast: Forecast, model: ModelState, score: float | None, overrun: float
     ) -> tuple[Signals, float]:
         """The signals and the evidence of a recorded output, which teaches nothing this time."""
         rank = model.scale_of(forecast.tenant).rank(score)
@@ -173,16 +158,18 @@ class Judge:
         signals, slope = Signals(rank), self._quality.traits.overrun.value
         if not reading.is_telling:
             signals, slope = Signals(rank, length), reading.length_slope
-        by_length, bias = math.exp(slope * length), self._favour.bias(forecast, model)
-        unscored = probability.judged(prospect.chance, by_length)
-        return signals, by_length * _read_score(score, bias, reading, forecast, unscored)[0]
+        return signals, math.exp(slope * length) * self._odds(forecast, model, score, reading)
+
+    def _odds(self, forecast: Forecast, model: ModelState, score: float, reading: Reading) -> float:
+        bias = self._favour.bias(forecast, model)
+        return reading.odds(score) * math.exp(-reading.separation * bias)
 
     def recall_loser(
         self, forecast: Forecast, index: int, model: ModelState, score: float | None
     ) -> tuple[Prospect, float]:
         """Its prospect and its evidence."""
         prospect = self._quality.prospects(forecast, index, [model])[model]
-        evidence = self.recall(forecast, model, prospect, score, 0.0)[1]
+        evidence = self.recall(forecast, model, score, 0.0)[1]
         self._lose(forecast, model, prospect, evidence)
         return prospect, evidence
 
@@ -194,35 +181,21 @@ class Judge:
 
     def _learn(self, step: Step, forecast: Forecast, model: ModelState, lesson: Lesson) -> None:
         best = step.best
-        if best is None or model is not best.run.choice.model:
-            self._quality.learn(forecast, step.index, model, lesson)
-        elif len(step.drafts) == 1:
+        if best is None:
+            self._quality.learn_from_rank(forecast, step.index, model, lesson)
+            self._quality.learn_spreads(forecast.ease, model, lesson)
+        elif len(step.drafts) == 1 and model is best.run.choice.model:
             noise = probability.surprise(best.prospect, best.evidence) / best.prospect.deviation
             lasting_noise = self._quality.traits.lasting_noise
             lasting_noise.learn(
                 noise * sum(forecast.step_noise), lesson, self._quality.bounds.lasting_noise
             )
-        if best is None:
-            self._quality.learn_spreads(forecast.ease, model, lesson)
 
 
 def _chance_beside(best: Draft, other: Draft) -> float:
     """The other's chance of being right, from what the best has shown."""
     if_wrong, if_right = other.beside_best
     return min(max(if_wrong + best.confidence * (if_right - if_wrong), 0.001), 0.999)
-
-
-def _read_score(
-    score: float, bias: float, reading: Reading, forecast: Forecast, prior: float
-) -> tuple[float, float]:
-    """Its evidence, less `bias` and the favour that the job's scores have, and the chance then."""
-    log_odds = math.log(reading.odds(score)) - reading.separation * (forecast.favour + bias)
-    evidence = math.exp(log_odds)
-    chance = probability.judged(prior, evidence)
-    noise = log_odds / reading.separation - reading.separation * (chance - 0.5)
-    forecast.favour += noise * forecast.favour_variance / (1 + forecast.favour_variance)
-    forecast.favour_variance /= 1 + 0.8 * forecast.favour_variance
-    return evidence, chance
 
 
 def own_evidence(forecast: Forecast, overrun: float) -> float:

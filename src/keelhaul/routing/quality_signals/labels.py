@@ -178,9 +178,7 @@ class Labels:
         ]
         prospect = self._quality.prospects(forecast, index, [model])[model]
         overrun = self._lengths.recall(forecast, index, model, result.output_tokens)
-        signals, evidence = self._judge.recall(
-            forecast, model, prospect, result.quality_score, overrun
-        )
+        signals, evidence = self._judge.recall(forecast, model, result.quality_score, overrun)
         evidence *= judging.own_evidence(forecast, overrun)
         confidence = probability.judged(prospect.chance, evidence)
         if is_polled:

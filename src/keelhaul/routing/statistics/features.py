@@ -12,6 +12,7 @@ from keelhaul.routing.statistics.weight_table import (
     DETAILS,
     GROUPS,
     KINDS,
+    MODELS,
     OVERALL,
     PAIRS,
     WORDS,
@@ -49,8 +50,9 @@ class FeatureReader:
         self._groups = lru_cache(CACHED)(self._locate_groups)
         self._step = lru_cache(CACHED)(self._locate_step)
         self.pairs = lru_cache(CACHED)(self._locate_pairs)
+        self.misfits = lru_cache(CACHED)(self._locate_misfits)
         self._by_leeway = lru_cache(CACHED)(self._locate_leeway)
-        caches = self._groups, self._step, self.pairs, self._by_leeway
+        caches = self._groups, self._step, self.pairs, self.misfits, self._by_leeway
         table.on_eviction += [cache.cache_clear for cache in caches]
 
     def read(self, request: JobRequest) -> Features:
@@ -85,6 +87,11 @@ class FeatureReader:
     def _locate_step(self, workflow: str | None, kind: str, text: str) -> tuple[int, int, int]:
         position = self._table.position
         return OVERALL.start, position(KINDS, kind), position(DETAILS, workflow, kind, text)
+
+    def _locate_misfits(self, model: int) -> tuple[int, int]:
+        """How scores differ from what was expected: all models', and this one's."""
+        table = self._table
+        return table.position(MODELS, "misfit", None), table.derived(MODELS, "misfit", model)
 
     def _locate_pairs(self, kind: int, workflow: int, model: int) -> tuple[int, int]:
         """How one model differs on this kind of step, and on this workflow."""

@@ -49,9 +49,6 @@ class Forecast(msgspec.Struct):
     unlabelled: "Forecast | None" = None
     # How much wordier than usual each model has been on this job, also as a logarithm.
     wordiness: dict[int, float] = {}
-    # The bias in this job's scores, right or wrong, in standard deviations of a score's noise.
-    favour: float = 0.0
-    favour_variance: float = 0.09
     # For a call of a session: how much of a step is expected of each after the call's own.
     later: tuple[float, ...] = ()
     # The noise of the current step, once one of its outputs has lost to another.

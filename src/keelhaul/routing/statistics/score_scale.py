@@ -30,7 +30,7 @@ TRUSTED_SCORES = 500
 # It counts for less the further it is from every candidate, beyond what chance would explain.
 MISFIT = 8.0
 CHANCE_MISFIT = 0.65
-# Scales differ in shape for many reasons. So a histogram moves one model against the others only
+# A skewed scale looks just like a high error rate, or a low one. So histograms move the models only
 # as every model's separation rises from the first of these to the second, where modes are plain.
 UNCLEAR_SEPARATION, CLEAR_SEPARATION = 1.8, 2.8
 # Scores that tell less than this are no reason for a second attempt.
@@ -151,6 +151,8 @@ class Scale(Reading):
         # The same as a margin, as of the last estimate.
         self.expected_margin = 0.0
         self.estimate: Estimate | None = None
+        # How much better the histogram shows the model to be than was expected, as a margin.
+        self.shift = 0.0
         # As it is now read.
         self.margin = 0.0
         # The separation before it is kept in its range.
@@ -315,9 +317,6 @@ def calibrate(scales: Sequence[Scale]) -> None:
         belief /= belief.sum()
         margins.append(belief.sum(axis=1) @ _MARGINS)
         separations.append(math.exp(belief.sum(axis=0) @ log_separations))
-    totals, shifts = [scale.total for scale in scales], np.subtract(margins, priors)
-    level = np.average(shifts, weights=totals)
-    span = UNCLEAR_SEPARATION, CLEAR_SEPARATION
-    clarity = np.interp(min(separations), span, (0.0, 1.0))
-    for scale, prior, shift, separation in zip(scales, priors, shifts, separations, strict=True):
-        scale.estimate = Estimate(float(prior + level + clarity * (shift - level)), separation)
+    clarity = np.interp(min(separations), (UNCLEAR_SEPARATION, CLEAR_SEPARATION), (0.0, 1.0))
+    for scale, prior, margin, separation in zip(scales, priors, margins, separations, strict=True):
+        scale.estimate = Estimate(float(prior + clarity * (margin - prior)), separation)
