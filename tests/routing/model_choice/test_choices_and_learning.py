@@ -124,6 +124,7 @@ def test_words_that_mark_long_and_hard_jobs_are_learned_kept_and_shared():
     teacher = GradedPool({"small": chance, "large": chance})
     listener, restarted = ScriptedPool(), ScriptedPool()
     teach(teacher, listener)
+    listener.run(1)
     restarted.router.restore(teacher.router.save())
     for pool in (teacher, listener, restarted):
         hard, easy = (first_option(pool, "large", text=text) for text in ("prove it", "greet me"))

@@ -10,7 +10,7 @@ from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, StepResult
 from keelhaul.routing.interface import Task
-from keelhaul.routing.statistics.probability import chance, probit
+from keelhaul.routing.statistics.probability import chance
 
 KINDS = ("draft", "polish", "review")
 
@@ -88,22 +88,19 @@ def test_a_model_is_not_marked_down_for_scores_that_are_clipped_at_1(seed):
     "skew", [lambda s: s**2, lambda s: 1 - (1 - s) ** 2], ids=["to the right", "to the left"]
 )
 def test_a_skewed_scale_leaves_the_models_in_their_places(skew):
-    def margins(skew):
-        pool, rng = ScriptedPool(models(4, 16)), random.Random(1)
+    pool, rng = ScriptedPool(models(4, 16)), random.Random(1)
+    state = pool.router.state
+    margins = {model.name: model.ordered_margin for model in state.models}
 
-        def score(attempt):
-            is_right = rng.random() < {"small": 0.7, "large": 0.96}[attempt.model]
-            return skew(min(max(0.4 + 0.12 * (1.2 * is_right + rng.gauss(0, 1)), 0.0), 1.0))
+    def score(attempt):
+        is_right = rng.random() < chance(margins[attempt.model])
+        return skew(min(max(0.4 + 0.12 * (1.2 * is_right + rng.gauss(0, 1)), 0.0), 1.0))
 
-        pool.score, pool.length = score, lambda attempt: 20
-        pool.run(10, 250)
-        predictor = pool.router.state.predictor
-        prospects = predictor.quality.prospects(
-            predictor.forecast(pool.completed[-1]), 0, pool.router.state.models
-        )
-        return [prospect.margin for prospect in prospects.values()]
-
-    assert margins(skew) == pytest.approx([probit(0.7), probit(0.96)], abs=0.3)
+    pool.score, pool.length = score, lambda attempt: 20
+    pool.run(10, 250)
+    forecast = state.predictor.forecast(pool.completed[-1])
+    prospects = state.predictor.quality.prospects(forecast, 0, state.models)
+    assert {m.name: p.margin for m, p in prospects.items()} == pytest.approx(margins, abs=0.3)
 
 
 @pytest.mark.parametrize("separation", [0.5, 1.5, 2.8])

@@ -195,8 +195,9 @@ def test_a_new_router_keeps_the_tenants_apart(source):
     later.check_the_others()
 
 
-def test_a_model_that_gets_worse_sets_no_tenant_apart():
-    pool = ScoredPool(None)
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_model_that_gets_worse_sets_no_tenant_apart(seed):
+    pool = ScoredPool(None, seed)
     pool.work(20, ["acme", "birch"])
     pool.chances["large"] = 0.02
     for tenants in ["cedar"], ["cedar", "dune"], ["acme"]:

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.statistics.score_scale import (
@@ -29,8 +30,8 @@ UNLIKE, DOUBT = 0.5, 1.2
 # That takes this many scores on each side, of which the tenant has this part. Fewer move few ranks.
 LEAST_SCORES, LEAST_SHARE = 20, 0.05
 WINDOW = 2000
-# Of one tenant's scores in a row, only so many at each end are compared. Those from another time
-# would differ if the model itself had changed.
+# Of one tenant's scores in a row, only so many at each end are compared, and only with others
+# that are as near. Those from another time would differ if the model itself had changed.
 RUN_END = 15
 MOST_APART = 32
 
@@ -70,15 +71,19 @@ class _Window:
         if self._unreviewed <= total / 8:
             return None
         self._unreviewed = 0
-        bins = defaultdict[str, list[int]](list)
-        for score in self.scores:
-            bins[score.tenant].append(score.bin)
-        everyone, found = _cumulative([score.bin for score in self.scores]), []
-        for tenant, own in bins.items():
-            count, rest = len(own), total - len(own)
-            if min(count, rest) >= LEAST_SCORES and count >= LEAST_SHARE * total:
-                below = _cumulative(own)
-                distance = float(np.abs(below / count - (everyone - below) / rest).max())
+        bins, found = np.array([score.bin for score in self.scores]), []
+        places = defaultdict[str, list[int]](list)
+        for place, score in enumerate(self.scores):
+            places[score.tenant].append(place)
+        for tenant, own in places.items():
+            if (count := len(own)) < max(LEAST_SCORES, LEAST_SHARE * total):
+                continue
+            is_near = np.zeros(total, bool)
+            is_near.put(np.add.outer(own, np.arange(-RUN_END, RUN_END + 1)), True, mode="clip")
+            is_near[own] = False
+            if (rest := int(is_near.sum())) >= LEAST_SCORES:
+                gaps = _cumulative(bins[own]) / count - _cumulative(bins[is_near]) / rest
+                distance = float(np.abs(gaps).max())
                 if (excess := distance - UNLIKE - DOUBT * math.sqrt(1 / count + 1 / rest)) > 0:
                     found.append((round(excess, 6), -count, tenant))
         return max(found)[2] if found else None
@@ -162,7 +167,7 @@ class ScoreGroups:
             model.scale = _scale_of(self._windows[model.name].scores)
 
 
-def _cumulative(bins: list[int]) -> Floats:
+def _cumulative(bins: NDArray[np.intp]) -> Floats:
     return np.cumsum(np.bincount(bins, minlength=BINS), dtype=float)
 
 

@@ -26,13 +26,15 @@ LEAST_SCORES = 20
 SETTLED_SCORES = 3000
 SETTLED_WEIGHT = 0.05
 # No real scale is exactly of the assumed shapes, so a histogram counts for this many at most.
-TRUSTED_SCORES = 500
+TRUSTED_SCORES = 1000
 # It counts for less the further it is from every candidate, beyond what chance would explain.
 MISFIT = 8.0
 CHANCE_MISFIT = 0.65
 # A skewed scale looks just like a high error rate, or a low one. So histograms move the models only
 # as every model's separation rises from the first of these to the second, where modes are plain.
 UNCLEAR_SEPARATION, CLEAR_SEPARATION = 1.8, 2.8
+# That leaves out a model with less than this part of another's scores, whose modes cannot show yet.
+LEAST_SHARE = 0.1
 # Scores that tell less than this are no reason for a second attempt.
 TELLING_SEPARATION = 0.45
 # A scale is read anew when its margin and separation have moved by this much.
@@ -317,6 +319,8 @@ def calibrate(scales: Sequence[Scale]) -> None:
         belief /= belief.sum()
         margins.append(belief.sum(axis=1) @ _MARGINS)
         separations.append(math.exp(belief.sum(axis=0) @ log_separations))
-    clarity = np.interp(min(separations), (UNCLEAR_SEPARATION, CLEAR_SEPARATION), (0.0, 1.0))
+    enough = LEAST_SHARE * max([scale.total for scale in scales])
+    least = min([d for d, scale in zip(separations, scales, strict=True) if scale.total >= enough])
+    clarity = np.interp(least, (UNCLEAR_SEPARATION, CLEAR_SEPARATION), (0.0, 1.0))
     for scale, prior, margin, separation in zip(scales, priors, margins, separations, strict=True):
         scale.estimate = Estimate(float(prior + clarity * (margin - prior)), separation)

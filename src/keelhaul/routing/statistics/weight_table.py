@@ -38,7 +38,7 @@ PAIRS = Region(10241, 4096, 0.01, 0.003, 0.001)
 # Shares of outputs, and what verdicts have taught. Only the regression of quality has these.
 RATES = Region(14337, 4096, 1.0, 0.03, 0.0003)
 CORRECTIONS = Region(18433, 2048, 1.0, 0.02, 0.0002)
-WORDS = Region(20481, 16381, 0.003, 0.003, 0.0003)
+WORDS = Region(20481, 16381, 0.003, 0.005, 0.0003)
 # A word's effect on one model.
 TOPICS = Region(36862, 32749, 1.0, 0.001, 0.0003)
 _NAMED = (MODELS, KINDS, DETAILS, GROUPS, PAIRS, RATES, CORRECTIONS)
