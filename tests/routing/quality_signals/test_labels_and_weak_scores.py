@@ -106,6 +106,8 @@ def test_a_skewed_scale_leaves_the_models_in_their_places(skew):
 @pytest.mark.parametrize("separation", [0.5, 1.5, 2.8])
 def test_labels_measure_a_scores_worth(separation):
     pool = scored_pool(separation)
+    # Second attempts would leave so few low scores to be labelled that the estimate would be loose.
+    pool.router.economize(True)
     for _ in range(60):
         for task in pool.work(1):
             pool.router.feedback(pool.now, task, pool.right[task, task.results[0].quality_score])

@@ -13,7 +13,7 @@ from keelhaul.routing.statistics import probability
 from keelhaul.routing.statistics.effects import Effect, Lesson, SlopeLimits
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect
-from keelhaul.routing.statistics.score_scale import Reading
+from keelhaul.routing.statistics.score_scale import TRUSTED_SCORES, Reading
 
 OVERRUN = SlopeLimits(-0.6, 0.6, 3000.0)
 EXCESS = SlopeLimits(-5.0, 5.0, 10.0)
@@ -68,8 +68,9 @@ class Judge:
             level = (model.scale.shift - model.degradation.markdown) / draft.prospect.deviation
             expected = probability.chance(probability.probit(expected) - level)
             self._groups.note(forecast.tenant, model, score, expected)
-            if weight:
-                model.scale_of(forecast.tenant).add(score, expected)
+            scale = model.scale_of(forecast.tenant)
+            if weight or scale.total < TRUSTED_SCORES:
+                scale.add(score, expected)
         # A later attempt is made only on doubtful steps, so it is no fair sample of its signals.
         rank = model.scale_of(forecast.tenant).rank(score) if best is None else None
         reading = model.reading(forecast)
