@@ -29,7 +29,7 @@ from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import SavedRegression
 from keelhaul.routing.statistics.weight_table import MODELS, Table
 
-FORMAT = 11
+FORMAT = 12
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
@@ -98,10 +98,8 @@ class Predictor:
         is_label, weights = weights is not None, weights or self.corrections.tenants.get(tenant)
         size, ease = self.lengths.size(features), self.quality.ease(features)
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
-        noise = self.quality.split_noise(ease)
-        forecast = Forecast(
-            features, size, ease, noise, *self._shape(features, None), topics, tenant
-        )
+        noise, shape = self.quality.split_noise(ease), self._shape(features, None)
+        forecast = Forecast(features, size, ease, noise, *shape, topics, tenant)
         forecast.is_blind = self._is_blind
         if weights is not None:
             forecast.unlabelled = msgspec.structs.replace(forecast, ease=ease.copy())
@@ -111,7 +109,7 @@ class Predictor:
                 model.position: self._calibration.own_reading(model, tenant, weights)
                 for model in self._models
             }
-            if features.steps and not is_label:
+            if features.steps and self._models and not is_label:
                 index = self._rng.randrange(len(features.steps))
                 claims = [self._claims(each, index) for each in (forecast, forecast.unlabelled)]
                 forecast.worth = weights.worth(*claims)

@@ -64,6 +64,8 @@ USUAL_RATE = 0.01
 # True labels mostly lower a tenant's claims. They are raised again by up to this factor, or giving
 # labels would cost it slots.
 MOST_WORTH = 3.0
+# Below this, its jobs would not even pay to be on time.
+LEAST_WORTH = 0.1
 
 
 class Observation(msgspec.Struct, array_like=True):
@@ -113,7 +115,7 @@ class Weights:
         self._claims = _faded(self._claims, claims)
         self._plain_claims = _faded(self._plain_claims, plain_claims)
         sums = zip(self._plain_claims, self._claims, strict=True)
-        return min([MOST_WORTH] + [plain / own for plain, own in sums if own])
+        return max(min([MOST_WORTH] + [plain / own for plain, own in sums if own]), LEAST_WORTH)
 
     def get(self, sort: str, key: int = 0) -> float:
         place = self._places.get((sort, key))

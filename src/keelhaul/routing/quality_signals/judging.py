@@ -146,6 +146,11 @@ class Judge:
         if not step.is_polled:
             absorb(draft.run.choice.model, draft.prospect, draft.evidence, forecast.ease)
         forecast.advance(step.index, draft.confidence)
+        if (unlabelled := forecast.unlabelled) is not None:
+            model, score = draft.run.choice.model, draft.completion.quality_score
+            prior = self._quality.prospects(unlabelled, step.index, [model])[model].chance
+            odds = 1.0 if score is None else model.reading(unlabelled).odds(score)
+            unlabelled.advance(step.index, probability.judged(prior, odds))
 
     def recall(
         self, forecast: Forecast, model: ModelState, score: float | None, overrun: float

@@ -208,7 +208,9 @@ class Shedding:
 def _tokens(job: RoutedJob) -> float:
     """The median of what is left and not the mean, since a job that proves long can wait."""
     median = job.remaining_tokens * math.exp(-job.forecast.size.variance / 2)
-    return median / math.pow(max(job.forecast.sound, LEAST_SOUND), SOUND_POWER)
+    # Hopeful labels must not move a tenant up the queue.
+    sound = (job.forecast.unlabelled or job.forecast).sound
+    return median / math.pow(max(sound, LEAST_SOUND), SOUND_POWER)
 
 
 def _even_age_s(deadline_s: float) -> float:
