@@ -170,3 +170,13 @@ def test_a_small_tenants_own_queued_job_does_not_multiply_its_predicted_wait():
     assert all(jobs)
     pool.run(4)
     assert set(jobs) <= set(pool.completed)
+
+
+def test_weights_hold_from_a_cold_start():
+    pool = ScriptedPool(models(1, 2, ("only",)))
+    pool.length = lambda attempt: 10
+    pool.router.weigh({"a": 3})
+    for tenant in "ab" * 100:
+        pool.submit(tenant=tenant, deadline_s=600)
+    pool.run(60)
+    assert 57 <= sum(task.request.tenant == "a" for task in pool.completed[20:100]) <= 63

@@ -26,6 +26,7 @@ REFUSED_S = 30.0
 # A tenant that asks for this many times its share of the slots is over it, whatever others hold.
 FAR_OVER = 4.0
 REQUEST_RATE = 0.05
+LEAST_REQUEST_S = 0.01
 # A step makes fewer than ten outputs.
 LEAST_TURNS = 0.1
 
@@ -41,8 +42,9 @@ class Tenants(Account):
         self._slots = 1
         # The slot time that a turn leads to, as a mean over tenants.
         self._usual_s = 1.0
-        # By tenant: the mean time that a request holds its slot, and the turns that it takes.
-        self._requests: dict[str, tuple[float, float]] = {}
+        # By tenant: the mean time that a request holds its slot, the turns that it takes, and how
+        # many there have been.
+        self._requests: dict[str, tuple[float, float, int]] = {}
         # The slots that a tenant of weight 1 is sure of.
         self._level = math.inf
         self._worth: dict[str, float] = {}
@@ -64,9 +66,11 @@ class Tenants(Account):
 
     def note_request(self, tenant: str, seconds: float, *, had_turn: bool) -> None:
         """A request that passed the queue is paid for by its tenant's turns."""
-        mean_s, turns = self._requests.get(tenant, (self._usual_s, 1.0))
-        mean_s += REQUEST_RATE * (seconds - mean_s)
-        self._requests[tenant] = mean_s, max(turns + REQUEST_RATE * (had_turn - turns), LEAST_TURNS)
+        mean_s, turns, count = self._requests.get(tenant, (0.0, 1.0, 0))
+        # No guess stays in the mean, since it would fade soonest for the tenant with most turns.
+        mean_s += max(REQUEST_RATE, 1 / (count + 1)) * (seconds - mean_s)
+        turns = max(turns + REQUEST_RATE * (had_turn - turns), LEAST_TURNS)
+        self._requests[tenant] = max(mean_s, LEAST_REQUEST_S), turns, count + 1
 
     def update(self, elapsed_s: float, slots: int) -> None:
         """Work the shares out afresh."""
@@ -120,7 +124,7 @@ class Tenants(Account):
         return self._turn_s(tenant) / self.weight(tenant)
 
     def _turn_s(self, tenant: str) -> float:
-        mean_s, turns = self._requests.get(tenant, (self._usual_s, 1.0))
+        mean_s, turns, _ = self._requests.get(tenant, (self._usual_s, 1.0, 0))
         return mean_s / turns
 
     def _fill(self, wanted: Counter[str], slots: float) -> float:
