@@ -12,7 +12,7 @@ from support.waiting import within
 from keelhaul.config.schema import Cluster
 from keelhaul.leader.executors import Executors
 from keelhaul.leader.protocol import Attach, Hold, Profile, Status
-from keelhaul.leader.slots import partition_slots
+from keelhaul.leader.slots import Loan, partition_slots, slots_after_loan
 
 TICK_S = 0.1
 
@@ -125,6 +125,17 @@ def test_a_partition_whose_servers_are_dead_gets_its_part_of_the_rest(servers, s
     partitions.run(6)
     assert partitions.running() == [each] * count
     assert not any(leader.pleas() for leader in partitions.leaders)
+
+
+def test_slots_are_lent_also_while_added_partitions_wait_for_older_jobs():
+    partitions, loan = Partitions(16, 1, 4), Loan(parents=2, share=1.0)
+    for leader in partitions.leaders:
+        leader.loan = loan
+        leader.configure([partitions.model])
+    partitions.dead = set(slots_after_loan([partitions.model], 0, 4, loan)[0])
+    partitions.runners[0][0].jobs = 5
+    partitions.run(5)
+    assert partitions.running()[0]
 
 
 def test_partitions_take_turns_at_the_last_slot():
