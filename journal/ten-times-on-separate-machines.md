@@ -11,3 +11,37 @@ partitions with whole servers of their own, runners that read from followers, an
 
 The smallest cluster that answers has the 12 nodes, 24 runners of 4 cores (the sizing table asks for 50 cores and twice that for faults),
 15 machines of 4 cores for 6,000 simulated servers, and 6 for the load.
+
+## The first runs, on 55436f20
+
+The servers sent 16 tokens an event, and clients called the runners. Traffic went through tunnels, which took about a core of every machine.
+A fixed Python loop took 6.5 ms on the median machine, and 3.7 to 10 on the others.
+
+**24 runners were too few.** Their machines were full, while the nodes used 3 of their 8 cores. The cluster refused 4 to 20% of the jobs in each 10 s,
+and unlike 0.5.0 it carried more as time went on. A step took about 2 ms of a runner's CPU. I stopped after 150 s.
+
+**With 48 runners** it carried the load for ten minutes, and refused 0.23%. 13.1% of the jobs missed.
+
+| span | refused | acknowledgement p50, p99, ms |
+| --- | --- | --- |
+| 0 to 230 s | 0.60% | 55, 608 |
+| Around the loss of five nodes, at 240 s | one job | 78, 1,454 |
+| 250 to 420 s | none | 82, 298 |
+| The 10 s after the loss of 12 runners | none | 135, 4,407 |
+| 430 to 600 s | none | 102, 386 |
+
+I gave the machines back with 2,300 long jobs still running, so this run does not show that none was lost. It showed these faults:
+
+- **The cluster did better after it lost five nodes.** Before that, one leader's host stole 3 of its 8 cores, and that fell to about one at the time of the loss. The leader ran late, but used 59% of a core,
+  so it looked busy and not starved, and kept the lead while four nodes led nothing. Nodes now compare their stolen time. I did not loosen the
+  test for starvation instead, since lateness shows only on a leader, and the lead would circle among nodes that are all just busy.
+- **One node came to lead three partitions, and another none.** Each partition chose its new leader alone. They now allow for each other.
+- **Idle links cost too much.** Each partition's process had about 290, with two keep-alives a second each way. Every 2 s each runner's worker also asked every copy for its health,
+  and got a list of all machines. Now there is one keep-alive a second, with the same longest silence, and the answer is one word. On one machine with 12 runners, the shorter answer alone saved nothing measurable.
+  Keeping fewer links would have cut a node's by only a third, since executors must reach every possible leader, so I left that.
+- **A follower's cost is nearly all per commit cycle.** It took 0.28 of a core for a trickle of jobs, and 0.33 for 625 a second. I had guessed that it was per job.
+
+## The second question
+
+With those changes, and with runners that have two cores to spare for the tunnel, do acknowledgements come within 250 ms? Does every job end?
+A run a tenth the size goes beside it, on six more machines. If the nodes have room, the same nodes then get twice the load and twice the servers.
