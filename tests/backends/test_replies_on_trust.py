@@ -1,6 +1,7 @@
 """A reply is not taken at its word where the request or the server's list belies it."""
 
 import asyncio
+import gc
 import json
 import time
 
@@ -92,9 +93,10 @@ async def test_required_arguments_are_found_wherever_they_are_stated(
 
 def test_a_schema_that_forks_costs_the_loop_little():
     forking = {"allOf": [{"$ref": "#"}] * 1000, "required": ["a"] * 1000}
-    began = time.process_time()
+    gc.collect()  # Or one may fall within the time.
+    began = time.thread_time()
     assert not Requirements().are_unmet({"a": list(range(100_000))}, forking)
-    assert time.process_time() - began < 0.1
+    assert time.thread_time() - began < 0.1
 
 
 @pytest.mark.parametrize("tools", [None, (tool(),)])

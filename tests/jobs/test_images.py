@@ -1,5 +1,6 @@
 """Which images are accepted, what they weigh, and what tells them apart."""
 
+import gc
 import random
 import struct
 import time
@@ -73,10 +74,11 @@ def test_the_count_has_the_range_that_models_scale_to():
     ids=range(12),
 )
 def test_a_bad_image_is_refused_quickly_with_its_cause(url, cause):
-    began = time.process_time()
+    gc.collect()  # Or one may fall within the time.
+    began = time.thread_time()
     with pytest.raises(Problem) as caught:
         check_images([("it", url)])
-    assert time.process_time() - began < 0.2
+    assert time.thread_time() - began < 0.2
     assert caught.value.status == 422
     assert caught.value.detail.startswith("`it` ") and cause in caught.value.detail
 
