@@ -16,10 +16,10 @@ Times leave out the first 10 s. `quicker-refusals.patch` has the prototypes, of 
 | A heartbeat that is due goes at once, not from a timer | 147 | 315 (298 to 569) | 0.93 |
 | The limit on jobs falls three times as fast | 140 | 310 (297 to 335) | 0.94 |
 | Timers held 20 ms late, not 30 | 103 | 263 (227 to 343) | 0.88 |
-| **Two messages in place of four** | **93** | **240 (199 to 322)** | **1.03** |
+| Two messages in place of four | 93 | 240 (199 to 322) | 1.03 |
 | That, with the heartbeat at once and 20 ms | 64 | 178 (163 to 258) | 0.88 |
 
-Only the two messages cost no throughput, and a refusal is a miss, so only they were kept.
+Only the two messages cost no throughput, and a refusal is a miss, so only they were built properly.
 
 ## The design
 
@@ -29,7 +29,21 @@ So the leader confirms it on arrival. This also takes a round trip off every rea
 We had thought that this needed a new rule in `spec/replication.pml`. It does not: `echo_read` already counts any majority's echoes in any order, so the code had been stricter than the model.
 The fault simulator passed 1,740 schedules with new seeds, on two and three nodes, with changes of membership and restores.
 
-Many refusals are the leader's, which confirmed its own lead before it sent one. While its leader is refusing, a process now takes its own read index as the submit travels, and the leader refuses at once.
-If the key proves taken, or the read fails, the submit is sent again in the usual way.
-
 **Larger clusters gain nothing.** A reader there would have to ask a majority itself, which multiplies the heartbeats just when CPU is short. That was not built.
+
+## The prototype had misled us
+
+Tracing showed that 99% of the refusals were the leader's, and not the door's: at this rate each tenant's kinds of job are too many for the door to learn. The leader confirms its own lead before it refuses.
+So a process was made to take its own read index while the submit travelled, and the leader then refused at once (`quicker-refusals-meanwhile.patch`).
+
+That gained far less than the prototype, which had simply skipped the proof. A third of the submits arrive at the leader itself, and those had needed no message at all.
+These are runs of 32 s in turn, on shared cores.
+
+| | `busy` p50, ms | p99, ms |
+| --- | --- | --- |
+| Unchanged | 174, 172, 169 | 358, 353, 404 |
+| The quicker read, taken while the submit travels | 153, 153, 155 | 296, 339, 321 |
+| The quicker read, and a door that repeats a refusal for CPU for all of a tenant's jobs | 128, 155 | 315, 351 |
+| All three | 139, 157 | 306, 320 |
+
+Over five minutes on a quiet machine, the second row's p99 was 455, 423 and 380 ms. A tenth was not worth a special case for small clusters, so it was taken out again. Only the quicker read stays.

@@ -1,12 +1,9 @@
 import asyncio
-from contextlib import nullcontext
 
 import pytest
 from simulation.script import Script
 
-from keelhaul.gateway import submission
 from keelhaul.gateway.read_barrier import ReadBarrier
-from keelhaul.jobs.problem import Problem, busy, unavailable
 
 
 async def test_an_echo_confirms_the_reads_that_began_before_it_and_no_later_one():
@@ -41,20 +38,3 @@ def test_one_heartbeat_confirms_a_read_only_if_two_nodes_are_a_majority(nodes, i
     assert read_index.stamps[1] <= stamp
     cluster.replica(0).receive(now, 1, reader.keep_alive(stamp).heartbeat)
     assert (read_index.stamps[1] > stamp) == is_confirmed
-
-
-@pytest.mark.parametrize("found", [False, True, unavailable("No majority.")])
-async def test_a_refusal_without_proof_stands_only_if_the_key_proves_free(monkeypatch, found):
-    async def is_taken(*_):
-        if isinstance(found, Problem):
-            raise found
-        return found
-
-    async def send(is_checked=False):
-        if is_checked:
-            raise busy("A deposed leader is full.", 1)
-        return "job"
-
-    monkeypatch.setattr(submission, "is_taken", is_taken)
-    with pytest.raises(Problem) if found is False else nullcontext():
-        assert await submission.checking_meanwhile(None, b"key", send) == "job"

@@ -35,8 +35,6 @@ _STARVED_S, _STARVED_WINDOW, _STARVED_COMMIT_S = 0.1, 16, 4.5
 _SLOW_COMMIT_S = 1.0
 # This allows for turns that go on growing.
 _TURNS_A_COMMIT = 15
-# For this long after a leader's refusal, more are likely.
-_REFUSING_S = 2.0
 _BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
 
 
@@ -53,10 +51,6 @@ class Intake:
         self._sent_at: dict[object, float] = {}
         self._refused_at = -math.inf
         self._now = time.monotonic
-
-    @property
-    def is_refusing(self) -> bool:
-        return self._now() - self._refused_at < _REFUSING_S
 
     async def submit(
         self,

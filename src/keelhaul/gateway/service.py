@@ -63,8 +63,6 @@ _FEED_MOST_S = 7.5
 _SLOW_FEED = "The feed could not be read in time."
 # News of more partitions reaches every sound process well within this time.
 _NEWS_S = 2.0
-# With this many nodes a follower's read index takes no longer than a refusal's way there and back.
-_SMALL_CLUSTERS = 2, 3
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
@@ -121,8 +119,6 @@ class NodeService(Generic[_Worker]):
             follows=follows,
             own=worker.profile,
         )
-        if keyed and self._intake.is_refusing and len(self.config.nodes) in _SMALL_CLUSTERS:
-            send = partial(submission.checking_meanwhile, worker, key_hash, send)
         is_taken = partial(submission.is_taken, worker, context, key_hash)
         # The two priorities are refused for different reasons, so the intake keeps them apart.
         sender = f"{tenant}\0background" if request.is_background else tenant

@@ -1,14 +1,12 @@
 """A new job's way to its leader, from whichever process took the request."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from typing import Any, Protocol, TypeVar, cast
+from typing import Any, Protocol, cast
 
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.eventloop.request_context import RequestContext, in_time
+from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway.caller import RETRY_S, Caller
 from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.affinity import affinity
@@ -26,7 +24,6 @@ from keelhaul.peers.requests import Accept, IsTaken, LookBack, Read, ReadRepeat
 # A job's id, and when it was created.
 _Named = tuple[str, float]
 _FOUND: Any = _Named | int
-_T = TypeVar("_T")
 
 
 class Partitions(Protocol):
@@ -45,13 +42,12 @@ async def submit(
     keyed: bool,
     follows: int = 0,
     own: Profile | None = None,
-    is_checked: bool = False,
 ) -> tuple[Rendered, bool]:
     """The key hash's job, and whether this call created it. `own` is this process."""
     record, own_ids = _record(key_hash, request), set[str]()
     accept = Accept(0, record, keyed, affinity(request), follows, request.continues_a_session)
-    if request.live or is_checked:
-        accept = replace(accept, watcher=own if request.live else None, is_checked=is_checked)
+    if request.live:
+        accept = replace(accept, watcher=own)
 
     async def offer(known: Generations, inherited: int) -> _Named:
         """The leader knows nothing of an `inherited` deletion, so to it that one is named 0."""
@@ -97,28 +93,6 @@ async def submit(
             # Then the job was erased just now, which the next try will be told.
             if problem.code != "not_found":
                 raise
-
-
-async def checking_meanwhile(
-    partitions: Partitions, key_hash: bytes, send: Callable[..., Awaitable[_T]]
-) -> _T:
-    """Calls `send`, a keyed `submit`, while taking the read index that a refusal would need."""
-
-    async def is_free() -> bool:
-        with suppress(Problem):
-            async with in_time() as context:
-                return not await is_taken(partitions, context, key_hash)
-        return False
-
-    check = asyncio.create_task(is_free())
-    try:
-        return await send(is_checked=True)
-    except Problem as problem:
-        if problem.code not in ("busy", "quota_exceeded") or await check:
-            raise
-    finally:
-        check.cancel()
-    return await send()
 
 
 async def is_taken(partitions: Partitions, context: RequestContext, key_hash: bytes) -> bool:
