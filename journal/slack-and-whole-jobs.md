@@ -57,12 +57,13 @@ The real router, against itself before, in 40 tuning worlds of text:
 So **most of the gain is for load that ends or varies**. A queue adds no capacity, and under endless steady load little more than the last row remains.
 
 On fresh tuning worlds it was 2.2 ± 0.5 points ahead of 0.5.0 in 40 of text, and 2.3 ± 0.7 in 12 simulated ones. On text it was never more than 0.6 behind `slack-40` or `split-90`.
-Those runs took a job's mean time for its median, which was then undone, as told below.
+Those runs took a job's mean time for its median, which was then undone for pools with no scores.
 
 ## With scores
 
 There the queue would miss the target for time. The markup, at a power of 0.4, saved 2.6% of the time at no cost in misses (−0.2 ± 0.4%, stand-in, 100 worlds). Taking a job's mean time for its median saved 1.3% (0.0 ± 0.4%).
-Together, in the real router on 32 fresh worlds, they gave 3.5% less time and −0.7 ± 0.9% misses. But the second kept `prefer: "quality"` from a slow model that just fitted the deadline, so only the markup stays.
+Together, in the real router on 32 fresh worlds, they gave 3.5% less time and −0.7 ± 0.9% misses. The markup alone gave 1.6% and −0.1 ± 0.5%.
+The second kept `prefer: "quality"` from a slow model that just fitted the deadline, and cost 0.15 points on text, so it applies to neither.
 
 Nothing else beat the usual trade of 1% of misses for 3.5% of time. We tried queues by shortest step, by shortest rest and by the cμ rule; second attempts first and last; stakes that follow ease or slack;
 and other weights for a retry on the same model or on one that was tried.

@@ -43,11 +43,14 @@ class ExpectedUtility:
         self._variances = lengths.variances
         self._if_late = preferences.late_worth(job) * job.weight
         self._for_punctuality = job.weight - self._if_late
-        # A log-logistic curve stands in for the log-normal, whose median lies below its mean.
+        # A log-logistic curve stands in for the log-normal.
         self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE + job.deadline_variance)
         if job.forecast.is_blind:
             self._steepness *= BLIND_STEEPNESS
-        self._slack_s = max(job.due_at - now, NO_TIME_S) * math.exp(variance / 2)
+        self._slack_s = max(job.due_at - now, NO_TIME_S)
+        if job.forecast.is_blind or job.task.request.prefer == "quality":
+            # The median time lies below the mean. Other jobs keep that gap for second attempts.
+            self._slack_s *= math.exp(variance / 2)
         # The job's chance of ending right if this step is wrong, and how much higher if it is not.
         power = BLIND_EARLIER_RISK if job.forecast.is_blind else EARLIER_RISK
         self.if_wrong, self.stake = job.forecast.stakes(step.index, job.forecast.sound**power)

@@ -103,8 +103,11 @@ def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
         if tokens and not (is_free and fitting.fits_all(chars, wanted, models)):
             step = Step(job, index, asked, now, chars, tokens)
             confined = list(eligible.wanted(now, step, models))
-            if is_restricted or len(confined) < len(models):
-                wait_s += state.backlog.shortest_queue_s(confined, job.due_at)
+            is_confined = is_restricted or len(confined) < len(models)
+            if is_confined and (queue_s := state.backlog.shortest_queue_s(confined, job.due_at)):
+                # The job's run time is reckoned on the pool's usual mix, which may be far quicker.
+                run_s = min([m.speed.seconds(chars, tokens) for m in confined if m.slots])
+                wait_s += queue_s + max(run_s - tokens * state.backlog.token_s, 0.0)
         output_chars = int(CHARS_PER_TOKEN * tokens) if asked.output is None else len(asked.output)
         written += output_chars
         if asked.name is not None:
