@@ -22,12 +22,12 @@ from keelhaul.routing.statistics.regression import Regression
 from keelhaul.routing.statistics.weight_table import MARGIN_PRIOR, Table
 
 # Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
-WEAKEST_MARGIN = 0.6
+WEAKEST_MARGIN = 0.5
 MARGIN_RANGE = 1.3
 MOST_MARGIN = 3.2
 # With no scores, little can show that a pool errs more than was thought, and hoping for too much
 # costs more than fearing it. So its margins are this much lower.
-BLIND_DOUBT = 0.5
+BLIND_DOUBT = 0.4
 # The part of a step's noise that all models share. Scores cannot tell it from a model's skill.
 SHARED_NOISE = 0.4
 # Until scores say otherwise, long jobs and the longer steps of a job are taken to be harder.

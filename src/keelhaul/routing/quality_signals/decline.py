@@ -32,8 +32,6 @@ SIZE_HARDSHIP = 0.2
 STRATA = 128
 # A job's scores share noise, so each counts for less than a comparison does.
 SCORE_WEIGHT = 0.75
-# The margin that a model has lost if a middling score falls by one deviation.
-MARGIN_A_SCORES_FALL = 2.6
 PERIOD_S = 2.0
 LEAST_IN_PERIOD = 8
 # A model is named if it has fallen by this many deviations, and by this many standard errors more,
@@ -155,7 +153,7 @@ class Declines:
                 fall = float(fit.fall[best, model.rank])
                 self._cases[model.name] = _Case(starts[best], before[best], fall, now)
                 model.degradation.is_degraded = True
-                model.degradation.markdown = _margin_a_fall(model) * fall
+                model.degradation.markdown = MARGIN_A_FALL * fall
                 for server in model.servers:
                     server.decline = 0.0
 
@@ -171,7 +169,7 @@ class Declines:
         for latest in np.flatnonzero(errors < FOLLOWED_ERROR)[:1].tolist():
             case.fall, case.measured_at = float(falls[latest, 0]), starts[latest]
         age_s = now - case.measured_at
-        model.degradation.markdown = _margin_a_fall(model) * case.fall * math.exp(-age_s / FADING_S)
+        model.degradation.markdown = MARGIN_A_FALL * case.fall * math.exp(-age_s / FADING_S)
         if (falls + RECOVERY_CONFIDENCE * errors).min() < RECOVERED or age_s > CLOSED_S:
             del self._cases[model.name]
             model.degradation.is_degraded, model.degradation.markdown = False, 0.0
@@ -193,10 +191,6 @@ class Declines:
                 named = tuple([ranks[name] for name in names])
                 loadings[:, column] = measures.loadings(int(measure), named, len(ranks))
         return loadings
-
-
-def _margin_a_fall(model: ModelState) -> float:
-    return MARGIN_A_SCORES_FALL if model.scale.is_telling else MARGIN_A_FALL
 
 
 def _certainties(model: ModelState, starts: list[float], fit: contrasts.Fit) -> Sums:

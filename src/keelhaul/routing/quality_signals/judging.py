@@ -187,15 +187,16 @@ class Judge:
 
     def _learn(self, step: Step, forecast: Forecast, model: ModelState, lesson: Lesson) -> None:
         best = step.best
-        if best is None:
+        if best is None or model is not best.run.choice.model:
             self._quality.learn_from_rank(forecast, step.index, model, lesson)
-            self._quality.learn_spreads(forecast.ease, model, lesson)
-        elif len(step.drafts) == 1 and model is best.run.choice.model:
+        elif len(step.drafts) == 1:
             noise = probability.surprise(best.prospect, best.evidence) / best.prospect.deviation
             lasting_noise = self._quality.traits.lasting_noise
             lasting_noise.learn(
                 noise * sum(forecast.step_noise), lesson, self._quality.bounds.lasting_noise
             )
+        if best is None:
+            self._quality.learn_spreads(forecast.ease, model, lesson)
 
 
 def _chance_beside(best: Draft, other: Draft) -> float:

@@ -12,7 +12,7 @@ from keelhaul.routing.statistics.weight_table import (
     DETAILS,
     GROUPS,
     KINDS,
-    MODELS,
+    MISFITS,
     OVERALL,
     PAIRS,
     WORDS,
@@ -91,7 +91,7 @@ class FeatureReader:
     def _locate_misfits(self, model: int) -> tuple[int, int]:
         """How scores differ from what was expected: all models', and this one's."""
         table = self._table
-        return table.position(MODELS, "misfit", None), table.derived(MODELS, "misfit", model)
+        return table.position(MISFITS), table.derived(MISFITS, "model", model)
 
     def _locate_pairs(self, kind: int, workflow: int, model: int) -> tuple[int, int]:
         """How one model differs on this kind of step, and on this workflow."""

@@ -31,17 +31,19 @@ class Region:
 
 OVERALL = Region(0, 1, 1.0, 0.05, 0.004)
 MODELS = Region(1, 1024, 0.05, 0.1, 0.002)
-KINDS = Region(1025, 1024, 0.3, 0.015, 0.001)
-DETAILS = Region(2049, 4096, 0.03, 0.005, 0.001)
+KINDS = Region(1025, 1024, 0.3, 0.05, 0.001)
+DETAILS = Region(2049, 4096, 0.03, 0.01, 0.001)
 GROUPS = Region(6145, 4096, 0.05, 0.015, 0.001)
 PAIRS = Region(10241, 4096, 0.01, 0.003, 0.001)
 # Shares of outputs, and what verdicts have taught. Only the regression of quality has these.
 RATES = Region(14337, 4096, 1.0, 0.03, 0.0003)
-CORRECTIONS = Region(18433, 2048, 1.0, 0.02, 0.0002)
+CORRECTIONS = Region(18433, 1536, 1.0, 0.02, 0.0002)
+# How ranks differ from what is expected of them. That hardly drifts, so a later change is believed.
+MISFITS = Region(19969, 512, 1.0, 0.1, 0.0002)
 WORDS = Region(20481, 16381, 0.003, 0.005, 0.0003)
 # A word's effect on one model.
 TOPICS = Region(36862, 32749, 1.0, 0.001, 0.0003)
-_NAMED = (MODELS, KINDS, DETAILS, GROUPS, PAIRS, RATES, CORRECTIONS)
+_NAMED = (MODELS, KINDS, DETAILS, GROUPS, PAIRS, RATES, CORRECTIONS, MISFITS)
 _REGIONS = (OVERALL, *_NAMED, WORDS, TOPICS)
 _SIZES = [region.size for region in _REGIONS]
 TABLE_SIZE = sum(_SIZES)
