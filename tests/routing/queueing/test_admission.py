@@ -300,10 +300,10 @@ def test_a_quick_idle_model_gets_no_job_admitted_that_is_confined_to_a_slow_one(
     pool = ScriptedPool(models(4, 8, ("small",)) + models(1, 3, ("large",)))
     pool.servers["large-0"].tokens_per_s, pool.length = 26, lambda attempt: 50
     rng = random.Random(1)
-    for _ in range(1000):
+    for _ in range(2000):
         if rng.random() < 0.3:
             pool.submit(step=StepRequest("Do it.", models=("large",)), deadline_s=10)
         pool.run(0.1)
     pool.run(20)
-    assert len(pool.completed) > 130
+    assert len(pool.completed) > 270
     assert max(took_s(pool, task) for task in pool.completed) <= 10
