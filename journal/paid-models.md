@@ -48,3 +48,15 @@ So other steps pay four times the fee. From twice to eight times, the difference
 **Wrong guesses.** A paid model is not just one more model with a price. Its idle slots made the pool look half empty, which changed the free models' prices: with nothing spent,
 wrong answers rose from 19.5% to 21.7%. It also paid the pool's price for displacing waiting jobs, which it does not do, and its place in the order lowered the prior of the strongest free model.
 It is now kept out of all three, and out of admission's queues.
+
+## The result
+
+[The guide](../docs/paid-models.md#what-it-saves) has the one run on fresh worlds, at `d3083db7`. The router was ahead of first come in 11, 13 and 13 of 16 worlds at the three budgets,
+by medians of 0.44, 1.22 and 0.54 points. Only worlds whose deadlines are short beside the shortened day take part, and every run is a first day, with a cold router and an unspent budget.
+It leaves 28 to 53% of the money unspent, while some jobs are still refused at the peak. A pace that learned the shape of earlier days might use that, and was not tried.
+
+| cost | measured |
+| --- | --- |
+| A one-step job on three nodes of one busy machine, with a server that answers at once | 44 ms on a paid model and 21 ms on a free one, as medians of 40 |
+| 1,000 such steps through 64 paid slots | 670 a second, after which `spent` equalled the server's bill |
+| A routing benchmark's run with no paid model, before and after | The same miss rate, 0.01% more calls, and CPU time within 0.6% in each of four pairs that shared a core |
