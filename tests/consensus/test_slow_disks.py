@@ -1,5 +1,6 @@
 """Five of twelve nodes lose power, the leader among them, and five of the rest have slow disks."""
 
+from collections import Counter
 from contextlib import closing
 from random import Random
 
@@ -66,8 +67,15 @@ def test_uneven_delays_cost_no_second_election(shards, slow_first_s, seed):
 
 
 def test_appends_are_answered_although_other_records_keep_slow_disks_busy():
+    # A seed may draw only jobs that are closed or gone.
+    counters = sum(map(eight_appends_on_slow_disks, range(3)), Counter())
+    assert sum(counters[f"append: {end}"] for end in ("done", "conflict", "not_found")) == 24
+    assert counters["append: done"] > 0
+
+
+def eight_appends_on_slow_disks(seed):
     setup = Setup(3, 1, 1, requests_per_s=5)
-    cluster = Cluster(setup, Random(0), AgentWorkload)
+    cluster = Cluster(setup, Random(seed), AgentWorkload)
     with closing(workload := cluster.workload):
         workload._kinds = {workload._submit: 1}
         cluster.timeline.run(5)
@@ -77,5 +85,5 @@ def test_appends_are_answered_although_other_records_keep_slow_disks_busy():
         for _ in range(8):
             worker.loop.create_task(workload._timed(workload._append, worker))
             cluster.timeline.run(7)
-    assert cluster.counters["append: done"] > 0
     assert cluster.counters["append: outcome_unknown"] == 0
+    return cluster.counters
