@@ -19,7 +19,7 @@ These virtual machines have no counters, so we timed one piece of our own code (
 
 **What a process has not touched for 10 ms is gone, even if it did nothing meanwhile.** We presume that other cores take the shared cache. Following a pointer that was last followed 45 ms ago
 took 550 ns, against 20 warm. Nearly every path here runs less than 200 times a second in one process, and every job's objects are seconds old. So a step costs about the number of distinct
-objects and functions that it touches, times half a microsecond. Warm, the same code would be several times under every target. Saving instructions is worth little, and skipping a whole layer is worth much.
+objects and functions that it touches, times half a microsecond. Saving instructions is worth little, and skipping a whole layer is worth much.
 
 ## Each lever alone
 
@@ -37,6 +37,21 @@ A change and its parent ran side by side on the same three cores, once each. Und
 
 Placing a chat helps only a conversation's first turn, or one too short to cache, since later turns must go where their prefix is. **All of the benchmark's chats are first turns**, so it shows the most that this can give.
 With several partitions it helps only if the receiving process runs an executor for the job's. Drawing keys until it does would send a lone client's chats to a few partitions' slots, so we did not.
+
+## Result: every target is still missed
+
+Two sets of three runs in turn with 0.5.0, on 32 cores that ran nothing else. The host disturbed three of the second set's six runs, two of them 0.5.0's.
+
+| | 0.5.0 | then | ratio of medians | before | target |
+| --- | --- | --- | --- | --- | --- |
+| `real`, ms a step, `4c1d84f1` | 6.33, 6.37, 6.09 | 5.68, 5.37, 5.22 | 0.85 | 0.93 | 0.5 |
+| `bea4e43e`, which also gathers text for longer past 80% | 6.31, 6.31, 5.87 | 4.60, 5.20, 5.03 | 0.80 | | |
+| Jobs a second through a leader, `4c1d84f1` | 1,906, 1,775, 1,505 | 2,928, 3,235, 3,137 | 1.77 | 1.32 | 2.5 |
+| `bea4e43e` | 1,321, 1,171, 1,683 | 2,821, 2,396, 3,501 | 2.14 | | |
+| A follower, µs a job, `bea4e43e` | 312, 308, 294 | 192, 190, 177 | 0.62 | 0.86 | 0.4 |
+
+The manual quotes the leader's quieter set, and has [the chats](../docs/performance.md#live-chats). Both commits hold other work too, the router's among it.
+In the first set about 1,650 chats were streaming at once, against 0.5.0's 720, so each lasts longer and has more pieces to relay.
 
 ## What did not pay
 
