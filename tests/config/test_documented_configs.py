@@ -13,8 +13,8 @@ from keelhaul.jobs.sampling import STANDARD_OPTIONS
 ROOT = Path(__file__).parents[2]
 PAGES = [
     ROOT / "docs" / f"{name}.md"
-    for name in ("configuration", "model-servers", "operations", "paid-models", "sizing-a-pool")
-]
+    for name in ("configuration", "model-servers", "tutorial", "paid-models", "sizing-a-pool")
+] + sorted(ROOT.glob("docs/runbooks/*.md"))
 EXAMPLES = {
     f"{page.name}-{number}": block
     for page in PAGES
@@ -30,6 +30,8 @@ REQUIRED = {
 @pytest.mark.parametrize("name", EXAMPLES)
 def test_the_example_loads(name, tmp_path, monkeypatch):
     text = EXAMPLES[name]
+    if "[[keys]]" in text and "[cluster]" not in text:
+        text += '[cluster]\nsecret = "env:SECRET"\n'
     for variable in re.findall(r'"env:(\w+)"', text):
         monkeypatch.setenv(variable, f"a-long-value-for-{variable}")
     for secret in re.findall(r'"file:(.+)"', text):
