@@ -45,6 +45,8 @@ class Offloader:
         self._postponed: dict[Segment, tuple[float, Exception | None]] = {}
 
     async def run(self) -> None:
+        while not self._link.settings:
+            await asyncio.sleep(_ROUND_S)
         async with asyncio.TaskGroup() as tasks:
             for shard, uploader in zip(self._replica.shards, self._uploaders, strict=True):
                 lead = partial(self._repeat, shard, for_leader=True)
