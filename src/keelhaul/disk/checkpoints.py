@@ -51,7 +51,10 @@ class Checkpoints:
 
     def begin_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown, live = self._wal.segment_bytes, self.live_bytes
-        usual = min(_LEAST_GROWTH_BYTES + 16 * live, _MOST_GROWTH_BYTES)
+        # It holds the rows that are not archived yet too, so this has it wait for the next store.
+        shards = self._replica.shards
+        rows = sum([len(row.records) for s in shards for row in s.ledger.rows_since(s.head)])
+        usual = min(_LEAST_GROWTH_BYTES + 16 * (live + rows), _MOST_GROWTH_BYTES)
         is_large = grown > self._stagger * max(usual, 3 * live)
         # Jobs that end leave the log no smaller, and fill the archive.
         needless = grown + self._taken_live_bytes - live
