@@ -159,6 +159,7 @@ def test_a_rehearsal_harms_nothing_and_a_recovery_takes_over_by_adopting(tmp_pat
         assert within(30, lambda: "bucket_not_adopted" in alerts(m, "n2"))
         assert not has_erased_a_large_job(settings)
         assert m.run("adopt-bucket", "--url", m.url("n2")).returncode == 0
+        assert m.run("repartition", "--url", m.url("n2"), "--partitions", 4).returncode == 0
         assert within(60, lambda: has_erased_a_large_job(settings) and not alerts(m, "n2"))
         assert statuses(m, "n2", jobs) == {200}
         m.shorten_retention("n2", m.file(["n2"], file.stem, cluster=brief))

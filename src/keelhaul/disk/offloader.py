@@ -86,7 +86,9 @@ class Offloader:
                 "in the bucket. Unless this is a rehearsal, stop all the old machines and run "
                 "`keelhaul adopt-bucket`."
             )
-            if self._replica.leads:
+            # A partition that was added after the adoption has nothing to adopt.
+            speaks = not self._replica.partition or any(u.has_inherited for u in self._uploaders)
+            if speaks and self._replica.leads:
                 yield Alert("bucket_not_adopted", "ticket", message)
 
     @property

@@ -60,6 +60,12 @@ class Uploader:
             bool(self._layout.former_ids) and self._shard.ledger.uploads.adopter != self._layout.id
         )
 
+    @property
+    def has_inherited(self) -> bool:
+        """Whether any of a former cluster's uploads is still kept."""
+        kept = self._shard.ledger.uploads.kept
+        return bool(kept) and kept[0].origin[0] != self._layout.id
+
     async def adopt(self) -> None:
         await self._commit(Adopted(self._layout.id))
 
@@ -110,8 +116,7 @@ class Uploader:
         if not self.awaits_adoption:
             # A former cluster may have made uploads that this log knows nothing of.
             is_over = shard.clock(self._now()) - uploads.adopted_s > self._replica.retention_s
-            is_over &= not uploads.kept or uploads.kept[0].origin[0] == self._layout.id
-            end = expiry.EVERYTHING if is_over else uploads.expired
+            end = expiry.EVERYTHING if is_over and not self.has_inherited else uploads.expired
             ends |= dict.fromkeys(self._layout.former_ids, end)
         due = {cluster: end for cluster, end in ends.items() if end > self._removed.get(cluster, 0)}
         await asyncio.sleep(SETTLING_S * bool(due))

@@ -28,7 +28,7 @@ _LIVE_A_TURN = 2000
 _UNFINISHED = ("accepted", "in_progress", "unfinished")
 _CROWD = "This node has too many lists to make."
 _SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
-_MANY_OTHERS = "Too many other jobs were in the way. Narrow the list by time."
+_MANY_OTHERS = "Too many other jobs were in the way, or a bucket is slow. Narrow the list by time."
 _order: Callable[[JobSummary], tuple[float, str]] = attrgetter("created_at", "id")
 
 
