@@ -37,6 +37,8 @@ class Checkpoints:
         self._loop = asyncio.get_running_loop()
         self._thread = DiskThread("log-janitor")
         self._taken_at, self._taken_live_bytes = self._loop.time(), 0
+        # By shard: how far the archive reached at the last look.
+        self._archived: list[int] = []
         # Infinite while one is under way.
         self._not_before = 0.0
         self._retry_s = _FIRST_RETRY_S
@@ -51,10 +53,11 @@ class Checkpoints:
 
     def begin_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown, live = self._wal.segment_bytes, self.live_bytes
-        # It holds the rows that are not archived yet too, so this has it wait for the next store.
-        shards = self._replica.shards
-        rows = sum([len(row.records) for s in shards for row in s.ledger.rows_since(s.head)])
-        usual = min(_LEAST_GROWTH_BYTES + 16 * (live + rows), _MOST_GROWTH_BYTES)
+        # It holds the rows that are not archived yet too, so it waits a little for the next store.
+        shards, before = self._replica.shards, self._archived
+        self._archived = [shard.head for shard in shards]
+        waits = self._archived == before and any(s.ledger.rows_since(s.head) for s in shards)
+        usual = min(_LEAST_GROWTH_BYTES + (24 if waits else 16) * live, _MOST_GROWTH_BYTES)
         is_large = grown > self._stagger * max(usual, 3 * live)
         # Jobs that end leave the log no smaller, and fill the archive.
         needless = grown + self._taken_live_bytes - live
