@@ -25,8 +25,29 @@ The alternatives here were reasoned about, and not built.
 
 `spec/bucket.pml` has the rules. With a rehearsal it holds in 14 million states, and each of eight safeguards has a counterexample without it. The announcement and the wait for the archive were added to the first model.
 
+## Measurements
+
+One run each, on three shared cores. `benchmarks/storage/bucket.py` ran three nodes and SeaweedFS for 210 s with `local_s = 20`, and the bucket was paused for the middle 70 s.
+
+| inputs | 100,000 characters | 2,000 |
+| --- | --- | --- |
+| Jobs; lost, refused or unanswered; failed | 8,388; 0; 1, with `context_exceeded` | 12,550; 0; 0 |
+| Reads of old jobs in the outage | 17, all 503 | 17, all 503 |
+| In the bucket | 143 MB | 34 MB |
+| A node's archive, and its whole folder, as shares of that | 0.22%, 0.44% | 1.10%, 2.12% |
+
+So the aim of 1% holds for large jobs, and is missed for so few small ones. `stubs.py` has full segments of 1.6 KB jobs, each with a tag. Those leave 20 bytes a job among 8 tenants, and 41 among 5,000,
+whose sums and tags take more. What is left is nearly all the directory's terms, which are kept twice so that a lost directory can be made again in an outage.
+
+Uploading takes the leader 34 µs a small job, and replacing a segment takes each node 5. With a bucket 30 ms away and nothing cached, finding a job takes 128 ms, a tag's list 100, and the rarest tenant's list
+over a million jobs 296. Erasing from one upload of 65,536 rows takes 0.15 to 0.27 s of CPU.
+
 ## What failed
 
+- **A rare tenant's list asked one stub after another**, with eight requests each. On loopback nothing showed, but a hundred stubs at 30 ms would never have fitted into a request. Stubs are now asked in waves of up to 24, sized by what the earlier ones gave.
+- **A bound for cancelling a tag, taken from its unfinished jobs only**, needs no bucket. But clients use that bound for erasing too, and 8 of 14 jobs stayed. In an outage the bound is now the tenant's newest job.
+- **A tester found three losses** within ten minutes: L60, L61 and L62. All were about a bucket that is not as the log says, which the model leaves out.
+- **Giving up one lost upload** was designed and dropped. Nodes' segments end at different places, so some would still serve jobs that others deny, or would have to drop good copies. Lowering the retention is the way out for now.
 - **Lists skipped every stub without a deletion**, since "has rows" now meant rows on this disk. The random operations against `tests/support/archive_model.py` found it at once.
 - **The environment overruled the file.** With an endpoint and keys given, obstore still sent its requests to `AWS_ENDPOINT_URL_S3`, with `AWS_SESSION_TOKEN`. We had assumed that arguments win, and found out with a mock on loopback.
 - **A test expected 503 from a list in an outage**, and got the right answer from a cached index in half of its runs.

@@ -73,6 +73,18 @@ The last row is 39% of 0.5.0's, as the kernel counts a process's writes. That co
 device 53,690 bytes without the zeros and 25,804 with them, and a 36 KB one 61,489 and 72,859. So the device gains less, by an amount that was not measured on a cluster. What would help is to reuse the log's files. That needs a mark in each sector to tell a torn write from damage, and a bound on how long
 deleted text stays in a spare file.
 
+In larger clusters 0.5.0 had longer cycles, and wasted less. There, by thread, a job of `benchmarks/partition_cost/run.py` at 500 a second costs 4.3 KB in the log and 3.3 in the archive, which is the floor while a job is written once to each.
+Checkpoints added 1.0, much of it ended jobs that the archive took a moment later. So a checkpoint now waits for the next store. All on three cores, in turn with 0.5.0:
+
+| KB a job | checkpoints | in all | 0.5.0 | ratio of medians |
+| --- | --- | --- | --- | --- |
+| 7 nodes, before | 1.0 | 9.2, 8.1, 8.5 | 17.2, 16.6 | 0.50 |
+| 7 nodes, waiting for up to half as much log again (chosen) | 0.5 | 8.2, 8.3, 8.1 | 16.8, 16.8, 18.0 | 0.49 |
+| 7 nodes, counting those jobs as live ones | 0.3 | 7.8, 8.1, 7.8 | 16.6, 15.4, 16.2 | 0.48 |
+| 12 nodes, the same, short of CPU | | 7.4, 7.8, 7.8 | 14.8, 13.9, 13.1 | 0.56 |
+
+The third row gains more, but lets the log grow to sixteen times what ended in the last seconds, which for large and quick jobs is far more than before. Short of CPU, 0.5.0 lengthens its cycles, and half of its bytes is below the floor.
+
 ## What failed
 
 - **Sums were made again from the rows.** A kill between a batch's text and its journal made the start index that batch from its text. During a conversion that replaced the catalog's sums, which also count deleted jobs, with the rows' own, and a report was off by 3 of 26. The test that cuts a conversion at every write found it. Each batch of text now ends with its sums.

@@ -207,7 +207,7 @@ class Config(Section, frozen=True):
     # off because it needs certificates. Turn it on unless a proxy ends TLS or the network is
     # private. See journal/sharing-the-api.md.
     tls: Tls | None = None
-    # Moves ended jobs to an S3 bucket, which leaves a node under 1% of their text. It is off
+    # Moves ended jobs to an S3 bucket, which leaves a node 20 to 40 bytes of each. It is off
     # because it needs a bucket, and old jobs are then only as available and durable as that. Turn
     # it on if `retention_s` of jobs would not fit on each node's disk. See journal/bucket.md.
     archive: ArchiveSettings | None = None
