@@ -45,3 +45,13 @@ I gave the machines back with 2,300 long jobs still running, so this run does no
 
 With those changes, and with runners that have two cores to spare for the tunnel, do acknowledgements come within 250 ms? Does every job end?
 A run a tenth the size goes beside it, on six more machines. If the nodes have room, the same nodes then get twice the load and twice the servers.
+
+**The answer, on 0f24fc1c.** Every job ended, six were refused, and misses were 0.24 points above the small run's. Acknowledgements missed their target in two spans of three.
+[The manual](../docs/performance.md#separate-machines) has the figures.
+
+- These machines were half as slow again as the first, so the two runs do not show what the changes gained. Leaders were 80% busy, and runners' workers 62%, then 77%.
+- The rule on stolen time acted three times under load, with no refusal. In the 20 s before one node gave up its two partitions, p99 was 1.3 to 1.4 s at one client, and in the next 20 s it was 0.25 s.
+- For the first four minutes, one runner's host stole 3.5 of its 6 cores. Clients took the runners in turn, so it got 2.5% of the submits, which is enough to set p99.
+- I did not double the load. The nodes had idle cores, but the leaders' processes had no room, and each node's tunnel already took over half of its one core.
+  The next thing to try is 12 partitions, one for each node. With five down, that helps only if the workers outnumber the cores.
+- The longest jobs take 12 minutes, so waiting for the last of them cost as much machine time as the run itself.
