@@ -40,9 +40,17 @@ Twelve nodes on three busy cores, one server, and steps of 2 s. The review has 3
 
 The first row borrows nothing. In the third, the job gets 26 slots, and the client's calls fall unevenly on the partitions, so both need a second round.
 
+On three nodes with 32 slots, one tenant sent five jobs of 60 items while another sent five small jobs a second. Steps took 0.3 to 1.2 s. One run each, and the server never had over 30 requests.
+
+| | a wide job, s: without lending | with it | the small jobs' mean, s: without | with |
+| --- | --- | --- | --- | --- |
+| Four partitions | 7.0 to 7.9 | 2.4 to 3.0 | 0.82 | 0.77 |
+| Two partitions and two runners | 6.1 to 7.7 | 2.6 to 2.8 | 0.75 | 0.78 |
+
 ## What failed, and what is left
 
 - At first the holders were weighed again only when a job's width changed. New jobs at another holder then waited behind a wide job. A test caught it.
+- Lending was at first off while a repartition waited for older jobs. An independent tester (a model) showed that such a job on dead servers then never ended, and kept it off.
 - A lender's new leader learns of a loan only from the next plea, so lent slots may be used twice for a step.
 - Borrowed slots come after a tick or two of 0.1 s. Items that are shorter than that gain nothing.
 - Two older mechanisms could now go: running all jobs in one process when a model has fewer slots than there are partitions, and the loans after a repartition. Neither was tried.

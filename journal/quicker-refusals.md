@@ -43,7 +43,23 @@ These are runs of 32 s in turn, on shared cores.
 | --- | --- | --- |
 | Unchanged | 174, 172, 169 | 358, 353, 404 |
 | The quicker read, taken while the submit travels | 153, 153, 155 | 296, 339, 321 |
-| The quicker read, and a door that repeats a refusal for CPU for all of a tenant's jobs | 128, 155 | 315, 351 |
-| All three | 139, 157 | 306, 320 |
+| The quicker read, and a door that repeats a refusal for CPU for all of a tenant's jobs | 128, 155, 145 | 315, 351, 373 |
+| All three | 139, 157, 136 | 306, 320, 432 |
 
 Over five minutes on a quiet machine, the second row's p99 was 455, 423 and 380 ms. A tenth was not worth a special case for small clusters, so it was taken out again. Only the quicker read stays.
+Its gain for ordinary reads was not timed.
+
+## Where it stands
+
+Five minutes at twice a peak of 78.6 jobs a second, which an earlier search had found for both releases. Three runs each, side by side. The host took some of the machine's time, and it was slower than during that search.
+
+| | share of the peak | in the worst 10 s | `busy` p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| Now | 1.02, 1.10, 1.08 | 0.74, 0.79, 0.77 | 164, 162, 165 | 376, 448, 520 |
+| With timers held 15 ms late | 0.87, 0.92, 1.01 | 0.55, 0.63, 0.67 | 78, 75, 77 | 272, 367, 394 |
+| 0.5.0 | 1.19, 1.22, 1.29 | 0.84, 0.87, 0.91 | 168, 172, 175 | 443, 446, 448 |
+
+No refusal outlasted the surge by over 5 ms. The target for `busy` is missed, and giving up an eighth of the jobs would not meet it either.
+
+**With small jobs on one shared core, this release carries about an eighth fewer than 0.5.0.** The undisturbed runs with the search showed that too: 100, 101 and 101 a second against 118, 113 and 112.
+A profile showed no one cause, and the commits between were not searched.
