@@ -187,6 +187,12 @@ SCENARIOS = {
         script=scripts.deposed_leader,
         expected=(targets.healthy_servers_stay_up, targets.none_failed),
     ),
+    "cut-off-in-turn": Scenario(
+        about="Each node in turn is cut off for 7 s",
+        script=scripts.cut_off_in_turn,
+        faults=("partition",),
+        expected=(targets.none_failed,),
+    ),
     "late-requests": Scenario(
         about="Requests arrive a minute late: over slow links, held links and at a paused node",
         script=scripts.late_requests,

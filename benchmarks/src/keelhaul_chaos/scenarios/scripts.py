@@ -181,6 +181,15 @@ async def deposed_leader(stage: Stage, away_s: float = 15) -> None:
         await asyncio.sleep(away_s / 5)
 
 
+async def cut_off_in_turn(stage: Stage) -> None:
+    """So the leader is, whichever node that was at first."""
+    for node in stage.rng.sample(stage.nodes, len(stage.nodes)):
+        async with kinds.partition(stage, [node]):
+            await asyncio.sleep(7)
+        await asyncio.sleep(3)
+    await stage.settle()
+
+
 async def late_requests(stage: Stage) -> None:
     """Jobs end and are deleted meanwhile, so a request that acted on arrival would show."""
     for fault, hold_s in (kinds.slow_links, 90), (kinds.held_requests, 60), (kinds.pause, 60):
