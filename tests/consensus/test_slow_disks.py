@@ -44,7 +44,7 @@ def test_the_fail_over_and_a_request_take_under_10_s(shards, is_steady, slow_fir
     assert cluster.within(left_s - 0.1, lambda: all(done() for done in proposals))
 
 
-@pytest.mark.xfail(strict=True, reason="they take up to four writes in a row")
+@pytest.mark.xfail(strict=True, reason="B8: they take up to four writes in a row")
 def test_the_fail_over_and_a_request_take_under_10_s_if_every_write_takes_three():
     cluster = Script(3, shards=1)
     for node in cluster.nodes:

@@ -84,7 +84,7 @@ def test_a_wait_outlasts_a_large_job_that_is_slow_to_leave_the_leader(tmp_path):
 
 @pytest.mark.heavy
 # Not strict, since the chat ends close to the limit, and sometimes within it.
-@pytest.mark.xfail(reason="the news of the end takes over 4 s, and the read then takes as long")
+@pytest.mark.xfail(reason="C54: news of the end takes over 4 s, and the read then takes as long")
 def test_a_chat_ends_within_10_s_of_a_job_whose_end_is_heard_late(tmp_path):
     with machines_in(tmp_path, 3, relays=True) as machines, ThreadPoolExecutor() as threads:
         node, leader = machines.follower(), machines.leader()

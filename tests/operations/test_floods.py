@@ -132,7 +132,7 @@ async def test_idle_nodes_140_ms_apart_take_300_jobs_a_second(tmp_path):
 
 
 # Not strict, since it passes if no submit is under way at that moment.
-@pytest.mark.xfail(reason="submits that are sent as the starvation begins may run out of time")
+@pytest.mark.xfail(reason="C82: submits that are sent as the starvation begins may run out of time")
 @pytest.mark.filterwarnings("ignore::ResourceWarning")
 def test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly(tmp_path):
     async def flood_all():

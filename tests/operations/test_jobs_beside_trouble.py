@@ -146,7 +146,7 @@ def test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model(
 
 # Not strict, since this batch is near that limit, and a fast machine ends it in time.
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="Each time-out takes a record, and a leader makes about 21,000 a second.")
+@pytest.mark.xfail(reason="J10: each time-out takes a record, and a leader makes 21,000 a second.")
 async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off(tmp_path):
     async def submit(session, numbers):
         for _ in numbers:
