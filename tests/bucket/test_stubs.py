@@ -4,7 +4,10 @@ import errno
 import math
 import random
 import shutil
+import threading
 from contextlib import ExitStack, closing, suppress
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +15,7 @@ from support.archive_model import SHARDS, ArchiveModel, change, compare, ended_s
 from support.archive_rows import all_rows, deletion_row, job_row, segment_files, slot_of, text_in
 from support.memory_bucket import FaultyStore
 
+from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.records import Facts, Verdict
 from keelhaul.jobs.uploads import Uploads
@@ -20,6 +24,7 @@ from keelhaul.storage.archive import Archive, frames, listing, reader, segment, 
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket import expiry, upload
 from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.bucket.turns import in_turn
 from keelhaul.storage.errors import BucketError, InBucket
 
 
@@ -174,6 +179,24 @@ def test_a_list_asks_many_stubs_at_once_and_an_emptied_one_only_once(tmp_path, f
             listed = archive.summaries(None, None, (ROWS[-1].created_at, "z"), 100, {})
             assert ([job.id for job in listed.jobs], waves) == (["job_0-20", "job_0-1"], expected)
             waves.clear()
+
+
+def test_readers_wait_for_the_bucket_together_though_they_work_in_turn(stubbed, far, monkeypatch):
+    monkeypatch.setattr(upload, "_FIRST_READ_BYTES", upload._HEAD_BYTES)
+    all_waiting = threading.Barrier(8, timeout=60)
+
+    def get_ranges(name, **ranges):
+        if not name.endswith("index"):
+            all_waiting.wait()
+        return far.store.objects.get_ranges(name, **ranges)
+
+    def find(row):
+        with reading(bucket, {}):
+            return in_turn(lambda: stubbed.find(row.key_hash))
+
+    bucket = Bucket(lambda: SimpleNamespace(get_ranges=get_ranges))
+    found = [on_own_thread(partial(find, row)) for row in ROWS[:8]]
+    assert [each.result(90) for each in found] == ROWS[:8]
 
 
 def test_a_verdict_stays_counted_when_it_is_deleted_with_its_uploaded_job(stubbed):

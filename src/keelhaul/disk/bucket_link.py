@@ -11,6 +11,7 @@ from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.bucket.turns import in_turn
 from keelhaul.storage.errors import BucketError, Changed, Missing
 
 _log = logging.getLogger(__name__)
@@ -60,7 +61,7 @@ class BucketLink:
         self._reads += 1
         try:
             async with asyncio.timeout(READ_S), self._turns:
-                result = await self.call(lambda _: call())
+                result = await self.call(lambda _: in_turn(call))
             self._down_until = 0.0
             return result
         except TimeoutError:

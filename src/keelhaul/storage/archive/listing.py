@@ -82,10 +82,13 @@ class Search:
                 count = len(fetched) * (self._limit - len(found)) // max(len(found), 1)
                 stubs = filter(self._needs_bucket, [each for _, each in infos[asked + 1 :]])
                 wave = [segment, *islice(stubs, min(count, _STUBS_AT_ONCE - 1))]
-                answers = together([partial(self._uploaded, each) for each in wave])
+                answers = together(
+                    [(partial(self._uploaded, s), s.uploaded().is_at_hand) for s in wave]
+                )
                 fetched.update(zip(wave, answers, strict=True))
             values = *self._filters[:3], *self._start, self._floor, *self._expired[info.shard]
-            found += segment.query(self._sql, *values, self._limit) + fetched.get(segment, [])
+            found += segment.query(self._sql, *values, self._limit) if info.rows else []
+            found += fetched.get(segment, [])
             found = sorted(found, key=lambda job: job[:2])[::-1][: self._limit]
             if len(found) == self._limit:
                 self._floor = found[-1][0]

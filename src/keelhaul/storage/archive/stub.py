@@ -24,6 +24,7 @@ from keelhaul.storage.archive.directory import NUMBER_MASK
 from keelhaul.storage.archive.index import Address
 from keelhaul.storage.bucket import upload
 from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.bucket.turns import in_turn, waiting
 from keelhaul.storage.errors import InBucket
 
 _access: ContextVar[tuple[Bucket, Mapping[int, float]] | None] = ContextVar("bucket", default=None)
@@ -76,10 +77,13 @@ def may_wait() -> bool:
     return _access.get() is not None
 
 
-def together(calls: Sequence[Callable[[], list[Any]]]) -> list[list[Any]]:
-    """Has them wait for the bucket at the same time."""
-    others = [on_own_thread(partial(copy_context().run, call)) for call in calls[1:]]
-    return [call() for call in calls[:1]] + [each.result() for each in others]
+def together(calls: Sequence[tuple[Callable[[], list[Any]], bool]]) -> list[list[Any]]:
+    """Has them wait for the bucket at the same time. Each comes with whether it needs no wait."""
+    slow = [call for call, is_at_hand in calls if not is_at_hand]
+    others = {call: on_own_thread(partial(copy_context().run, in_turn, call)) for call in slow[1:]}
+    own = {call: call() for call, _ in calls if call not in others}
+    with waiting():
+        return [own[call] if call in own else others[call].result() for call, _ in calls]
 
 
 class UploadedRows:
@@ -92,16 +96,27 @@ class UploadedRows:
         self._uploads = [each for each in uploads if each.last_ended_s > self.expired_s]
         self._range = index.as_json((after, through))
 
+    @property
+    def is_at_hand(self) -> bool:
+        """Whether a query needs no request."""
+        return all(upload.is_at_hand(self._bucket, each) for each in self._uploads)
+
     def require_whole(self) -> None:
         """Later queries see them as they are now."""
-        upload.forget_indexes()
         for each in self._uploads:
+            upload.forget_index(self._bucket, each)
             upload.require_whole(self._bucket, each)
 
     def query(self, sql: str, *values: Any) -> list[Any]:
         """Each upload's answer, end to end."""
         asked = index.within_range(sql), self._range, *values
-        calls = [partial(upload.query, self._bucket, each, *asked) for each in self._uploads]
+        calls = [
+            (
+                partial(upload.query, self._bucket, each, *asked),
+                upload.is_at_hand(self._bucket, each),
+            )
+            for each in self._uploads
+        ]
         return [row for answer in together(calls) for row in answer]
 
     def read(self, addresses: Sequence[Address]) -> list[Row]:

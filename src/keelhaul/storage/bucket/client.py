@@ -9,6 +9,7 @@ from functools import cached_property, partial
 from typing import Any
 
 from keelhaul.config.schema import ArchiveSettings
+from keelhaul.storage.bucket.turns import waiting
 from keelhaul.storage.errors import BucketError, Changed, Missing
 
 _CAUSE_CHARS = 200
@@ -95,7 +96,8 @@ class Bucket:
         from obstore import exceptions
 
         try:
-            yield
+            with waiting():
+                yield
         except FileNotFoundError as error:
             is_absent = "NoSuchBucket" in str(error)
             raise Missing("it does not exist" if is_absent else f"{name} is missing") from None

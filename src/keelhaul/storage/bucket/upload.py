@@ -8,6 +8,7 @@ import hashlib
 import os
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import lru_cache
 from itertools import accumulate, islice
 from typing import Any
@@ -24,6 +25,7 @@ from keelhaul.storage.archive import index, text
 from keelhaul.storage.archive.image import PAGE_BYTES, PagedDatabase
 from keelhaul.storage.archive.index import Address, Index, Loss, MemoryIndex
 from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.bucket.turns import waiting
 from keelhaul.storage.errors import BucketError, Changed, Missing
 
 # A row's `start` has its part's number above its offset. No file of text is as long as this.
@@ -34,7 +36,7 @@ _SEAL_BYTES = 16
 _HEAD_BYTES, _FIRST_READ_BYTES = 16 << 10, 256 << 10
 # A request takes about as long for this many compressed pages as for one.
 _PAGES_A_CHUNK = 32
-_CACHED_CHUNKS, _OPEN_INDEXES = 128, 16
+_CACHED_CHUNKS, _OPEN_INDEXES = 128, 96
 
 
 def folder_of(cluster: bytes, partition: int, shard: int) -> str:
@@ -78,11 +80,15 @@ class Draft:
 
 def query(bucket: Bucket, upload: Upload, sql: str, *values: Any) -> list[Any]:
     """It may still find rows that have been erased."""
-    try:
-        return _opened(bucket, upload).query(sql, *values)
-    except Changed:
-        forget_indexes()
-        return _opened(bucket, upload).query(sql, *values)
+    with suppress(Changed):
+        return _query(_opened(bucket, upload), sql, values)
+    forget_index(bucket, upload)
+    return _query(_opened(bucket, upload), sql, values)
+
+
+def is_at_hand(bucket: Bucket, upload: Upload) -> bool:
+    """Whether all of its index is in memory."""
+    return any(is_whole for _, is_whole in _slot(bucket, upload)[:1])
 
 
 def require_whole(bucket: Bucket, upload: Upload) -> None:
@@ -91,8 +97,8 @@ def require_whole(bucket: Bucket, upload: Upload) -> None:
         raise Missing(f"some of {name} is missing")
 
 
-def forget_indexes() -> None:
-    _opened.cache_clear()
+def forget_index(bucket: Bucket, upload: Upload) -> None:
+    _slot(bucket, upload).clear()
 
 
 def read(bucket: Bucket, upload: Upload, addresses: Iterable[Address]) -> Iterator[Row]:
@@ -157,6 +163,7 @@ class _Image(PagedDatabase):
             raise Changed(f"{self._name} is damaged")
         self.page_count, self._bounds = msgspec.json.decode(plain)
         self._last_chunk = -1, b""
+        self.is_whole: bool = len(self._held) >= self._bounds[-1]
 
     def page(self, number: int) -> bytes:
         chunk, within = divmod(number, _PAGES_A_CHUNK)
@@ -182,8 +189,27 @@ _fetched = lru_cache(_CACHED_CHUNKS)(_Image.chunk)
 
 
 @lru_cache(_OPEN_INDEXES)
+def _slot(bucket: Bucket, upload: Upload) -> list[tuple[Index, bool]]:
+    """For its open index, and whether that came whole with the first request."""
+    return []
+
+
 def _opened(bucket: Bucket, upload: Upload) -> Index:
-    return Index(_Image(bucket, upload).connect())
+    slot = _slot(bucket, upload)
+    if not (found := slot[:1]):
+        image = _Image(bucket, upload)
+        slot[:] = found = [(Index(image.connect()), image.is_whole)]
+    return found[0][0]
+
+
+def _query(opened: Index, sql: str, values: Sequence[Any]) -> list[Any]:
+    # Whoever holds it may be waiting for the bucket, and will then need the turn.
+    with waiting():
+        opened.lock.acquire()
+    try:
+        return opened.query(sql, *values)
+    finally:
+        opened.lock.release()
 
 
 def _packed(upload: Upload, memory: MemoryIndex) -> bytes:
