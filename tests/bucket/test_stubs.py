@@ -15,7 +15,6 @@ from support.archive_model import SHARDS, ArchiveModel, change, compare, ended_s
 from support.archive_rows import all_rows, deletion_row, job_row, segment_files, slot_of, text_in
 from support.memory_bucket import FaultyStore
 
-from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.records import Facts, Verdict
 from keelhaul.jobs.uploads import Uploads
@@ -24,7 +23,7 @@ from keelhaul.storage.archive import Archive, frames, listing, reader, segment, 
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket import expiry, upload
 from keelhaul.storage.bucket.client import Bucket
-from keelhaul.storage.bucket.turns import in_turn
+from keelhaul.storage.bucket.turns import in_turn, on_idle_thread
 from keelhaul.storage.errors import BucketError, InBucket
 
 
@@ -195,7 +194,7 @@ def test_readers_wait_for_the_bucket_together_though_they_work_in_turn(stubbed, 
             return in_turn(lambda: stubbed.find(row.key_hash))
 
     bucket = Bucket(lambda: SimpleNamespace(get_ranges=get_ranges))
-    found = [on_own_thread(partial(find, row)) for row in ROWS[:8]]
+    found = [on_idle_thread(partial(find, row)) for row in ROWS[:8]]
     assert [each.result(90) for each in found] == ROWS[:8]
 
 

@@ -8,10 +8,9 @@ from typing import TypeVar
 
 from keelhaul.config.schema import ArchiveSettings
 from keelhaul.consensus.status import ReplicaStatus
-from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket.client import Bucket
-from keelhaul.storage.bucket.turns import in_turn
+from keelhaul.storage.bucket.turns import in_turn, on_idle_thread
 from keelhaul.storage.errors import BucketError, Changed, Missing
 
 _log = logging.getLogger(__name__)
@@ -51,7 +50,7 @@ class BucketLink:
             with reading(bucket, times_s):
                 return work(bucket)
 
-        return await asyncio.wrap_future(on_own_thread(run))
+        return await asyncio.wrap_future(on_idle_thread(run))
 
     async def run(self, call: Callable[[], _T]) -> _T:
         """For a client's read. It holds room that others need, so in an outage only one waits."""

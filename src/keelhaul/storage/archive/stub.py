@@ -16,7 +16,6 @@ import msgspec
 import numpy as np
 import zstandard
 
-from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.jobs.records import Upload
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import index
@@ -24,7 +23,7 @@ from keelhaul.storage.archive.directory import NUMBER_MASK
 from keelhaul.storage.archive.index import Address
 from keelhaul.storage.bucket import upload
 from keelhaul.storage.bucket.client import Bucket
-from keelhaul.storage.bucket.turns import in_turn, waiting
+from keelhaul.storage.bucket.turns import in_turn, on_idle_thread, waiting
 from keelhaul.storage.errors import InBucket
 
 _access: ContextVar[tuple[Bucket, Mapping[int, float]] | None] = ContextVar("bucket", default=None)
@@ -80,7 +79,7 @@ def may_wait() -> bool:
 def together(calls: Sequence[tuple[Callable[[], list[Any]], bool]]) -> list[list[Any]]:
     """Has them wait for the bucket at the same time. Each comes with whether it needs no wait."""
     slow = [call for call, is_at_hand in calls if not is_at_hand]
-    others = {call: on_own_thread(partial(copy_context().run, in_turn, call)) for call in slow[1:]}
+    others = {call: on_idle_thread(partial(copy_context().run, in_turn, call)) for call in slow[1:]}
     own = {call: call() for call, _ in calls if call not in others}
     with waiting():
         return [own[call] if call in own else others[call].result() for call, _ in calls]

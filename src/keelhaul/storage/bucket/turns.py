@@ -5,11 +5,38 @@ The interpreter is shared evenly by the threads that want it, so a crowd would s
 
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager
-from typing import TypeVar
+from queue import SimpleQueue
+from typing import Any, TypeVar
 
 _T = TypeVar("_T")
 _turn, _own = threading.Lock(), threading.local()
+_idle, _calls = threading.Semaphore(0), SimpleQueue[tuple[Callable[[], Any], Future[Any]]]()
+
+
+def on_idle_thread(work: Callable[[], _T]) -> Future[_T]:
+    """As `on_own_thread`, but a thread is used again, since starting one blocks the caller."""
+    outcome: Future[_T] = Future()
+    outcome.set_running_or_notify_cancel()
+    if not _idle.acquire(blocking=False):
+        try:
+            threading.Thread(target=_serve, name="bucket", daemon=True).start()
+        except RuntimeError as error:
+            raise OSError(str(error)) from error
+    _calls.put((work, outcome))
+    return outcome
+
+
+def _serve() -> None:
+    while True:
+        work, outcome = _calls.get()
+        try:
+            outcome.set_result(work())
+        except Exception as error:
+            outcome.set_exception(error)
+        del work, outcome
+        _idle.release()
 
 
 def in_turn(read: Callable[[], _T]) -> _T:
