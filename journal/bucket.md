@@ -21,7 +21,7 @@ The alternatives here were reasoned about, and not built.
 | Erasing | The part and the index are written again, with `If-Match`. | A key for each row, in one small object. That would make deleting a whole tenant far cheaper, but leaves the ciphertext, and adds a request to each read. |
 | Dropping a copy | The leader reads each object back before it proposes. Each node then compares row numbers with the upload's index, and its stub keeps any row that is not there. | Trusting the record. A leader that could not read a row would make every other node drop the only good copies. |
 | Part of a stub, for a node that was away | It is taken at once, and its sums are made later from the bucket. | Sending that part's rows, which fails in an outage just when the node is needed for a majority. |
-| Waiting | A read on a disk's thread raises as soon as it meets a stub, and is repeated on a thread of its own. In an outage only one such read waits at a time. | A second process, as first designed. |
+| Waiting | A read on a disk's thread raises as soon as it meets a stub, and is repeated on another. In an outage only one such read waits at a time. | A second process, as first designed. |
 
 `spec/bucket.pml` has the rules. With a rehearsal it holds in 14 million states, and each of eight safeguards has a counterexample without it. The announcement and the wait for the archive were added to the first model.
 
@@ -41,6 +41,16 @@ whose sums and tags take more. What is left is nearly all the directory's terms,
 
 Uploading takes the leader 34 µs a small job, and replacing a segment takes each node 5. With a bucket 30 ms away and nothing cached, finding a job takes 128 ms, a tag's list 100, and the rarest tenant's list
 over a million jobs 296. Erasing from one upload of 65,536 rows takes 0.15 to 0.27 s of CPU.
+
+With large jobs at 40 a second, in three runs in turn, acknowledgements took 59 to 71 ms at p99 without a bucket, and 73 to 80 with one. The nodes' CPU was 27 to 32 ms a job against 31 to 34, with SeaweedFS on the same cores.
+
+Readers of old jobs first swamped a node, since each had threads of its own, and the loop got only its even share of the interpreter. Sixteen callers read jobs from about 35 uploads for 12 s, beside one that submitted (one run each):
+
+| | lists made | a submit's median, ms | jobs read | a submit's median, ms |
+| --- | --- | --- | --- | --- |
+| At first | 323 | 32 | 2,292 | 66 |
+| One read works at a time, 96 indexes stay open, and a cached one takes no thread | 619 | 14 | 2,333 | 55 |
+| And threads are used again, since the loop waits for each to start | 620 | 15 | 3,769 | 16 |
 
 ## What failed
 
