@@ -31,6 +31,6 @@ overrates weak scores on purpose: reading one as too weak costs more misses than
 
 | test | then | now |
 | --- | --- | --- |
-| `test_many_light_tenants_keep_their_long_jobs_...` | Under 80 jobs are unfinished at the end. | Under 80 are not yet due at some moment. The old form fails, with 212. |
-| `test_quality_..._too_slow_for_the_default` | Shares under 0.4 and over 0.7 | A gap of 0.15, on a slower model |
-| `test_labels_do_not_change_how_another_tenants_scores_are_read` | A separation of at least 1.9 | At least 1.7 |
+| `test_many_light_tenants_keep_their_long_jobs_...` | Under 80 jobs are unfinished at the end. | Under 80 are not yet due at some moment. The old form fails, with 138. |
+| `test_quality_..._too_slow_for_the_default` | Shares under 0.4 and over 0.7 | Those limits again (0.28 and 0.85), but on a slower model |
+| `test_labels_do_not_change_how_another_tenants_scores_are_read` | A separation of at least 1.9 | At least 1.7, which is the least that the code estimates. It measures 1.87 to 2.35. |

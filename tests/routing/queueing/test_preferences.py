@@ -38,4 +38,4 @@ def test_quality_risks_lateness_for_a_model_that_is_too_slow_for_the_default():
         fmean(large_share(3, 400, seed, deadline_s=300, prefer=prefer) for seed in (1, 2))
         for prefer in ("balanced", "quality")
     )
-    assert quality > balanced + 0.15
+    assert balanced < 0.4 and quality > 0.7
