@@ -11,6 +11,7 @@ from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.quality_signals.calibration import LEAST_UNAIDED
+from keelhaul.routing.queueing import shedding
 from keelhaul.routing.statistics.probability import chance
 
 REVIEW = StepRequest("Review the code.", "review")
@@ -67,6 +68,18 @@ def test_labels_neither_win_nor_lose_their_tenant_the_strong_model(if_small):
         if task.results[0].model == "large":
             tokens[task.request.tenant] += task.results[0].output_tokens
     assert tokens["zenith"] / tokens.total() == pytest.approx(0.5, abs=0.1)
+
+
+def test_hopeful_labels_do_not_move_a_tenant_up_an_overloaded_queue():
+    pool = ScriptedPool(models(1, 64, names=("only",)))
+    pool.run(40, 10, steps=4, tenant="zenith")
+    for n, task in enumerate(pool.completed):
+        pool.router.feedback(pool.now, task, n % 100 < 99)
+    tasks = [pool.submit(4, tenant=tenant) for tenant in ("acme", "zenith")]
+    while len(tasks[-1].results) < 3:
+        pool.run(0.1)
+    acme, zenith = (shedding._tokens(pool.router.state.backlog.jobs[task]) for task in tasks)
+    assert zenith == pytest.approx(acme, rel=0.1)
 
 
 @pytest.mark.parametrize(

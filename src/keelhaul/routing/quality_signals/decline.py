@@ -141,8 +141,7 @@ class Declines:
         degraded = [model.rank for model in self._models if model.degradation.is_degraded]
         loadings *= ~loadings[degraded].any(axis=0)
         # One model's rise can look like another's fall, so rises are causes too.
-        causes = np.concatenate((loadings[:-1], -loadings[:-1], loadings[-1:]))
-        fit = contrasts.fit(recent, before, self._columns, causes)
+        fit = contrasts.fit(recent, before, self._columns, loadings)
         for model in self._models:
             certainties = _certainties(model, starts, fit)
             best = int(certainties.argmax())
@@ -181,11 +180,11 @@ class Declines:
                 self._regression.forget(np.array([model.position]))
 
     def _loadings(self) -> Sums:
-        """A row for each model and one for harder jobs: how much each measure falls with it."""
+        """How each measure falls with each model's fall, with its rise, and with harder jobs."""
         for key in list(self._history.rows)[len(self._columns) :]:
             self._columns.append(self._measures.setdefault(key[1:], len(self._measures)))
         ranks: dict[object, int] = {model.name: model.rank for model in self._models}
-        loadings = np.zeros((len(ranks) + 1, len(self._measures)))
+        loadings = np.zeros((2 * len(ranks) + 1, len(self._measures)))
         for column, (measure, *names) in enumerate(self._measures):
             if all(name in ranks for name in names):
                 named = tuple([ranks[name] for name in names])

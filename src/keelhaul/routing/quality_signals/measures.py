@@ -20,18 +20,22 @@ USUAL_FALL = 0.7
 
 @lru_cache(CACHED)
 def loadings(measure: int, ranks: tuple[int, ...], models: int) -> list[float]:
-    """Its fall in standard deviations, for a fall of 1 in each model and last in all of them."""
-    if measure == SCORE:
-        return [float(rank in ranks) for rank in range(models)] + [1.0]
+    """Its fall in standard deviations: for a fall of 1 in each model, a rise, and a fall in all.
 
-    def rate(fallen: set[int]) -> float:
-        loss = MARGIN_A_FALL * USUAL_FALL
-        margins = [rounded(ordered_margin(r, models) - loss * (r in fallen)) for r in ranks]
+    A rise is no mirror of a fall, since agreement can rise no higher than the other model allows.
+    """
+    causes = [({rank}, sign) for sign in (1, -1) for rank in range(models)] + [(set(ranks), 1)]
+    if measure == SCORE:
+        return [float(sign * (ranks[0] in changed)) for changed, sign in causes]
+
+    def rate(changed: set[int], sign: int) -> float:
+        loss = sign * MARGIN_A_FALL * USUAL_FALL
+        margins = [rounded(ordered_margin(r, models) - loss * (r in changed)) for r in ranks]
         return _rate(measure, margins)
 
-    usual, found = rate(set()), []
-    for fallen in [{rank} for rank in range(models)] + [set(ranks)]:
-        lowered = rate(fallen)
+    usual, found = rate(set(), 0), []
+    for cause in causes:
+        lowered = rate(*cause)
         mean = (usual + lowered) / 2
         found.append((usual - lowered) / math.sqrt(mean * (1 - mean)) / USUAL_FALL)
     return found

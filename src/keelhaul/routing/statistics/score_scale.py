@@ -53,7 +53,7 @@ OWN_SEPARATION_SPREAD = 0.2
 LEVEL_SPREAD = 0.35
 OWN_MARGIN_SPREAD = 0.3
 # The credit for any error rate at all, since a model may be far from its place in the order.
-MISPLACED = 0.0003
+MISPLACED = 0.002
 # Scales differ, but a mean score this far below a weaker model's means worse work.
 SCALE_TOLERANCE = 0.45
 
