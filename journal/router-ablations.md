@@ -45,3 +45,14 @@ Do not delete a mechanism on the evidence of the simulated worlds alone. Much of
 
 In a crowded pool, working out every running request's remaining tokens was the largest item. A model now samples about 12 to 24 of its requests, however many it has. With three small shortcuts, that took a step from 22,500 bytecodes in 592 calls to 20,700 in 528.
 After it no function has over 4% of them.
+
+**That did not show in CPU time.** These are µs a step from `cost.py --load 0.9`, in turn, in the first 25 s after a cold start (11 s for the largest), on a machine whose cores were all busy.
+The later router also has [other changes](slack-and-whole-jobs.md).
+
+| servers | routers | before | after |
+| --- | --- | --- | --- |
+| 600 | 1 | 637, 729, 683 | 703, 708, 687 |
+| 600 | 12 | 1,030, 1,118, 1,067 | 1,032, 1,040, 1,028 |
+| 6,000 | 12 | 971, 987, 1,004 | 1,013, 1,011, 1,029 |
+
+The cost does not grow with the pool. With so flat a profile, halving it would take compiled code.

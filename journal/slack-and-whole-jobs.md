@@ -79,3 +79,18 @@ Single worlds moved 5 points either way, so the unknown deadline is the limit, a
 
 When the weakest model became nearly the best, the middle one was named as degraded in 1 seed of 12 before these changes, and in 2 or 3 after. It does lose votes then.
 But the measures rise as a whole, which in six real falls they never did, so that is now a condition.
+It does not end such false alarms: a later change brought one back.
+
+## The held-out worlds
+
+They ran once, at `7d64f44b`, which also has that day's changes to the reading of scores and to labels. Nothing was tuned on them.
+
+| | before | after |
+| --- | --- | --- |
+| With scores: misses, the worst world, and time, against 0.3.0's | 0.915, 1.05, 1.06 | 0.885, 1.00, 1.08 |
+| No scores, simulated: points ahead of 0.5.0 | 1.4 | 1.7 ± 0.5 |
+| Text: points ahead of 0.5.0, and time against it | 0.7, 1.45 | 2.9 ± 0.7, 2.93 |
+| Text: worlds over a point behind a rule, and the worst | 4, by 6.5 | 1, by 1.6 |
+| 30,000 labels, against none | 0.895 ± 0.061 | 0.995 ± 0.026 |
+
+The time that was saved on tuning worlds does not show here. We did not separate the two sets of changes, which would have spent these worlds.
