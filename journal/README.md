@@ -37,6 +37,8 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Labels, weak scores and names](labels-and-weak-scores.md)
 - [What labels can give](what-labels-can-give.md)
 - [Labels: a Kalman filter for each tenant](labels-by-tenant.md)
+- [Labels move a tenant's bids, but not their sum](labels-and-bids.md)
+- [Scores no longer say how good a model is](how-good-a-model-is.md)
 - [A model of the pool as judge](judge.md)
 - [Noticing a model that gets worse](worse-models.md)
 - [Tuning on random worlds, and trusting scores by degrees](random-worlds.md)

@@ -35,6 +35,18 @@ undid that. They had also switched off the redoing of short steps. With both men
 A third of the simulated judges see through a decoy whether or not they can see a real mistake. The useless ones among those stay in use, and cost more than a useless score: 1.13 ± 0.02 in 8 worlds of the third row, and 1.24 ± 0.02 in 4 of the last.
 We found no test for them that needs no verdict. Agreement and labels lower their weight, as they do a score's.
 
+We then looked for one test that would serve for judges and scores alike. Each candidate got 600 pairs of outputs for the same steps, in 80 worlds, with a useful signal and a useless one.
+
+| test | useless ones caught, if a tenth of the useful may be lost |
+| --- | --- |
+| A score ranks the strongest model above the weakest | 15% |
+| A judge does | 33% |
+| A judge ranks the second strongest above the weakest | 32% |
+| A judge's log-odds vary more on the weakest model than on the strongest | 81% |
+
+A grader's bias for a model, or a judge's for itself, is as large as the gap between models. The last test was not built: it does nothing for scores, and it rests on the simulated judges' noise being the same for every model.
+Hedging fails too. In 12 fresh worlds, reading grades with a separation of 1, not 1.5, cut the cost of a useless judge that sees through decoys from 15.9 to 13.5%, but the gain of a useful one from 20.5 to 15.9%.
+
 ## On llama.cpp
 
 SmolLM2 was the only family of chat models at hand, at 8 bits, on three shared cores.

@@ -45,7 +45,7 @@ The old weights for words had shared one hashed table, so they could. Each tenan
 
 **False labels still harm others through prices.** The second-largest tenant called its jobs right by how much of them the strongest model had done, and so bid more for that model.
 In 3 worlds the others missed 1.02, 1.04 and 1.14 times as many jobs as when it was honest. `min_model` gives a tenant the same power.
-An untried remedy is to scale a tenant's stakes so that labels can move its bids between steps, but not raise their sum.
+The [remedy](labels-and-bids.md) was to scale a tenant's stakes so that labels can move its bids between steps, but not raise their sum.
 
 ## The result
 
