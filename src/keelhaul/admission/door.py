@@ -35,23 +35,24 @@ def likeness(request: JobRequest) -> Hashable:
     Its trial is left out. With an allowance of its own, that would take more than its share.
     """
     timeout_s, deadline_s = request.time_limits_s
-    bounds = frozenset(
-        (step.min_model, step.max_model, step.models, *extra_options(step.sampling))
-        for step in request.steps
-    )
-    most_tokens = max((step.max_tokens or 0 for step in request.steps), default=0)
-    chars = max(
-        (PromptSize.of(request, step).own_chars for step in request.steps),
-        default=request.input_chars,
-    )
-    chars += sum(len(step.output or "") for step in request.steps)
-    items = sum(len(step.for_each.items or ()) for step in request.steps if step.for_each)
-    sizes = timeout_s, deadline_s, chars >> 10, most_tokens, len(request.steps) + items
+    bounds: set[Hashable] = set()
+    prompt_chars = 0 if request.steps else request.input_chars
+    most_tokens = given_chars = parts = 0
+    has_format = False
+    # Every offer pays for this, so the steps are gone through only once.
+    for step in request.steps:
+        extras = extra_options(step.sampling) if step.sampling else ()
+        bounds.add((step.min_model, step.max_model, step.models, *extras))
+        most_tokens = max(most_tokens, step.max_tokens or 0)
+        prompt_chars = max(prompt_chars, PromptSize.of(request, step).own_chars)
+        given_chars += len(step.output or "")
+        parts += 1 + len(step.for_each.items or ()) if step.for_each else 1
+        has_format |= step.response_format is not None
+    sizes = timeout_s, deadline_s, (prompt_chars + given_chars) >> 10, most_tokens, parts
     has_deadline = request.deadline_s is not None
-    has_format = any(step.response_format is not None for step in request.steps)
     return (
-        bounds,
-        any(map(request.sends_images, request.steps)),
+        frozenset(bounds),
+        request.messages is not None and any(map(request.sends_images, request.steps)),
         request.live,
         request.continues_a_session,
         has_deadline,

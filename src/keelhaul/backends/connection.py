@@ -10,6 +10,8 @@ from typing import Protocol, cast
 
 import httptools
 
+from keelhaul.eventloop.sockets import borrowed
+
 # A reader hears at once when this much of a body is waiting, so that a fast sender is bounded.
 HIGH_WATER_BYTES = 64 << 10
 # How much the kernel holds back for a batched connection before it wakes the loop.
@@ -19,15 +21,6 @@ MAX_HEAD_BYTES = 16 << 10
 _LAST_DATA = struct.Struct("52xI")
 
 _FRAMING = "(?:transfer-encoding|content-length)"
-
-
-class _BorrowedSocket(socket.socket):
-    """The transport's own stand-in for its socket makes a new one for every option that is used."""
-
-    __slots__ = ()
-
-    def __del__(self) -> None:
-        self.detach()
 
 
 class Reader(Protocol):
@@ -110,8 +103,7 @@ class Connection(asyncio.Protocol):
         if (self._keep_alive and not known_to_close) or self.is_batched or not self.is_open:
             return
         self._keep_alive = False
-        own = self._transport.get_extra_info("socket")
-        self._socket = _BorrowedSocket(own.family, socket.SOCK_STREAM, 0, own.fileno())
+        self._socket = borrowed(self._transport.get_extra_info("socket"))
         self._set_low_water(LOW_WATER_BYTES)
         self.is_batched = True
 

@@ -47,12 +47,16 @@ def permitted_ranks(
     ]
 
 
+def leaves_a_choice(models: Sequence[Model], listed: Collection[str] | None) -> bool:
+    """Whether a step that rules out no model is sure to have one."""
+    return listed is None and any(model.is_ordered for model in models)
+
+
 def step_objection(
     step: StepRequest, models: Sequence[Model], *, listed: Collection[str] | None = None
 ) -> Objection | None:
     """Why a new step cannot be accepted with these models. `listed` is its tenant's list."""
-    is_free = listed is None and any(model.is_ordered for model in models)
-    if not step.is_restricted and (is_free or step.output is not None):
+    if not step.is_restricted and (step.output is not None or leaves_a_choice(models, listed)):
         return None
     names = [model.name for model in models]
     bounds = [("min_model", step.min_model), ("max_model", step.max_model)]

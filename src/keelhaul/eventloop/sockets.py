@@ -1,8 +1,23 @@
-"""Listening sockets, for the servers that accept connections themselves."""
+"""Sockets that are used directly: those that listen, and those borrowed from a transport."""
 
 import socket
 
 _BACKLOG = 4096
+
+
+class _BorrowedSocket(socket.socket):
+    __slots__ = ()
+
+    def __del__(self) -> None:
+        self.detach()
+
+
+def borrowed(stand_in: socket.socket) -> socket.socket:
+    """A transport's own stand-in for its socket makes a new one for every option that is used.
+
+    Use the result only while the transport is open, since its number then passes to another file.
+    """
+    return _BorrowedSocket(stand_in.family, socket.SOCK_STREAM, 0, stand_in.fileno())
 
 
 def bind(host: str, port: int, *, reuse_port: bool) -> list[socket.socket]:

@@ -115,7 +115,7 @@ class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def names_models(self) -> bool:
-        return self.is_bounded or self.models is not None
+        return self.min_model is not None or self.max_model is not None or self.models is not None
 
     @property
     def is_restricted(self) -> bool:

@@ -24,6 +24,8 @@ def first_objection(
 
     `known` is the graph of `earlier`, if that is at hand.
     """
+    if all(map(_is_plain, steps)):
+        return None
     graph, marks = Graph() if known is None else known.copy(), 0
     whole = [*earlier, *steps]
     for index in range(len(graph.sees), len(whole)):
@@ -73,6 +75,12 @@ def stand_ins(steps: Sequence[StepRequest], index: int) -> Iterator[int]:
     while (test := steps[index].skip_if) and (index := places.get(test.use, index)) not in met:
         met.add(index)
         yield index
+
+
+def _is_plain(step: StepRequest) -> bool:
+    """Whether it has none of the fields that `first_objection` checks, as most steps do not."""
+    fields = step.name, step.prompt, step.skip_if, step.output, step.tool_call_id
+    return fields.count(None) == len(fields) and not step.shapes_a_graph
 
 
 def _to_fields(step: StepRequest) -> Objection | None:
