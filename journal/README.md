@@ -56,6 +56,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Refusing no more than a shortage of CPU requires](recovering-from-a-loss.md)
 - [One queue for CPU, and what overload still costs](one-cpu-queue.md)
 - [Quicker refusals under overload](quicker-refusals.md)
+- [What a small job costs, against 0.5.0](cost-of-small-jobs.md)
 - [Sharing the API among tenants, and what a tenant may see](sharing-the-api.md)
 
 ## Jobs and the API
