@@ -49,4 +49,5 @@ With 3,000 labels from all tenants, misses in those 12 worlds were 16.1% without
 Scaling worth, alone, changed misses there by 0.1%.
 
 In the held-out worlds, run once, 30,000 labels left 0.995 ± 0.026 of the misses, where they had left 0.895. Nothing was tuned on that, and the cause is not known.
-The unlabelled router may have gained what labels used to repair. Or the scaling and the wider priors may cost more with many labels and many routers, which we did not try in tuning worlds.
+The unlabelled router may have gained what labels used to repair. Or the scaling and the wider priors may cost more with many labels and many routers, which we have not measured in tuning worlds.
+In three tuning worlds with bent scales, 3,000 labels still paid: misses went from 17.5 to 16.0%, where they had gone from 17.8 to 16.4%.
