@@ -33,8 +33,8 @@ async def command(client: AsyncClient, as_json: bool) -> None:
     if waiting := sum(node.load.background_jobs_waiting for node in status.nodes if node.load):
         click.echo(f"Background jobs waiting: {waiting:,}")
     if bucket := status.bucket:
-        stored, due = bucket.stored_bytes / 2**30, bucket.erasures_due
-        click.echo(f"In the bucket: {stored:,.1f} GiB. Deleted jobs still to erase there: {due:,}")
+        stored, due = bucket.stored_bytes / 2**20, bucket.erasures_due
+        click.echo(f"In the bucket: {stored:,.1f} MiB. Deleted jobs still to erase there: {due:,}")
     for warning in status.warnings:
         click.secho(harmless(warning), fg="yellow")
     if not status.warnings:
