@@ -28,7 +28,10 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Which models a step may use](which-models-a-step-may-use.md)
 - [Background jobs and trials](background-jobs.md)
 - [The router's cost](router-cost.md)
-- [Planning](planning.md)
+- [Forecasting a pool's misses, and the autoscaler's metric](planning.md)
+- [Paid models under a budget](paid-models.md)
+- [What plain rules did better: using slack, and whole jobs](slack-and-whole-jobs.md)
+- [Which of the router's mechanisms earn their lines](router-ablations.md)
 
 ## Learning quality
 
@@ -37,11 +40,11 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Labels, weak scores and names](labels-and-weak-scores.md)
 - [What labels can give](what-labels-can-give.md)
 - [Labels: a Kalman filter for each tenant](labels-by-tenant.md)
-- [Labels move a tenant's bids, but not their sum](labels-and-bids.md)
-- [Scores no longer say how good a model is](how-good-a-model-is.md)
 - [A model of the pool as judge](judge.md)
 - [Noticing a model that gets worse](worse-models.md)
 - [Tuning on random worlds, and trusting scores by degrees](random-worlds.md)
+- [Labels move a tenant's bids, but not their sum](labels-and-bids.md)
+- [Scores no longer say how good a model is](how-good-a-model-is.md)
 
 ## Overload and shares
 
@@ -56,7 +59,6 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Refusing no more than a shortage of CPU requires](recovering-from-a-loss.md)
 - [One queue for CPU, and what overload still costs](one-cpu-queue.md)
 - [Quicker refusals under overload](quicker-refusals.md)
-- [What a small job costs, against 0.5.0](cost-of-small-jobs.md)
 - [Sharing the API among tenants, and what a tenant may see](sharing-the-api.md)
 
 ## Jobs and the API
@@ -130,6 +132,8 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Ten times the load, on separate machines](ten-times-on-separate-machines.md)
 - [The figures of release 0.3.0](performance-of-0.3.0.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
+- [What a flat profile costs, and what was left to take](cold-caches.md)
+- [What a small job costs, against 0.5.0](cost-of-small-jobs.md)
 
 ## Benchmarks and checks
 

@@ -67,6 +67,9 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [L56](L56-new-read-error-passes-for-a-lasting-one.md): a timer gave up jobs that could not be read
 - [L57](L57-node-fills-in-a-late-requests-condition.md): a node filled in a late request's condition
 - [L59](L59-done-on-an-empty-cluster.md): `reconfigure` said "Done" of a cluster that had none of the jobs
+- [L60](L60-uploads-go-to-a-mistyped-bucket.md): uploads went to a mistyped bucket
+- [L61](L61-copies-go-after-a-part-was-cut.md): nodes dropped their copies of a part that had been cut short
+- [L62](L62-marker-expires-a-backups-own-jobs.md): the old cluster's expiry took the jobs that a backup still held
 
 ## Wrong answers
 
@@ -249,6 +252,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [S69](S69-overdrawn-replies-shut-others-out.md): one tenant's overdrawn replies left the others no share
 - [S70](S70-plain-api-by-default.md): keys and text crossed the network unencrypted by default
 - [S71](S71-revoked-key-at-a-stale-node.md): a revoked key read jobs at a node that was down for the edit
+- [S72](S72-labels-outbid-other-tenants.md): one tenant's labels outbid the others for the strong model
 
 ## The cluster
 
@@ -443,6 +447,8 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [J61](J61-a-job-that-kills-engines-at-once.md): a job that kills engines before any output reached every server (partly fixed)
 - [J65](J65-one-reload-rejects-jobs.md): one node's reload failed jobs that the others could run
 - [J66](J66-refused-interval-fails-every-job.md): a server that refused `stream_interval` in an unusual way failed every job
+- [J69](J69-weights-skewed-after-a-start.md): weights were skewed after a start
+- [J71](J71-confined-jobs-admitted-too-late.md): jobs confined to a slow model were admitted to be late
 
 ## Other faults
 
@@ -531,6 +537,10 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B85](B85-alike-tenants-refused-for-text.md): tenants that all sent large prompts got 429 for their text
 - [B86](B86-503-for-a-tenant-far-over-its-share.md): a tenant far over its share got 503, not 429
 - [B87](B87-values-that-json-lacks.md): `check` passed dates and `nan` in a workflow's steps
+- [B88](B88-older-file-lifts-a-budget.md): one node's older file lifted the cluster's budget
+- [B89](B89-failing-provider-uses-up-its-budget.md): a provider's outage used up its budget
+- [B90](B90-new-tenant-set-apart-for-a-worse-model.md): a new tenant was set apart because a model had become worse
+- [B91](B91-a-better-model-gets-another-named.md): a model that became better had another named as degraded
 
 ## Tests
 
@@ -544,3 +554,5 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [T6](T6-missing-upgrade-steps.md): the changelog left out upgrade steps of 0.4.0
 - [T7](T7-two-tests-on-one-network.md): two tests could get the same loopback addresses
 - [T8](T8-streaming-chats-called-unanswered.md): the load generator called chats that still streamed unanswered
+- [T9](T9-an-interrupted-story-run-never-ended.md): an interrupted `keelhaul chaos stories` never ended
+- [T10](T10-a-planted-bug-was-caught-by-luck.md): the planted bug `no-fencing` needed luck to break its named check
