@@ -73,6 +73,15 @@ Each was seen in one run, on a machine with more work than cores, and was not re
 - Not reproduced: jobs that stayed 503 beside one struck catalog, a full disk that `Leftovers` could not free, a stop with equal disks of 60 MiB,
   and refusals for CPU beside jobs of 256 steps.
 
+## The bucket, budgets and plans
+
+- In an outage of the bucket, a follower can answer 503 for a job that was just accepted under a key with deleted predecessors (`keelhaul chaos stories bucket-outages --seed 2050`).
+  A retry works. By reading, `Front._current` looks in the archive before it has caught up.
+- Reads from the bucket are charged to no tenant. Nothing gives up one lost upload, or makes it again from a node's copy.
+- Reloading an old file can raise a budget or lower a price. Only removing a `cost` needs `apply`.
+- A chat for a model whose `api_key` no node has just waits. The alert advises a reload, which cannot supply an `env:` key.
+- `keelhaul plan` gives no warning when its sample holds an outage, and then forecasts far too many late jobs.
+
 ## Not yet tried by a tester
 
 Only read, met only in a storm, or not run at all: L34, L50, L54, W62, W82, W86 to W88, W90, W91, W93 to W95, S42, S46, S53, S57, S59, S60,
