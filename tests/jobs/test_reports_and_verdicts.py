@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.machines import machines_in
 from support.reconfiguring import change_to
-from support.stored_jobs import compact_logs, files_holding, only_archived, patiently, place_of
+from support.stored_jobs import compact_logs, files_holding, only_archived, patiently
 from support.waiting import repeating, within
 
 from keelhaul.config.schema import Cluster
@@ -52,7 +52,8 @@ def test_a_rebuilt_archive_counts_no_labels_of_deleted_jobs(tmp_path):
         for doomed in machines.completed("n1", 10).values():
             label(machines, doomed["id"])
             assert machines.call("n1", f"/v1/jobs/{doomed['id']}", method="DELETE")[0] == 204
-        place_of(machines, "n1", machines.completed("n1", 1, "last")["last-0"]["id"])
+        # A node that got the deleted jobs from the log's tail would rightly count them.
+        only_archived(machines, ["n1"], 1, "last")
         compact_logs(machines, ["n1"])
         left = machines.call("n1", "/v1/jobs")[1]["jobs"]
         # The folder is filled again from rows that have been through an archive.
