@@ -111,7 +111,7 @@ async def test_text_from_a_lost_process_is_never_spliced(stage):
         stage.cluster.kill(stage.cluster.names[loads.index(1)])
         with pytest.raises(openai.APIError, match="is not the output of job") as raised:
             await anext(streams[loads.index(0)])
-        assert (await client.get(re.search(r"job_\w+", raised.value.message)[0])).output == "Found"
+        assert (await client.wait(re.search(r"job_\w+", raised.value.message)[0])).output == "Found"
     for stream in streams:
         await stream.aclose()
 

@@ -58,6 +58,17 @@ async def read_patiently(
             await asyncio.sleep(_PAUSE_S)
 
 
+async def confirm_key_patiently(call: Call) -> None:
+    """For a watcher. The job's reader may ride out a doubt, and the text must then go on too."""
+    while True:
+        try:
+            return await call.confirm_key()
+        except Problem as problem:
+            if problem.status < 500:
+                raise
+        await asyncio.sleep(_PAUSE_S)
+
+
 @contextlib.contextmanager
 def watching(call: Call, job_id: str) -> Iterator[DraftWatcher]:
     """Errors end the block quietly, since the reader of the job itself will report them."""
@@ -116,7 +127,7 @@ async def _send_drafts(call: Call, response: web.StreamResponse, writing: asynci
     with watching(call, call.id) as watcher:
         while True:
             draft = await watcher.next()
-            await call.confirm_key()
+            await confirm_key_patiently(call)
             draft.source, draft.item, draft.round = 0, item_of(draft.step), round_of(draft.step)
             draft.step = index_of(draft.step)
             data = msgspec.json.encode(draft)
