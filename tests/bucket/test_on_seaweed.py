@@ -1,6 +1,7 @@
 """Real nodes with a real bucket."""
 
 import json
+import math
 import os
 import shutil
 import time
@@ -165,6 +166,33 @@ def test_a_rehearsal_harms_nothing_and_a_recovery_takes_over_by_adopting(tmp_pat
         m.shorten_retention("n2", m.file(["n2"], file.stem, cluster=brief))
         assert within(60, lambda: not uploaded(settings))
         assert statuses(m, "n2", jobs) == {404}
+
+
+def test_lost_uploads_are_made_again_or_given_up(tmp_path, seaweed):
+    settings = seaweed.settings()
+    with machines_in(tmp_path, 3, cluster=CLUSTER, archive=settings) as m:
+        old = m.completed("n1", 3, "old", tags=["both"])
+        only_in_the_bucket(m, THREE, old)
+        m.kill("n3")
+        keeping = m.file(THREE, "keeping", archive=replace(settings, local_s=math.inf))
+        m.start("n3", file=keeping)
+        m.wait_ready("n3")
+        new = m.completed("n1", 3, "new", tags=["both"])
+        only_in_the_bucket(m, ["n1", "n2"], new)
+        Bucket.of(settings).delete(names := list(uploaded(settings)))
+
+        mend = partial(m.run, "mend-bucket", "--url", m.url("n2"), names[0].partition("/")[0])
+        assert within(60, lambda: "--give-up" in mend().stderr)
+        assert statuses(m, "n1", new) == statuses(m, "n2", new) == {200}
+        assert m.call("n1", f"/v1/jobs/{old['old-0']['id']}")[0] == 503
+        assert within(60, lambda: mend("--give-up").returncode == 0)
+        for node in THREE:
+            assert statuses(m, node, old) == {404}
+            assert sorted(feed(m, node)) == sorted(job["id"] for job in new.values())
+        erase = partial(patiently, m, "n1", method="DELETE")
+        bound = f"/v1/tags/both?through={erase('/v1/tags/both')[1]['through']}"
+        assert within(60, lambda: erase(bound)[1]["done"])
+        assert statuses(m, "n1", new) == {404}
 
 
 @pytest.mark.parametrize("disk_format", [1, 3])

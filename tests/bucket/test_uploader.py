@@ -2,13 +2,16 @@
 
 import asyncio
 import random
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
+from functools import partial
 from types import SimpleNamespace
 
+import msgspec
 import pytest
-from support.archive_rows import job_row
+from support.archive_rows import all_rows, job_row
 from support.memory_bucket import FaultyStore
 
+from keelhaul.api.service import Mending
 from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.shard import Shard
@@ -19,6 +22,7 @@ from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Deleted, Entry, Expired
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.index import Address
+from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket import upload
 from keelhaul.storage.bucket.client import Bucket
 from keelhaul.storage.errors import BucketError
@@ -34,15 +38,23 @@ class Leader:
     """A replica that commits at once, and whose archive follows only when it is told to."""
 
     partition, retention_s, electing, is_leading = 0, 1000.0, False, True
+    me, up, backfilling = 0, True, False
 
     def __init__(self, folder, store, cluster, former=()):
         self.shard = Shard(0, Membership.founding("a"), Coverage(), Outbox())
         self.shards, self.ledger, self.archive = [self.shard], self.shard.ledger, Archive(folder)
-        self.archiver = Archiver(self.archive, self, pump=list, ask_peers=None)
+        self.archiver = Archiver(self.archive, self, pump=list, ask_peers=self.ask_peers)
         self.archiver.bucket._bucket = Bucket(lambda: store)
         layout = SimpleNamespace(id=cluster, former_ids=former)
         self.uploader = uploader.Uploader(self.shard, self, layout, self.archiver, list)
-        self.kept = {}
+        self.kept, self.peers, self.membership = {}, {}, SimpleNamespace(voters={0})
+
+    def in_reach(self):
+        return self.peers
+
+    async def ask_peers(self, wanted):
+        pages = [peer.copy_page(0, wanted.after, 600) for peer in self.peers.values()]
+        return list(map(msgspec.msgpack.encode, pages))
 
     def serves(self, _):
         return self.is_leading
@@ -126,19 +138,18 @@ async def test_the_bucket_ends_up_with_just_the_kept_jobs(tmp_path, seed):
         assert not any("/uploads/" in name for name in store.contents())
 
 
-async def test_nothing_goes_to_another_bucket_and_a_lost_upload_is_noticed(tmp_path):
+async def test_nothing_goes_to_another_bucket(tmp_path):
     store, other = FaultyStore(random.Random(0)), FaultyStore(random.Random(0))
     async with leading(tmp_path, store, b"a") as leader:
         leader.end_job()
         await leader.run(leader.uploader.upload)
         await leader.run(leader.uploader.patrol)
-        store.delete(f"{upload.name_of(leader.ledger.uploads.kept[0])}/1")
-        with pytest.raises(BucketError, match="some of"):
-            await leader.run(leader.uploader.patrol)
         leader.end_job()
         leader.archiver.bucket._bucket = Bucket(lambda: other)
-        with pytest.raises(BucketError, match="another one"):
-            await leader.run(leader.uploader.upload)
+        give_up = partial(leader.uploader.mend, b"a".hex(), Mending(), gives_up=True)
+        for work in leader.uploader.upload, leader.uploader.patrol, give_up:
+            with pytest.raises(BucketError, match="another one"):
+                await leader.run(work)
         assert not other.contents()
 
 
@@ -174,3 +185,150 @@ async def test_a_recovered_cluster_changes_only_its_own_uploads_until_it_adopts(
             await recovered.run(work)
         assert last.through not in [at.row for at in places_in(store, last)]
         assert not any(name.startswith(upload.name_of(second)) for name in store.contents())
+
+
+class Lost:
+    """One upload of nine jobs. Its leader has only a stub, and its peer two whole segments."""
+
+    def __init__(self, leader, peer, store):
+        self.leader, self.peer, self.store = leader, peer, store
+        self.bucket = Bucket(lambda: store)
+
+    async def fill(self):
+        leader = self.leader
+        for _ in range(9):
+            leader.end_job()
+        await leader.run(leader.uploader.upload)
+        (self.upload,) = leader.ledger.uploads.kept
+        self.name, rows = upload.name_of(self.upload), list(leader.kept.values())
+        assert self.upload.parts > 2
+        for after, through in (0, 4), (4, 9):
+            self.peer.store([RowRange(0, rows[after:through], through, after)])
+            self.peer.seal()
+        leader.peers[1], leader.membership.voters = self.peer, {0, 1}
+        self.drop_first_segment(leader.archive)
+
+    def drop_first_segment(self, archive):
+        archive.seal()
+        with reading(self.bucket, {}):
+            first = next(archive.to_offload(0, 1e9, self.leader.ledger.uploads))
+            assert archive.offload(first, [self.upload])
+
+    def spoil(self, harm, *objects):
+        for name, content in self.store.contents().items():
+            if name.removeprefix(f"{self.name}/") in objects:
+                self.store.objects.delete(name)
+                if harm is not None:
+                    self.store.objects.put(name, harm(content))
+
+    async def mend(self, name=None, *, gives_up=False):
+        progress, own = Mending(), self.leader.uploader
+        work = partial(own.mend, name or self.name, progress, gives_up=gives_up)
+        await self.leader.run(work)
+        return progress
+
+    def served(self, archive):
+        with reading(Bucket(lambda: self.store), {}):
+            return {row.index: row for row in all_rows(archive, 0) if not row.is_deletion}
+
+    def stored(self):
+        """Fails if the bucket holds any other part."""
+        upload.require_whole(self.bucket, self.upload)
+        rows = upload.read(self.bucket, self.upload, places_in(self.store, self.upload))
+        return {row.index: row for row in rows}
+
+
+@pytest.fixture
+async def lost(tmp_path):
+    store = FaultyStore(random.Random(0))
+    async with leading(tmp_path / "leader", store, b"a") as leader:
+        with closing(Archive(tmp_path / "peer")) as peer:
+            await (made := Lost(leader, peer, store)).fill()
+            yield made
+
+
+EVERY_OBJECT = ("index", *map(str, range(1, 10)))
+
+
+@pytest.mark.parametrize("harm", [None, lambda _: b"", lambda content: content[:-9]])
+@pytest.mark.parametrize("objects", [["2"], ["index"], EVERY_OBJECT])
+async def test_a_lost_upload_is_made_again_from_a_peer_without_its_deleted_jobs(
+    lost, harm, objects
+):
+    leader = lost.leader
+    lost.spoil(harm, *objects)
+    # The peer never hears of these.
+    leader.delete(3)
+    await leader.run(leader.uploader.patrol)
+    assert lost.stored() == lost.served(leader.archive) == leader.kept
+    leader.delete(7)
+    await leader.run(leader.uploader.erase)
+    lost.store.repeat_writes()
+    assert lost.stored() == leader.kept and not leader.ledger.uploads.count_erasures()
+
+
+async def test_a_node_with_the_old_index_open_finds_the_new_one(lost, monkeypatch):
+    archive, last = lost.leader.archive, lost.leader.kept[9]
+    lister = Bucket(lambda: lost.store)
+    assert upload.query(lister, lost.upload, "SELECT min(id) FROM rows") == [(1,)]
+    lost.drop_first_segment(lost.peer)
+    lost.spoil(None, *EVERY_OBJECT)
+    await lost.mend(gives_up=True)
+    with reading(lost.bucket, {}):
+        with suppress(BucketError):
+            assert archive.find(last.key_hash) == last
+        assert archive.find(last.key_hash) == last
+    monkeypatch.setattr(upload, "_INDEX_S", 0)
+    assert upload.query(lister, lost.upload, "SELECT min(id) FROM rows") == [(5,)]
+
+
+async def test_damaged_bytes_are_mended_when_their_object_is_named(lost):
+    lost.spoil(lambda content: bytes(len(content)), "1")
+    assert await lost.mend(b"a".hex()) == Mending(checked=1)
+    assert await lost.mend("another") == Mending()
+    assert await lost.mend(f"{lost.name}/1") == Mending(checked=1, remade=1)
+    assert lost.stored() == lost.leader.kept
+
+
+@pytest.mark.parametrize("objects", [["1"], EVERY_OBJECT])
+async def test_only_an_operator_gives_jobs_up_and_only_those_with_no_copy(lost, objects):
+    leader, places = lost.leader, places_in(lost.store, lost.upload)
+    gone = {at.row for at in places[:4] if str(at.start // upload.FIRST_START) in objects}
+    lost.drop_first_segment(lost.peer)
+    lost.spoil(None, *objects)
+    before = lost.store.contents()
+    with pytest.raises(BucketError, match=f"{lost.name}.*mend-bucket"):
+        await leader.run(leader.uploader.patrol)
+    assert (await lost.mend()).lost == [lost.name]
+    del leader.peers[1]
+    with pytest.raises(BucketError, match="away"):
+        await lost.mend(gives_up=True)
+    assert lost.store.contents() == before
+
+    leader.peers[1] = lost.peer
+    await lost.mend(gives_up=True)
+    await leader.run(leader.uploader.patrol)
+    left = {index: row for index, row in leader.kept.items() if index not in gone}
+    assert gone and lost.served(leader.archive) == lost.served(lost.peer) == left
+
+
+async def test_a_job_that_is_erased_while_its_upload_is_remade_stays_erased(lost, monkeypatch):
+    leader, replace = lost.leader, upload.Remnant.replace
+    leader.peers.clear()
+
+    def after_an_erasure(*arguments):
+        monkeypatch.setattr(upload.Remnant, "replace", replace)
+        with pytest.raises(BucketError):
+            upload.erase(lost.bucket, lost.upload, [5])
+        replace(*arguments)
+
+    monkeypatch.setattr(upload.Remnant, "replace", after_an_erasure)
+    with pytest.raises(BucketError, match="changed meanwhile"):
+        await lost.mend()
+    leader.delete(5)
+    # The abandoned parts still hold it.
+    with pytest.raises(BucketError):
+        await leader.run(leader.uploader.erase)
+    for work in leader.uploader.patrol, leader.uploader.erase:
+        await leader.run(work)
+    assert lost.stored() == leader.kept and not leader.ledger.uploads.count_erasures()

@@ -35,7 +35,9 @@ from keelhaul.api.route import Route
 from keelhaul.api.service import (
     Growth,
     MembershipChange,
+    Mending,
     Upgrade,
+    WantedMending,
     WantedNodes,
     WantedPartitions,
     WantedSettings,
@@ -143,6 +145,8 @@ ROUTES = (
           reply=Upgrade, refusals=(409, 504)),
     Route("POST", "/v1/cluster/adopt-bucket", membership.adopt_bucket, "operator",
           "Take over the bucket after a recovery", successes=(204,), refusals=(504,)),
+    Route("POST", "/v1/cluster/mend-bucket", membership.mend_bucket, "operator",
+          "Write lost uploads again", body=WantedMending, reply=Mending, refusals=(504,)),
     Route("GET", "/v1/settings", settings.read, "operator", "The settings' version and salt",
           reply=SettingsVersion),
     Route("PUT", "/v1/settings", settings.apply, "operator", "Replace the settings",

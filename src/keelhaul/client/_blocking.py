@@ -82,6 +82,7 @@ class Client:
     repartition = _blocking(AsyncClient.repartition)
     finalize = _blocking(AsyncClient.finalize)
     adopt_bucket = _blocking(AsyncClient.adopt_bucket)
+    mend_bucket = _blocking(AsyncClient.mend_bucket)
     apply = _blocking(AsyncClient.apply)
     create_key = _blocking(AsyncClient.create_key)
     list_keys = _blocking(AsyncClient.list_keys)

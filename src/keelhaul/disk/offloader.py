@@ -6,11 +6,12 @@ import math
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
+from keelhaul.api.service import Mending, WantedMending
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
 from keelhaul.disk.uploader import Uploader
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, not_leader
 from keelhaul.jobs.records import Upload
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.storage.archive import Archive
@@ -43,6 +44,8 @@ class Offloader:
         self._failures: dict[tuple[int, str], tuple[str, float]] = {}
         # The segments that could not be replaced: when to try again, and the error if any.
         self._postponed: dict[Segment, tuple[float, Exception | None]] = {}
+        # The operator's latest, which outlasts the requests that ask how far it has got.
+        self._mending: tuple[WantedMending, Mending, asyncio.Task[None]] | None = None
 
     async def run(self) -> None:
         while not self._link.settings:
@@ -60,6 +63,29 @@ class Offloader:
     async def adopt(self) -> None:
         for uploader in self._uploaders:
             await uploader.adopt()
+
+    async def mend(self, wanted: WantedMending) -> Mending:
+        """Begins it once any other has ended, or says how far it has got."""
+        if not self._replica.serves(0):
+            raise not_leader()
+        if self._mending is None or (self._mending[0] != wanted and self._mending[2].done()):
+            progress = Mending()
+            self._mending = wanted, progress, asyncio.create_task(self._mend(wanted, progress))
+        running, progress, task = self._mending
+        await asyncio.wait([task], timeout=_ROUND_S)
+        if running != wanted:
+            return Mending()
+        if task.done():
+            task.result()
+        return progress
+
+    async def _mend(self, wanted: WantedMending, progress: Mending) -> None:
+        try:
+            for uploader in self._uploaders:
+                await uploader.mend(wanted.name, progress, gives_up=wanted.give_up)
+        except (StorageError, OSError, Problem) as error:
+            progress.failure = str(error).rstrip(".")
+        progress.done = True
 
     def load(self) -> BucketLoad | None:
         """None unless there is a bucket. Only the leader counts, so that sums are right."""

@@ -1,6 +1,7 @@
-"""What a leader does to the bucket: it uploads, erases and removes. See `spec/bucket.pml`."""
+"""What a leader does to the bucket: upload, erase, mend and remove. See `spec/bucket.pml`."""
 
 import asyncio
+import logging
 import math
 from collections import deque
 from collections.abc import Callable
@@ -8,17 +9,20 @@ from contextlib import suppress
 from functools import partial
 from operator import methodcaller
 
+from keelhaul.api.service import Mending
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
 from keelhaul.disk.bucket_link import READ_S
+from keelhaul.disk.remaking import Remake
 from keelhaul.jobs.problem import not_leader
 from keelhaul.jobs.records import Adopted, Erased, Record, Removed, Upload, Uploading
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.storage.bucket import expiry, upload
 from keelhaul.storage.bucket.upload import Draft, folder_of, name_of
-from keelhaul.storage.errors import BucketError, Missing
+from keelhaul.storage.errors import BucketError, Changed, Missing, NoCopy
 
+_log = logging.getLogger(__name__)
 # An erasure writes a part and the index again, which these keep to a few megabytes each.
 PART_BYTES, UPLOAD_ROWS = 4 << 20, 65_536
 _UPLOAD_BYTES = 1 << 30
@@ -29,6 +33,8 @@ _PAUSE_A_ROW_S = 60e-6
 # row and the reason why that is gone.
 SETTLING_S = READ_S + 1.0
 _POLL_S = 0.05
+# Remaking may read a whole upload, so the pause after a failure is this many times the try.
+_RESTING = 20
 # An empty object, which shows that this is where the shard's uploads are.
 _HOME = "home"
 
@@ -53,6 +59,10 @@ class Uploader:
         # By cluster: the index before which this process has removed its uploads.
         self._removed: dict[bytes, int] = {}
         self._patrolled = 0
+        # The uploads that were found incomplete, in the order of their next tries.
+        self._lost: dict[Upload, None] = {}
+        self._rests_until = 0.0
+        self._remaking = asyncio.Lock()
 
     @property
     def awaits_adoption(self) -> bool:
@@ -78,8 +88,7 @@ class Uploader:
         shard, end, end_s = self._shard, self._shard.commit, self._shard.ledger.last_ended_s
         if end_s <= max(self._done_s, shard.ledger.expired_through_s) or shard.lacks_rows:
             return
-        announcement = await self._commit(Uploading(end))
-        await self._until(lambda: shard.archived.whole_through >= announcement)
+        await self._announce(end)
         while (after := max(self._done, shard.ledger.uploads.through)) < end:
             draft = Draft((self._layout.id, self._replica.partition, shard.number), after)
             reached = await self._fill(draft, end)
@@ -105,6 +114,8 @@ class Uploader:
                     self._propose(Erased(tuple(rows)))
                 except BucketError as error:
                     failures.append(error)
+                    if isinstance(error, Missing | Changed):
+                        self._lost[where] = None
 
         await asyncio.gather(*(work() for _ in range(_REQUESTS_AT_ONCE)))
         if failures:
@@ -127,7 +138,7 @@ class Uploader:
             self._removed[cluster] = end
 
     async def patrol(self) -> None:
-        """Looks for one upload, so that a loss shows before a client meets it."""
+        """Looks for one upload, so that a loss is mended, or shows, before a client meets it."""
         await self._require_home()
         if not (kept := list(self._shard.ledger.uploads.kept)):
             return
@@ -135,8 +146,61 @@ class Uploader:
             self._propose(Removed(last.last_ended_s))
             return
         due = next((each for each in kept if each.through > self._patrolled), kept[0])
-        await self._link.call(partial(upload.require_whole, upload=due))
+        if not await self._is_whole(due):
+            self._lost[due] = None
         self._patrolled = due.through
+        self._lost = {each: None for each in self._lost if each.through > kept[0].after}
+        if self._lost and self._now() >= self._rests_until:
+            began, first = self._now(), next(iter(self._lost))
+            self._lost[first] = self._lost.pop(first)
+            try:
+                await self._mend(first)
+            except BucketError as error:
+                self._rests_until = began + _RESTING * (self._now() - began)
+                if not isinstance(error, NoCopy):
+                    raise
+        if self._lost:
+            raise Missing(
+                f"some of {min(map(name_of, self._lost))} is missing. Put it back, "
+                "or run `keelhaul mend-bucket` with that name"
+            )
+
+    async def mend(self, name: str, progress: Mending, *, gives_up: bool) -> None:
+        """One that is named in full is remade even if it looks whole, as it may be damaged."""
+        for each in list(self._shard.ledger.uploads.kept):
+            if (is_named := name.startswith(own := name_of(each))) or own.startswith(name):
+                progress.checked += 1
+                try:
+                    progress.remade += await self._mend(each, gives_up=gives_up, anyway=is_named)
+                except NoCopy:
+                    progress.lost.append(own)
+
+    async def _mend(self, which: Upload, *, gives_up: bool = False, anyway: bool = False) -> bool:
+        """Whether it had to be remade."""
+        async with self._remaking:
+            is_kept = which.through > self._shard.ledger.uploads.expired
+            if is_due := is_kept and (anyway or not await self._is_whole(which)):
+                if not self._owns(which):
+                    raise Missing(
+                        f"some of {name_of(which)} is missing, and until `keelhaul adopt-bucket` "
+                        "only the old cluster may mend it"
+                    )
+                await self._require_home()
+                remake = Remake(self._shard, self._archiver, which, gives_up=gives_up)
+                await remake.run(partial(self._announce, which.through))
+                _log.warning("wrote an upload again", extra={"upload": name_of(which)})
+            self._lost.pop(which, None)
+            return is_due
+
+    async def _is_whole(self, which: Upload) -> bool:
+        with suppress(Missing):
+            await self._link.call(partial(upload.require_whole, upload=which))
+            return True
+        return False
+
+    async def _announce(self, through: int) -> None:
+        announcement = await self._commit(Uploading(through))
+        await self._until(lambda: self._shard.archived.whole_through >= announcement)
 
     async def _require_home(self) -> None:
         """A node with another bucket or prefix in its file would put jobs where no other looks."""

@@ -17,9 +17,11 @@ from keelhaul.api.service import (
     DrawnKey,
     Growth,
     MembershipChange,
+    Mending,
     NodeState,
     SettingsAccess,
     Upgrade,
+    WantedMending,
     WantedNodes,
     WorkerReport,
 )
@@ -42,7 +44,7 @@ from keelhaul.gateway.summing import add_up, report_rows
 from keelhaul.gateway.traffic import TrafficSampler, pool_of
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
-from keelhaul.jobs.problem import OUTGROWN, Problem, not_found, unavailable
+from keelhaul.jobs.problem import OUTGROWN, Problem, in_doubt, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
 from keelhaul.jobs.spans import Timing
@@ -321,6 +323,15 @@ class NodeService(Generic[_Worker]):
         for answer in await self._ask_every_partition(requests.AdoptBucket(), type(None)):
             if answer is not None:
                 raise answer
+
+    async def mend_bucket(self, wanted: WantedMending) -> Mending:
+        total = Mending(done=True)
+        for answer in await self._ask_every_partition(requests.MendBucket(wanted), Mending):
+            if isinstance(answer, Problem):
+                # Other partitions may have begun.
+                raise in_doubt(answer)
+            total += answer
+        return total
 
     async def repartition(self, partitions: int) -> Growth:
         return await self._ask(0, requests.Repartition(partitions), Growth)

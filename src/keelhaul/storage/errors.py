@@ -43,6 +43,10 @@ class Missing(BucketError):
     pass
 
 
+class NoCopy(Missing):
+    """A lost upload has rows that no node in reach has."""
+
+
 class Changed(BucketError):
     """An object is damaged, or not of the version that was expected."""
 

@@ -118,6 +118,7 @@ HAS_TEXT_AFTER = f"""
 SELECT 1 FROM rows WHERE id > ?2 AND kind != {RowKind.DELETION} AND NOT loss AND {_KEPT} LIMIT 1
 """
 # This takes only the rows' indexes.
+ALL_ADDRESSES = f"SELECT {_ADDRESS} FROM rows ORDER BY id"
 ADDRESSES = f"SELECT {_ADDRESS} FROM rows WHERE id IN (SELECT value FROM json_each(?))"
 KEPT_ADDRESSES = f"{ADDRESSES.replace('?', '?2')} AND {_KEPT} ORDER BY id"
 

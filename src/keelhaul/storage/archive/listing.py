@@ -88,7 +88,9 @@ class Search:
                 fetched.update(zip(wave, answers, strict=True))
             values = *self._filters[:3], *self._start, self._floor, *self._expired[info.shard]
             found += segment.query(self._sql, *values, self._limit) if info.rows else []
-            found += fetched.get(segment, [])
+            if uploaded := fetched.get(segment):
+                # A remade upload may have gained a row that the stub had to keep.
+                found = list({job[1]: job for job in found + uploaded}.values())
             found = sorted(found, key=lambda job: job[:2])[::-1][: self._limit]
             if len(found) == self._limit:
                 self._floor = found[-1][0]

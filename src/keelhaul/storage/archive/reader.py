@@ -21,7 +21,7 @@ from keelhaul.storage.archive.listing import Filters, Listing, Search
 from keelhaul.storage.archive.remains import Stray
 from keelhaul.storage.archive.segment import Segment
 from keelhaul.storage.archive.stub import encode_stub, may_wait
-from keelhaul.storage.archive.view import Version, job_of, versions_in
+from keelhaul.storage.archive.view import Version, job_of, last_deletions, versions_in
 from keelhaul.storage.bucket.upload import FIRST_START
 from keelhaul.storage.errors import Damaged, DamagedRow, InBucket
 
@@ -175,6 +175,12 @@ class Reader:
                     found[key_hash] = segment.info.last_index
         return found
 
+    def undeleted(self, rows: Sequence[tuple[bytes, int]]) -> set[int]:
+        """Takes the key hashes and indexes of rows, which may be of another archive."""
+        keys = {key_hash for key_hash, _ in rows}
+        deleted = last_deletions(despite_removals(lambda: self._contents.view.versions(keys)))
+        return {row for key_hash, row in rows if row > deleted.get(key_hash, 0)}
+
     def copy_page(
         self, shard: int, after: int, max_bytes: int, stand_ins: StandIns = NO_STAND_INS
     ) -> RowRange:
@@ -325,6 +331,9 @@ class Reader:
                     return rows, max(after, segment.info.after)
                 answers += segment.uploaded().query(wanted.sql, start, through, most, *values)
             addresses = sorted([at for (found,) in answers for at in _decode_addresses(found)])
+            if is_far:
+                # A remade upload may have gained a row that the stub had to keep.
+                addresses = list({at.row: at for at in addresses}.values())
             sizes = [address.length for address in addresses]
             if asked == _SEGMENTS_A_CALL or (rows and sizes and sizes[0] > room):
                 return rows, segment.info.after
