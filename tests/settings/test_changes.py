@@ -212,6 +212,53 @@ def test_a_recovered_cluster_keeps_its_settings_and_takes_its_keys_from_the_file
         changes.recovered(settings, b"new id", ())
 
 
+@pytest.mark.parametrize("listed", [(), (Tenant("acme"),)])
+def test_an_edit_in_a_stale_file_lifts_no_limit_of_the_same_entry(listed):
+    acme, large = Tenant("acme", models=("small",), tokens_per_minute=9), model("large")
+    limited = file(models=(model("small"), replace(large, listed_only=True)), tenants=(acme,))
+    edited = file(
+        models=(model("small"), replace(large, slots=3)), tenants=(Tenant("acme", weight=2.0),)
+    )
+    entries = reload(first(limited), file(tenants=listed), edited).settings.entries
+    assert entries.tenants == (replace(acme, weight=2.0),)
+    assert (entries.models[1].slots, entries.models[1].listed_only) == (3, True)
+
+
+def test_a_file_may_remove_a_server_that_only_the_cluster_knows_to_be_draining():
+    both = model("large", servers=("http://large/v1", "http://old/v1"))
+    settings = first(file(models=(replace(both, draining=both.servers[1:]),)))
+    after = reload(settings, file(models=(both,)), file(models=(model("large"),))).settings
+    assert [(m.servers, m.draining) for m in after.entries.models] == [(both.servers[:1], ())]
+
+
+def priced(budget, price=3.0, name="large", **fields):
+    paid = model("large", cost=Cost(price, 15.0), budget_per_day=budget, model="id", **fields)
+    return file(models=(model("small"), replace(paid, name=name)))
+
+
+@pytest.mark.parametrize(
+    ("name", "is_edited"), [("large", False), ("its old name", False), ("large", True)]
+)
+def test_a_stale_file_neither_raises_a_budget_nor_lowers_a_price(name, is_edited):
+    old, new = priced(50.0, 1.0, name), priced(5.0)
+    settings = apply(first(old), new)
+    reloaded = reload(settings, old if is_edited else new, priced(50.0, 1.0, name, slots=3))
+    kept = reloaded.settings.entries.models[1]
+    assert (kept.slots, kept.cost, kept.budget_per_day) == (3, Cost(3.0, 15.0), 5.0)
+    assert len(reloaded.left_out) == (0 if is_edited else 2)
+    assert apply(settings, old).entries.models[1].budget_per_day == 50.0
+
+
+def test_a_reload_takes_a_new_budget_or_any_lower_one_and_funds_no_removed_model():
+    settings, last = first(priced(5.0)), 5.0
+    for asked, taken in (50.0, 50.0), (5.0, 5.0), (50.0, 5.0), (60.0, 60.0):
+        settings, last = reload(settings, priced(last), priced(asked)).settings, asked
+        assert settings.entries.models[1].budget_per_day == taken
+    without = file(models=(model("small"),))
+    back = reload(apply(settings, without), without, priced(60.0))
+    assert back.settings.entries.models[1].budget_per_day == 0 and back.left_out
+
+
 @pytest.mark.parametrize("name", ["large", "its old name"])
 def test_only_apply_makes_a_paid_model_free(name):
     paid = file(models=(model("large", cost=Cost(3.0, 15.0), budget_per_day=5.0),))

@@ -5,18 +5,21 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from keelhaul.config.error import ConfigError
-from keelhaul.config.schema import Model
+from keelhaul.config.schema import Model, Tenant
 from keelhaul.settings.issuing import with_suspension
 from keelhaul.settings.keys import has_operator, sorted_keys
 from keelhaul.settings.model_identity import with_model_ids
 from keelhaul.settings.schema import NAMED_SECTIONS, Entries, HashedKey, Settings, is_same
 from keelhaul.settings.secrets import normalized
+from keelhaul.settings.spending import with_former_amounts, without_stale_amounts
 
 # Raises ConfigError if entries break a rule that a file must keep.
 Check = Callable[[Entries], None]
+# These make sense only together.
+_SERVER_FIELDS = {"servers", "queries", "servers_file", "servers_dns"}
 
 
 class Reload(NamedTuple):
@@ -61,7 +64,7 @@ def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> 
         for section in NAMED_SECTIONS
     }
     merged["models"] = _in_order(merged["models"], entries.models, last.models, read.models)
-    merged["models"] = tuple(_still_paid(m, entries.models, left_out) for m in merged["models"])
+    merged["models"] = without_stale_amounts(settings, last.models, merged["models"], left_out)
     try:
         if differences(whole := replace(entries, **merged), settings.entries):
             check(whole)
@@ -118,7 +121,7 @@ def _changed(settings: Settings, entries: Entries) -> Settings:
         entries=entries,
         removed_keys=settings.removed_keys.union(settings.entries.keys).difference(entries.keys),
     )
-    return with_model_ids(settings, after)
+    return with_former_amounts(settings, with_model_ids(settings, after))
 
 
 def _locks_out(before: Sequence[HashedKey], after: Sequence[HashedKey]) -> bool:
@@ -153,18 +156,24 @@ def _merged_keys(
     return sorted_keys(keys.values())
 
 
-def _still_paid(model: Model, present: Sequence[Model], left_out: list[str]) -> Model:
-    """One node's older file must not lift the whole cluster's budget."""
-    for paid in present if model.cost is None else ():
-        if paid.cost and (paid.name == model.name or set(paid.servers) & set(model.servers)):
-            left_out.append(f"the removal of {paid.name}'s cost, which needs `keelhaul apply`")
-            return replace(model, cost=paid.cost, budget_per_day=paid.budget_per_day)
-    return model
-
-
 def _merged(present: Iterable[Any], last: Iterable[Any], read: Iterable[Any]) -> tuple[Any, ...]:
-    tables = ({entry.name: entry for entry in entries} for entries in (present, last, read))
-    return tuple(_patched(*tables).values())
+    held, before, after = ({each.name: each for each in own} for own in (present, last, read))
+    return tuple(
+        _with_edits(held[name], before.get(name), entry)
+        if isinstance(entry, Model | Tenant) and held.get(name, entry) is not entry
+        else entry
+        for name, entry in _patched(held, before, after).items()
+    )
+
+
+def _with_edits(held: Any, last: Any, read: Any) -> Any:
+    """Takes only the fields that were edited, so that an older file lifts no limit unasked."""
+    old, new = (asdict(_comparable(each)) for each in (last or type(read)(read.name), read))
+    edited = {field for field in new if not is_same(old[field], new[field])}
+    if edited & _SERVER_FIELDS:
+        edited |= {*_SERVER_FIELDS, "api_key"}
+        held = replace(held, draining=tuple(url for url in held.draining if url in read.servers))
+    return replace(held, **{field: getattr(read, field) for field in edited})
 
 
 def _patched(

@@ -68,6 +68,8 @@ class Settings(Section, frozen=True):
     issued_keys: tuple[IssuedKey, ...] = ()
     # A recovered log may lack some of the day's spending, so paid models wait for `keelhaul apply`.
     is_spending_suspended: bool = False
+    # Budgets and prices that were replaced, oldest first: a model's id, the field and its value.
+    former_amounts: tuple[tuple[int, str, float], ...] = ()
 
 
 def pack(value: object) -> bytes:
