@@ -269,6 +269,24 @@ def test_secrets_stay_on_their_machines(site):
     assert not [word for word in (b"-secret", b"-token") if word in stored]
 
 
+def test_a_job_is_refused_while_no_machine_has_its_models_key(site):
+    small, large = (Model(name, (site.servers[name].url,)) for name in ("small", "large"))
+    site.form(NODES[:1], models=(small,))
+    models = small, replace(large, api_key="key-secret")
+    assert site.apply(models=models).returncode == 0
+    assert within(30, lambda: site.warns("n1", "large", "restart"))
+
+    def submit(**fields):
+        job = {"input": "Why?", "steps": [{"models": ["large"]}], **fields}
+        return site.call("n1", "/v1/jobs", job)[1]
+
+    assert within(30, lambda: "api_key" in submit().get("detail", ""))
+    site.completed("n1", 1)
+    assert within(30, lambda: "id" in submit(priority="background"))
+    site.start_runner("r1", site.write("r1", models=models))
+    assert within(60, lambda: "id" in submit())
+
+
 def test_discovered_servers_commit_nothing(site, tmp_path):
     (listed := tmp_path / "servers.txt").write_text(site.servers["small"].url)
     site.form(["n1"], models=(Model("only", servers_file=str(listed)),))

@@ -39,6 +39,7 @@ from keelhaul.gateway.listing import newest
 from keelhaul.gateway.naming import hash_key, key_hash_of_id, random_key_hash
 from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
+from keelhaul.gateway.secret_check import SecretCheck
 from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.summing import add_up, report_rows
 from keelhaul.gateway.traffic import TrafficSampler, pool_of
@@ -83,6 +84,7 @@ class NodeService(Generic[_Worker]):
         self.worker: _Worker | None = None
         self._intake = Intake(lambda: self.worker.load.turn_s if self.worker else 0.0)
         self._cpu_at_start = CpuQueue()
+        self._secrets = SecretCheck(partial(self.reports, whole_cluster=True))
 
     @property
     def cpu(self) -> CpuQueue:
@@ -125,6 +127,9 @@ class NodeService(Generic[_Worker]):
         # The two priorities are refused for different reasons, so the intake keeps them apart.
         sender = f"{tenant}\0background" if request.is_background else tenant
         funds = worker.funds
+        refusal = budget_refusal(request, self.config, funds) if funds.balances else None
+        if self._secrets.is_needed(self.config):
+            refusal = await self._secrets.refusal(request) or refusal
         try:
             async with context:
                 return await self._intake.submit(
@@ -135,7 +140,7 @@ class NodeService(Generic[_Worker]):
                     keyed=keyed,
                     likeness=likeness(request),
                     left_s=context.left_s,
-                    refusal=budget_refusal(request, self.config, funds) if funds.balances else None,
+                    refusal=refusal,
                 )
         except Problem as problem:
             if problem.code == "busy" and not request.is_background:

@@ -48,6 +48,7 @@ class FileAlerts:
         for model in models_lacking_secrets(settings.entries, cluster.config):
             message = (
                 f"The file of {name} lacks the api_key or a URL's query for servers of model "
-                f"{model}, so {name} leaves them alone. Give it the current file, and reload it."
+                f"{model}, so {name} leaves them alone. Give it the current file and its secrets, "
+                "and reload it. For a new `env:` secret, restart it instead."
             )
             yield Alert("secret_missing", "ticket", message, (name, model))
