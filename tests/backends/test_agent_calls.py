@@ -173,6 +173,13 @@ async def test_a_model_may_make_the_same_call_twice(harness, labels, arguments):
     assert [each.function.arguments for each in outcome.tool_calls] == [arguments] * 2
 
 
+async def test_an_id_that_several_calls_share_does_not_make_an_empty_call_vanish(harness):
+    sent = ("add", "{}"), ("add", '{"x": 1}'), ("now", "{}")
+    events = [call(*each, index=0, id="call_0") for each in sent]
+    outcome = await harness.play(streamed(*events, finish(), DONE), task=task(tools=TOOLS))
+    assert "told apart" in outcome[1]
+
+
 async def test_a_call_is_known_again_with_its_members_in_another_order(harness):
     events = [call("add", text, index=0, id="a") for text in ('{"y": 2, "x": 1}', '{"x":1,"y":2}')]
     outcome = await harness.play(streamed(*events, finish(), DONE), task=task(tools=TOOLS))

@@ -236,6 +236,23 @@ async def test_reasoning_that_was_cut_is_no_answer(harness, script, answer):
     assert outcome.text == answer if answer else "all reasoning" in outcome[1]
 
 
+@pytest.mark.parametrize(
+    ("tag", "content", "answer"),
+    [
+        (None, "End it so:\n</think>\nDone.", "End it so:\n</think>\nDone."),
+        ("think", "End it so:\n</think>\nDone.", None),
+        ("think", "\n</think>\nDone.", "Done."),
+        ("think", "<think>Hm</think>Done.", "Done."),
+    ],
+)
+async def test_an_answer_after_parsed_reasoning_never_loses_its_start(
+    harness, tag, content, answer
+):
+    script = streamed(delta(reasoning="Hm"), delta(content), finish(), DONE)
+    outcome = await harness.play(script, reasoning_tag=tag)
+    assert outcome.text == answer if answer else "start is unknown" in outcome[1]
+
+
 def stopped(text, **how):
     end = event({"choices": [{"delta": {}, "finish_reason": "stop", **how}]})
     return streamed(delta(text), end, usage(15, 20), DONE)

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 from keelhaul.backends.faults import AttemptError, DemandError
 from keelhaul.backends.loops import looped_to_limit
-from keelhaul.backends.reasoning import after_reasoning, tag_of
+from keelhaul.backends.reasoning import after_reasoning, start_of, tag_of
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.tool_choice import ToolChoice
@@ -99,6 +99,13 @@ def require_no_loop(text: str) -> None:
         raise AttemptError(Fault.UNUSABLE, "the output was a loop that repeated up to a limit")
 
 
+def _require_plain_block(block: str, tag: str) -> None:
+    """Once reasoning has come in its own field, a block that was never opened may be the answer."""
+    if not start_of(block).startswith((f"<{tag}>", f"</{tag}>")):
+        cause = f"the output had </{tag}> after its reasoning, so the answer's start is unknown"
+        raise AttemptError(Fault.UNUSABLE, cause, is_blameless=True)
+
+
 def answer_in(
     content: str,
     reasoning_tag: str | None,
@@ -115,6 +122,8 @@ def answer_in(
     if reasoning_tag := tag_of(content, reasoning_tag):
         answer = after_reasoning(content, reasoning_tag)
         if answer is not None:
+            if reasoned:
+                _require_plain_block(content[: len(content) - len(answer)], reasoning_tag)
             content, reasoned = answer, True
         elif cut_by and not reasoned:
             # With the opening tag in the prompt, only the closing tag shows that an answer began.

@@ -60,6 +60,8 @@ class ToolCalls:
         self._requirements = Requirements()
         self._calls: list[_Call] = []
         self._latest_by_index: dict[int | None, _Call] = {}
+        # The ids that alone showed a `{}` to be no call by itself.
+        self._trusted_ids: set[str] = set()
 
     def add(self, fragment: CallFragment) -> int:
         """Returns how many characters it held. Raises AttemptError."""
@@ -73,6 +75,8 @@ class ToolCalls:
             return len(arguments)
         if call and self._fills_in(call, call_id, name, arguments):
             call.arguments.clear()
+            if name and not self._needs_arguments(name):
+                self._trusted_ids.add(call_id)
         elif call is None or self._starts_another(call, fragment, name, arguments):
             if len(self._calls) >= MAX_CALLS:
                 raise AttemptError(Fault.UNUSABLE, f"the output passed {MAX_CALLS} tool calls")
@@ -121,6 +125,8 @@ class ToolCalls:
         for number, call in enumerate(self._without_repeats()):
             if not call.name:
                 raise AttemptError(Fault.UNUSABLE, "a tool call had no name")
+            if call.id in calls and call.id in self._trusted_ids:
+                raise AttemptError(Fault.UNUSABLE, "tool calls with one id could not be told apart")
             # A client answers a call by its id, so each needs one of its own that a step can hold.
             call_id = storable(call.id)
             if not 0 < len(call_id) <= MAX_LABEL_CHARS or call_id in calls:
