@@ -212,4 +212,5 @@ def test_check_tries_the_bucket(tmp_path, seaweed):
             done = m.run("check", "--json", "--config", m.file(["n1"], archive=settings))
             found = json.loads(done.stdout)["errors"]
             assert all(word in each for word, each in zip(errors, found, strict=True))
+        assert "bucket passed" in m.run("check", "--config", m.file(["n1"], archive=good)).stdout
         assert not list(Bucket.of(good).names(""))

@@ -53,7 +53,7 @@ async def test_a_batch_keeps_its_order_reports_refusals_and_repeats_nothing(api)
 
 
 async def test_an_empty_key_does_not_name_every_run_alike(api):
-    result = await keelhaul(api, "submit", "-", "--idempotency-key", "", input=LINE)
+    result = await keelhaul(api, "submit", "-", "--idempotency-key", " ", input=LINE)
     assert (result.exit_code, api.service.jobs) == (2, {})
 
 

@@ -26,6 +26,8 @@ class Report(msgspec.Struct, kw_only=True):
     errors: list[str] = []
     warnings: list[str] = []
     servers: list[Finding] = []
+    # None if there is none, or it was not tried.
+    bucket_passed: bool | None = None
 
 
 @click.command()
@@ -64,7 +66,7 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
         if not offline:
             models = tuple(with_adapters_filled_in(config.models))
             report.servers = uvloop.run(inspect_servers(models, timeout_s))
-            report.errors += _bucket_errors(config)
+            _try_bucket(config, report)
     report.ok = not report.errors and not any(finding.errors for finding in report.servers)
     if as_json:
         click.echo(msgspec.json.format(msgspec.json.encode(report)))
@@ -73,13 +75,14 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
     raise SystemExit(0 if report.ok else 1)
 
 
-def _bucket_errors(config: Config) -> list[str]:
+def _try_bucket(config: Config, report: Report) -> None:
     try:
         if config.archive is not None:
             Bucket.of(config.archive).try_out()
+            report.bucket_passed = True
     except BucketError as error:
-        return [f"archive: the bucket cannot be used: {error}"]
-    return []
+        report.bucket_passed = False
+        report.errors.append(f"archive: the bucket cannot be used: {error}")
 
 
 def _contents(config: Config) -> str:
@@ -124,6 +127,8 @@ def _show(report: Report) -> None:
         working = sum(not finding.errors for finding in findings)
         click.echo(f"{model}: {working} of {len(findings)} servers passed")
         _show_grouped(findings)
+    if report.bucket_passed:
+        click.echo("archive: the bucket passed")
 
 
 def _show_grouped(findings: list[Finding]) -> None:

@@ -83,7 +83,7 @@ async def command(
 
     if parts := [image(path) for path in images]:
         requests = [with_images(request, parts) for request in requests]
-    if idempotency_key == "":
+    if idempotency_key is not None and not idempotency_key.strip():
         raise click.BadParameter("It must not be empty.", param_hint="--idempotency-key")
     if session is None and session_deadline is not None:
         raise click.BadParameter("It needs --session.", param_hint="--session-deadline")
