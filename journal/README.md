@@ -111,6 +111,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Inputs that nodes do not read, and checkpoints beside the log](large-inputs-and-checkpoints.md)
 - [Retention through an outage](retention-and-outages.md)
 - [Ended jobs in a bucket](bucket.md)
+- [Writing a lost upload again](remaking-uploads.md)
 
 ## Operations
 

@@ -57,7 +57,7 @@ Readers of old jobs first swamped a node, since each had threads of its own, and
 - **A rare tenant's list asked one stub after another**, with eight requests each. On loopback nothing showed, but a hundred stubs at 30 ms would never have fitted into a request. Stubs are now asked in waves of up to 24, sized by what the earlier ones gave.
 - **A bound for cancelling a tag, taken from its unfinished jobs only**, needs no bucket. But clients use that bound for erasing too, and 8 of 14 jobs stayed. In an outage the bound is now the tenant's newest job.
 - **A tester found three losses** within ten minutes: L60, L61 and L62. All were about a bucket that is not as the log says, which the model leaves out.
-- **Giving up one lost upload** was designed and dropped. Nodes' segments end at different places, so some would still serve jobs that others deny, or would have to drop good copies. Lowering the retention is the way out for now.
+- **Giving up one lost upload** was designed and dropped. Nodes' segments end at different places, so some would still serve jobs that others deny, or would have to drop good copies. [Writing the upload again](remaking-uploads.md) later solved both.
 - **Lists skipped every stub without a deletion**, since "has rows" now meant rows on this disk. The random operations against `tests/support/archive_model.py` found it at once.
 - **The environment overruled the file.** With an endpoint and keys given, obstore still sent its requests to `AWS_ENDPOINT_URL_S3`, with `AWS_SESSION_TOKEN`. We had assumed that arguments win, and found out with a mock on loopback.
 - **A test expected 503 from a list in an outage**, and got the right answer from a cached index in half of its runs.

@@ -29,7 +29,7 @@ Each has been followed.
 - In `test_a_flood_with_a_kill_at_its_peak_is_answered_in_time`, a 503 once took 10.07 s on cores that other tests shared. In four later runs the slowest took 6.6 to 8.0 s.
   By reading, a flooded request's limit is 6.5 s, and its reply then waits for several turns of the loop, whose length nothing bounds.
 - With jobs of 28 KB, one node accepted 12 to 17% fewer than before requests were paced. In one flood most refusals were `unavailable`, not `busy`.
-- `submit --idempotency-key " "` passes the check for an empty key, and the client sends `Decimal("NaN")` as text. Both were seen once, against a mock.
+- The client sends `Decimal("NaN")` as text. That was seen once, against a mock.
 
 ## Answers and routing
 
@@ -60,8 +60,6 @@ Each was seen in one run, on a machine with more work than cores, and was not re
 - A submit that is in flight when the leader changes gets 504, also under overload, since it is truly in doubt.
 - Background jobs are refused at the first lateness of 30 ms, which can be before a checker has seen full cores.
 - A whole answer that ends past `context_tokens` fails, since a server that shifts its context gives the same reply.
-- After reasoning in its own field, an answer with `</think>` on a line of its own is cut there. A server that split its reasoning too early sends the same.
-- A server that gives every call one id and one index loses a call with `{}` that comes before another of the same tool. Others begin each call so.
 - Mistral's models refuse a user's message straight after a tool's. Mending that would put words in another role, so the manual says how to avoid it.
 - A model whose requests all stall keeps its old speed in `/v1/pool`, though jobs avoid it. Learning from silence would let one hung server slow a model.
 - A node that lacks over a fifth of one model's servers ranks below a runner whose key is denied. The other order strands jobs after a passing 401.
@@ -75,11 +73,6 @@ Each was seen in one run, on a machine with more work than cores, and was not re
 
 ## The bucket, budgets and plans
 
-- In an outage of the bucket, a follower can answer 503 for a job that was just accepted under a key with deleted predecessors (`keelhaul chaos stories bucket-outages --seed 2050`).
-  A retry works. By reading, `Front._current` looks in the archive before it has caught up.
-- Reads from the bucket are charged to no tenant. Nothing gives up one lost upload, or makes it again from a node's copy.
-- Reloading an old file can raise a budget or lower a price. Only removing a `cost` needs `apply`.
-- A chat for a model whose `api_key` no node has just waits. The alert advises a reload, which cannot supply an `env:` key.
 - `keelhaul plan` gives no warning when its sample holds an outage, and then forecasts far too many late jobs.
 
 ## Not yet tried by a tester

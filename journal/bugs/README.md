@@ -191,6 +191,8 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [W117](W117-verdict-outlasts-its-segment.md): a report counted more labels than jobs
 - [W118](W118-tools-of-a-large-request.md): a large request's tools were refused, or not shown
 - [W119](W119-a-failures-time-is-unknown.md): most of a failed job's time showed as unknown
+- [W120](W120-answer-cut-after-parsed-reasoning.md): an answer that showed `</think>` after parsed reasoning lost its start
+- [W121](W121-empty-call-lost-under-a-shared-id.md): a tool call with `{}` vanished where all calls had one id
 
 ## Leaks
 
@@ -541,6 +543,10 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B89](B89-failing-provider-uses-up-its-budget.md): a provider's outage used up its budget
 - [B90](B90-new-tenant-set-apart-for-a-worse-model.md): a new tenant was set apart because a model had become worse
 - [B91](B91-a-better-model-gets-another-named.md): a model that became better had another named as degraded
+- [B92](B92-lost-upload-blocks-for-good.md): one lost upload blocked deletions and the feed until it expired
+- [B93](B93-stale-file-lifts-limits.md): a stale file raised a budget, or lifted a tenant's list of models
+- [B94](B94-new-job-needs-the-bucket.md): in an outage of the bucket, a follower answered 503 for a new job
+- [B95](B95-chat-waits-for-a-missing-key.md): a chat waited in silence for a model whose key no machine had
 
 ## Tests
 
