@@ -8,9 +8,10 @@ from typing import TypeVar
 
 from keelhaul.config.schema import ArchiveSettings
 from keelhaul.consensus.status import ReplicaStatus
+from keelhaul.eventloop.cpu_queue import charge_caller
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket.client import Bucket
-from keelhaul.storage.bucket.turns import in_turn, on_idle_thread
+from keelhaul.storage.bucket.turns import metered, on_idle_thread
 from keelhaul.storage.errors import BucketError, Changed, Missing
 
 _log = logging.getLogger(__name__)
@@ -58,9 +59,10 @@ class BucketLink:
         if self._reads and now() < self._down_until:
             raise BucketError(self.read_failure[0])
         self._reads += 1
+        costs_s: list[float] = []
         try:
             async with asyncio.timeout(READ_S), self._turns:
-                result = await self.call(lambda _: in_turn(call))
+                result = await self.call(lambda _: metered(call, costs_s))
             self._down_until = 0.0
             return result
         except TimeoutError:
@@ -69,6 +71,7 @@ class BucketLink:
             failure = error
         finally:
             self._reads -= 1
+            charge_caller(sum(costs_s))
         if not isinstance(failure, Missing | Changed):
             self._down_until = now() + 2 * READ_S
         if now() - self.read_failure[1] > _QUIET_S:

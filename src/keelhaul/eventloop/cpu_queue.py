@@ -45,6 +45,14 @@ _MOST_DEBT_S = 2 * _BURST_S
 _OVERHEAD_S = 0.0001
 _POLL_S = 0.002
 _SMOOTHING = 0.1
+# What other threads have spent for requests, in all.
+_elsewhere_s = 0.0
+
+
+def charge_caller(cpu_s: float) -> None:
+    """Adds another thread's work to the cost of the request that is running."""
+    global _elsewhere_s
+    _elsewhere_s += cpu_s
 
 
 @dataclass(slots=True)
@@ -128,7 +136,7 @@ class CpuQueue:
         given, cpu_s = None, 0.0
         while True:
             is_outermost, self._is_measuring = not self._is_measuring, True
-            began = time.thread_time()
+            began = time.thread_time() + _elsewhere_s
             try:
                 awaited = resume(given)
             except StopIteration as end:
@@ -139,7 +147,7 @@ class CpuQueue:
                 given = None
                 if is_outermost:
                     self._is_measuring = False
-                    cpu_s += time.thread_time() - began
+                    cpu_s += time.thread_time() + _elsewhere_s - began
                     if (payer := find_payer()) is not None:
                         self._charge(payer, cpu_s)
                         cpu_s = 0.0

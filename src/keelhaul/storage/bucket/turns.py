@@ -4,15 +4,18 @@ The interpreter is shared evenly by the threads that want it, so a crowd would s
 """
 
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager
+from contextvars import ContextVar
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
 _T = TypeVar("_T")
 _turn, _own = threading.Lock(), threading.local()
 _idle, _calls = threading.Semaphore(0), SimpleQueue[tuple[Callable[[], Any], Future[Any]]]()
+_costs_s: ContextVar[list[float]] = ContextVar("costs_s")
 
 
 def on_idle_thread(work: Callable[[], _T]) -> Future[_T]:
@@ -39,13 +42,23 @@ def _serve() -> None:
         _idle.release()
 
 
+def metered(read: Callable[[], _T], costs_s: list[float]) -> _T:
+    """As `in_turn`. Adds the CPU time of each thread that works for the read to `costs_s`."""
+    token = _costs_s.set(costs_s)
+    try:
+        return in_turn(read)
+    finally:
+        _costs_s.reset(token)
+
+
 def in_turn(read: Callable[[], _T]) -> _T:
     with _turn:
-        _own.has_turn = True
+        _own.has_turn, began = True, time.thread_time()
         try:
             return read()
         finally:
             _own.has_turn = False
+            _costs_s.get([]).append(time.thread_time() - began)
 
 
 @contextmanager
