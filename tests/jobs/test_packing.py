@@ -1,3 +1,4 @@
+import base64
 import hashlib
 import json
 import math
@@ -110,6 +111,35 @@ def test_a_large_request_ends_and_is_shown_without_its_frames_being_read(large):
         shown = state.render()
     assert shown == state_of(row)[2] and row.facts.workflow == "w" and accepted.body in row.records
     assert msgspec.json.encode(state.submitted) == msgspec.json.encode(request)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_base64_comes_back_exactly_whatever_stands_at_the_edges_of_its_frames(seed):
+    random = Random(seed)
+    text = base64.b64encode(random.randbytes(600_000 + seed)).decode()
+    # The last letters of "QR==" and "QUJ=" have bits that decoding drops.
+    flaws = ["QQ==", "QR==", "QUI=", "QUJ=", "=", "====", "\n", "\r\n", " ", "-_", "é", "", "", ""]
+    for edge in range(packing._FRAME_BYTES, len(text), packing._FRAME_BYTES):
+        flaw = random.choice(flaws)
+        before = len(msgspec.json.encode([[None], text[:edge]])) - len('"]') - edge
+        end = edge - before + random.choice([0, 0, 0, 1, 4, -4, -random.randrange(60_000)])
+        text = text[: end - len(flaw)] + flaw + text[end:]
+    request = JobRequest(text, (StepRequest(),))
+    assert packing.unpack_request(packing.pack_request(request)) == request
+
+
+def test_only_the_ends_of_an_image_are_compressed_and_it_takes_no_more_room_for_that():
+    text = base64.b64encode(Random(0).randbytes(1_000_000)).decode()
+    body = packing.pack_request(JobRequest(text, (StepRequest(),)))
+    assert len(body) < 1_001_000
+    # The head, the first frame and the last.
+    assert body.count(zstandard.FRAME_HEADER) == 3
+
+
+@pytest.mark.parametrize("letters", ["x", "ACGT", "0123456789abcdef"])
+def test_text_that_only_looks_like_base64_is_still_compressed(letters):
+    text = "".join(Random(0).choices(letters, k=500_000))
+    assert len(packing.pack_request(JobRequest(text, (StepRequest(),)))) < 0.6 * len(text)
 
 
 @pytest.mark.parametrize("text", ["Short.", LONG], ids=["short", "long"])

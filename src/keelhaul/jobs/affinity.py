@@ -22,4 +22,6 @@ def affinity(request: JobRequest) -> int:
             parts.append(message.identity)
             if message.role == "user":
                 break
-    return 1 + crc32("\0".join([request.tenant or "", *parts]).encode(errors="replace"))
+    # A part that has been packed keeps its UTF-8, which a joined text would have to make again.
+    encoded = [part.encode(errors="replace") for part in (request.tenant or "", *parts)]
+    return 1 + crc32(b"\0".join(encoded))

@@ -9,10 +9,12 @@ those on and store them unread, also when the job ends.
 """
 
 import struct
+from contextlib import suppress
 from itertools import starmap
 from typing import Any
 
 import msgspec
+import pybase64
 import zstandard
 from msgspec.structs import astuple, replace
 
@@ -33,6 +35,10 @@ _HEAD, _HEAD_MARK = struct.Struct("<cII"), b"h"
 _LEAST_FRAMED_BYTES = 8 << 10
 # No frame depends on another, so the turns of a conversation begin with equal ones.
 _FRAME_BYTES = 64 << 10
+# This precedes a frame that holds base64 decoded. Every other frame is Zstandard's.
+_DECODED_MARK = b"b"
+# A sample of an image has nearly all 64 letters. Text with fewer, such as hex, compresses better.
+_SAMPLE_STRIDE, _LEAST_LETTERS = 251, 56
 
 # JSON, because metadata may hold numbers that MessagePack cannot, and because the routing records'
 # rounded numbers take half as much room in decimal.
@@ -87,8 +93,24 @@ def pack_request(request: JobRequest) -> bytes:
     steps = tuple([replace(StepRequest(*astuple(step)), tools=None) for step in steps])
     rest = _to_json(replace(request, input="", messages=None, steps=steps))
     head = compress(rest)
-    frames = [compress(text[at : at + _FRAME_BYTES]) for at in range(0, len(text), _FRAME_BYTES)]
+    frames = [_frame(text[at : at + _FRAME_BYTES]) for at in range(0, len(text), _FRAME_BYTES)]
     return _HEAD.pack(_HEAD_MARK, len(head), len(rest) + len(text)) + head + _to_msgpack(frames)
+
+
+def _frame(text: bytes) -> bytes:
+    """Decoding makes a part of an image as small as compression would, and is much faster."""
+    with suppress(ValueError):
+        decoded = pybase64.b64decode(text, validate=True)
+        is_varied = len(set(text[::_SAMPLE_STRIDE])) >= _LEAST_LETTERS
+        if is_varied and pybase64.b64encode(decoded) == text:
+            return _DECODED_MARK + decoded
+    return compress(text)
+
+
+def _text_of_frame(frame: bytes) -> bytes:
+    if frame.startswith(_DECODED_MARK):
+        return pybase64.b64encode(memoryview(frame)[1:])
+    return decompress(frame)
 
 
 def unpack_head(body: bytes) -> JobRequest:
@@ -107,7 +129,7 @@ def unpack_request(body: bytes) -> JobRequest:
     if not body.startswith(_HEAD_MARK):
         return head
     frames = _decode_frames(memoryview(body)[_HEAD.size + _HEAD.unpack_from(body)[1] :])
-    rest = _decode_input(b"".join(map(decompress, frames)))
+    rest = _decode_input(b"".join(map(_text_of_frame, frames)))
     steps = [
         step if tools is None else replace(step, tools=tools)
         for step, tools in zip(head.steps, rest.tools_by_step, strict=True)
