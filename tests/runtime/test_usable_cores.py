@@ -3,6 +3,8 @@ import os
 import pytest
 
 from keelhaul.eventloop.cores import usable_cores
+from keelhaul.local.layout import lay_out
+from keelhaul.runtime import process
 
 OLD = "3:memory:/pod\n2:cpu,cpuacct:/pod\n"
 QUOTA, PERIOD = "cpu,cpuacct/cpu.cfs_quota_us", "cpu,cpuacct/cpu.cfs_period_us"
@@ -27,3 +29,10 @@ def test_a_containers_quota_limits_the_cores(tmp_path, monkeypatch, groups, file
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(text)
     assert usable_cores(tmp_path) == cores
+
+
+@pytest.mark.parametrize(("nodes", "each"), [(1, 32), (3, 8), (12, 2)])
+def test_nodes_on_one_machine_leave_a_share_for_clients(monkeypatch, nodes, each):
+    monkeypatch.setattr(process, "usable_cores", lambda: 32)
+    config = lay_out(nodes, [], first_port=7000)
+    assert process.cores_for(config, config.nodes[0].peer) == each

@@ -10,9 +10,7 @@ from keelhaul.eventloop.ticks import CYCLE_S
 _SHORTER_CYCLES = (3, CYCLE_S / 4), (6, CYCLE_S / 2)
 # The share of a core above which a cycle doubles, and that below which it halves again. The first
 # pair is for cycles up to `CYCLE_S`, which hardly show in a request's time.
-_SHORT_BOUNDS, _LONG_BOUNDS = (0.4, 0.2), (0.75, 0.5)
-# With more nodes than this, followers pay most of a cycle's cost, so the first pair always holds.
-_FEW_NODES = 3
+_SHORT_BOUNDS, _LONG_BOUNDS = (0.4, 0.2), (0.7, 0.45)
 _LONGEST_S = 2 * CYCLE_S
 _MEASURED_S = 0.5
 # For processes that run late. It is reached well before admission refuses jobs.
@@ -31,14 +29,14 @@ class Cycle:
         if now - self._measured_at >= _MEASURED_S:
             share = (cpu_s - self._cpu_s) / (now - self._measured_at)
             self._measured_at, self._cpu_s = now, cpu_s
-            if share > _bounds(nodes, 2 * cycle_s)[0]:
+            if share > _bounds(2 * cycle_s)[0]:
                 cycle_s = min(2 * cycle_s, _LONGEST_S)
-            elif share < _bounds(nodes, cycle_s)[1]:
+            elif share < _bounds(cycle_s)[1]:
                 cycle_s /= 2
         self._affordable_s = cycle_s
         shortage = min(late_s / _LATE_AT_LONGEST_S, 1.0) ** 2
         self.length_s = max(cycle_s, usual_s * round(1 + shortage * (_MOST_STRETCH - 1)))
 
 
-def _bounds(nodes: int, cycle_s: float) -> tuple[float, float]:
-    return _LONG_BOUNDS if cycle_s > CYCLE_S and nodes <= _FEW_NODES else _SHORT_BOUNDS
+def _bounds(cycle_s: float) -> tuple[float, float]:
+    return _LONG_BOUNDS if cycle_s > CYCLE_S else _SHORT_BOUNDS

@@ -329,8 +329,9 @@ def cores_for(config: Config, peer: str) -> int:
     """This machine's cores, shared with any other node of the file that is on it."""
     host = split_address(peer)[0]
     sharing = len({peer} | {n.peer for n in config.nodes if split_address(n.peer)[0] == host})
-    # A machine that runs several nodes is likely to run their clients and servers too.
-    return usable_cores() // sharing - (sharing > 1)
+    # A machine that runs several nodes is likely to run their clients and servers too. They count
+    # as one more node.
+    return usable_cores() // (sharing + (sharing > 1))
 
 
 def _check_api_is_free(address: str) -> None:
