@@ -5,7 +5,7 @@ back instead, but then only a closed connection shows promptly that the stream h
 batched stream costs a new connection, and pays only where chunks come much faster than sweeps.
 """
 
-from collections.abc import Sized
+from collections.abc import Callable, Sized
 
 # A stream is read and decoded this often, and at its first token and its end. To the router the
 # time between looks like a pause, and it waits for four usual pauses or 3 s before it doubts a
@@ -29,8 +29,9 @@ _WEIGHT_OF_NEWEST = 0.05
 
 
 class Batching:
-    def __init__(self, streams: Sized) -> None:
-        self._streams = streams
+    def __init__(self, streams: Sized, turn_s: Callable[[], float] = float) -> None:
+        """`turn_s` gives about how long a turn of the loop takes."""
+        self._streams, self._turn_s = streams, turn_s
         self._reads_saved_by_model: dict[str, float] = {}
         self._late_closes_by_server: dict[str, int] = {}
 
@@ -44,7 +45,9 @@ class Batching:
         )
 
     def observe_pace(self, model: str, chunks: int, duration_s: float) -> None:
-        saved = min(chunks, duration_s * MAX_READS_PER_S) - duration_s / SWEEP_S
+        # No stream is read twice in a turn, so a late process has fewer reads to save.
+        least_gap_s = max(1 / MAX_READS_PER_S, self._turn_s())
+        saved = min(chunks, duration_s / least_gap_s) - duration_s / SWEEP_S
         mean = self._reads_saved_by_model.get(model, saved)
         self._reads_saved_by_model[model] = mean + _WEIGHT_OF_NEWEST * (saved - mean)
 

@@ -65,7 +65,7 @@ class ModelClient:
         # Only unusual ones. Each holds while its model's settings do.
         self._dialects: dict[_DialectKey, tuple[Model, Dialect]] = {}
         self._formats = FormatChecker()
-        self._batching = Batching(self._streams)
+        self._batching = Batching(self._streams, lambda: self.load.turn_s)
         self._next_scoring_warning_at = 0.0
 
     @functools.cached_property

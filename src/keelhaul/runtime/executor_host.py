@@ -142,6 +142,7 @@ class ExecutorHost:
                 while True:
                     then, now, cpu_before_s, cpu_s = now, self._now(), cpu_s, time.process_time()
                     self.core.note_load(self.load, (cpu_s - cpu_before_s) / max(now - then, TICK_S))
+                    self._outputs.is_refusing = self.core.assignment.hold.economize
                     self.core.tick(now)
                     self._pump()
                     self._log_changes()

@@ -15,6 +15,8 @@ from keelhaul.routing.interface import Attempt, Completion
 
 # A waiting output keeps its slot idle, so only a process at its limit waits nearly this long.
 LONGEST_WAIT_S = 0.05
+# While jobs are refused for want of CPU, a longer wait for some makes room for others.
+LONGEST_WAIT_WHILE_REFUSING_S = 0.15
 # A larger batch saves little more, and would make a long turn of the loop.
 LARGEST_BATCH = 128
 # A batch that misses its cycle waits for the next, so it begins early by twice the time that
@@ -31,6 +33,7 @@ class OutputBatching:
         pump: Callable[[], None],
     ) -> None:
         """`pump` follows each batch."""
+        self.is_refusing = False
         self._load = load
         self._deliver = deliver
         self._pump = pump
@@ -46,7 +49,8 @@ class OutputBatching:
         last_at, self._added_at = self._added_at, self._loop.time()
         self._gap_s += _SMOOTHING * (min(self._added_at - last_at, 4 * CYCLE_S) - self._gap_s)
         if self._timer is None:
-            wait_s = LONGEST_WAIT_S * min(self._load.late_s / AIM_S, 1.0) ** 2
+            longest_s = LONGEST_WAIT_WHILE_REFUSING_S if self.is_refusing else LONGEST_WAIT_S
+            wait_s = longest_s * min(self._load.late_s / AIM_S, 1.0) ** 2
             # With fewer than two outputs a cycle, most would have none to share the wait with.
             if self._gap_s < CYCLE_S / 2:
                 ahead_s = min(2 * self._flush_s + _TRAVEL_S, CYCLE_S / 2)
