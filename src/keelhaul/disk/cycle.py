@@ -22,7 +22,9 @@ class Cycle:
         self.length_s = self._affordable_s = _SHORTER_CYCLES[0][1]
         self._measured_at, self._cpu_s = now, cpu_s
 
-    def observe(self, now: float, nodes: int, cpu_s: float, late_s: float) -> None:
+    def observe(
+        self, now: float, nodes: int, cpu_s: float, late_s: float, *, is_refusing: bool = False
+    ) -> None:
         """`cpu_s` is this process's so far, and `late_s` the worse of its and its executors'."""
         usual_s = next((cycle_s for most, cycle_s in _SHORTER_CYCLES if nodes <= most), CYCLE_S)
         cycle_s = max(self._affordable_s, usual_s)
@@ -35,7 +37,9 @@ class Cycle:
                 cycle_s /= 2
         self._affordable_s = cycle_s
         shortage = min(late_s / _LATE_AT_LONGEST_S, 1.0) ** 2
-        self.length_s = max(cycle_s, usual_s * round(1 + shortage * (_MOST_STRETCH - 1)))
+        # A small cluster gives up its shorter cycle sooner than refuse more jobs.
+        stretched_s = CYCLE_S if is_refusing else usual_s
+        self.length_s = max(cycle_s, stretched_s * round(1 + shortage * (_MOST_STRETCH - 1)))
 
 
 def _bounds(cycle_s: float) -> tuple[float, float]:

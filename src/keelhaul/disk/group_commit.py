@@ -81,10 +81,10 @@ class GroupCommit:
             self._send(self._replica.keep_alive(now))
             self._mesh.pulse()
 
-    def economize(self, late_s: float) -> None:
+    def economize(self, late_s: float, *, is_refusing: bool) -> None:
         """Call each tick, with the worse of this process's lateness and its executors'."""
-        nodes = len(self._replica.others) + 1
-        self._pace.observe(self._loop.time(), nodes, time.process_time(), late_s)
+        now, nodes = self._loop.time(), len(self._replica.others) + 1
+        self._pace.observe(now, nodes, time.process_time(), late_s, is_refusing=is_refusing)
 
     def advance(self, now: float) -> list[Event]:
         """Takes the replica's `Ready`, starts its heartbeat and its write, and returns the rest."""
