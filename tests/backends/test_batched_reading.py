@@ -53,6 +53,13 @@ def test_batching_pays_only_for_many_quick_chunks(chunks, duration_s, worth):
     assert [learned.pays(model, "url", secure=False) for model in "ab"] == [worth, False]
 
 
+@pytest.mark.parametrize(("duration_s", "worth"), [(0.3, False), (3.0, True)])
+def test_a_late_process_batches_only_streams_that_last_many_turns(duration_s, worth):
+    learned = Batching(streams=(), turn_s=lambda: 0.03)
+    learned.observe_pace("a", 300, duration_s)
+    assert learned.pays("a", "url", secure=False) is worth
+
+
 @pytest.mark.parametrize(
     ("streams", "chunks", "worth"), [(500, 300, True), (5, 300, False), (500, 60, False)]
 )

@@ -24,3 +24,10 @@ def test_a_cycle_settles_at_what_the_cpu_affords(nodes, share, length_ms):
 
 def test_it_shortens_again_when_the_load_has_passed():
     assert lengths_ms(3, [1.0] * 5 + [0.0] * 4)[-1] == 3.125
+
+
+@pytest.mark.parametrize(("is_refusing", "length_ms"), [(False, 9.375), (True, 37.5)])
+def test_a_late_small_cluster_keeps_a_short_cycle_until_it_refuses_jobs(is_refusing, length_ms):
+    cycle = Cycle(0.0, 0.0)
+    cycle.observe(0.0, 3, 0.0, 0.03, is_refusing=is_refusing)
+    assert 1000 * cycle.length_s == pytest.approx(length_ms)

@@ -83,3 +83,14 @@ async def test_an_attempt_closed_by_another_in_its_batch_is_known_to_have_finish
     await driver.pumped.wait()
     assert found == [True]
     assert not driver.outputs.discard("winner")
+
+
+async def test_outputs_wait_longer_only_while_a_late_process_has_jobs_refused(monkeypatch):
+    monkeypatch.setattr(output_batching, "LONGEST_WAIT_WHILE_REFUSING_S", 3600.0)
+    both, late, punctual = Driver(late_s=AIM_S), Driver(late_s=AIM_S), Driver(late_s=0.0)
+    both.outputs.is_refusing = punctual.outputs.is_refusing = True
+    for driver in both, late, punctual:
+        driver.outputs.add("a", object())
+    await late.pumped.wait()
+    await punctual.pumped.wait()
+    assert both.events == []
