@@ -62,6 +62,43 @@ One such job holds an event loop for these times:
 Replication and the sync of 3 MB were not timed. So the cost is that of any large body, and not of images. Worth trying next: count marks once and not twice, compress large records in a
 thread, and keep an image's bytes outside the request's JSON, so that only the executor expands them.
 
-## Not done
+## A second try at the acknowledgements
 
-No real vision model has been sent an image yet: the tests use scripted servers. Neither the simulator's traffic nor `keelhaul chaos` has images.
+At one image a second, the target allows an image to hold others up for about 10 ms. These are the CPU times of one 3 MB image, as medians of 41 calls in turn:
+
+| change | ms before | after | kept |
+| --- | --- | --- | --- |
+| A frame of base64 is stored decoded: packing | 7.1 | 2.5 | yes |
+| The same: unpacking | 5.2 | 1.7 | yes |
+| Marks are counted only in blocks that have any | 2.2 | 0.6 | yes |
+| Marks are counted with NumPy | 1.5 | 1.6 | no |
+
+Zstandard spent its time finding out that base64 has 64 letters. Its negative levels are as fast as decoding, but leave 4 MB to send and keep.
+A frame is stored decoded only if encoding it gives the same bytes back. Hex and runs of one letter are valid base64 too, so a sample must also show most of the letters.
+
+Whole clusters then ran on 32 cores, with an image at each full second ([the patch](images-options.patch)). Each had one run of 12 s without images and one of 30 s with them.
+The p99 without images doubled from the first row to the last, so compare only within a row.
+
+| p99, in ms | with no images | with images |
+| --- | --- | --- |
+| As before | 12 | 90 |
+| Decoded frames, and NumPy | 10 | 32 |
+| And no checkpoint until the log has grown by 128 MiB | 16 | 38 |
+| That, with the archive written in paced slices of 256 KiB | 20 | 40 |
+| That, with glibc's thresholds raised instead | 21 | 38 |
+| That, with every folder in memory instead | 20 | 49 |
+
+Our guess had been the disk: an image or two make a checkpoint due on each node, and the log, the archive and the checkpoints led a profile of all threads. The last row says otherwise, so we left the disk alone.
+In every row, most jobs that were due in the first 40 ms after an image were late. It passes through the receiver, the leader, the followers and an executor, and a small job needs the same loops and links.
+What is left of their profile is flat: the kernel has 22%, copies 14%, JSON 7% and AES 3%.
+
+So the target needs an image to travel beside the log, in pieces, with only its name in the entry. That changes what a follower must have before it acknowledges, and was not built.
+
+## A real model
+
+`benchmarks/api/real_vision.py` ran three nodes before llama.cpp b9222 with SmolVLM-256M-Instruct. We converted the publisher's weights to GGUF, and had images scaled to 512 pixels, since each further tile took 17 s on our busy cores.
+
+Sent directly, a portrait of 2.7 MB got "In this image we can see a person wearing a cap and a tie, and behind the person there is a flag", which is right.
+A job, a chat, a response and an Anthropic message each got those very words. A PNG of a sum on white got another answer, wrong, and also the same in all five ways.
+
+Each prompt was 150 tokens to the server, where our rule gives the images 4,096 and 414. So for this model the rule is far too high, which is the safe side. One small model is no ground for fitting it.

@@ -19,6 +19,20 @@ Small frames pay only once segments store equal ones once. Readers take any size
 On twelve nodes at 200 jobs a second, two runs each, a job took the leader 1,559 and 1,655 µs with 2 KB, and 1,676 and 1,671 with 200 KB. A follower took 729 and 768, then 768 and 766.
 The larger runs had up to 8% more jobs to share their cycles, so the true difference is about 0.1 ms. The process that receives the request still parses and packs it, which these figures leave out.
 
+That process was to spend under 0.5 ms more. On a busy core, 200 KB of prose takes it 0.11 ms to count marks, 0.19 to decode and 0.98 to pack. Hashing the first messages for the choice of an executor took 0.26 ms, and now takes 0.07, since each part's UTF-8 is used again.
+These ways to pack it ran in turn, on a still busier core:
+
+| | ms | bytes |
+| --- | --- | --- |
+| **Level 1, with the dictionary** | 1.31 | 84,341 |
+| Without the dictionary | 1.10 | 86,108 |
+| With a tiny hash table | 0.87 | 109,491 |
+| Level -5 | 0.88 | 133,966 |
+| Level -20 | 0.48 | 178,825 |
+| Not compressed | 0.16 | 203,831 |
+
+Only the last comes near the target. It would save one process a millisecond, and make every node write and keep 2.4 times the bytes. So we miss the target.
+
 ## Checkpoints
 
 A checkpoint was a record in the log, so every commit on that node waited for it. Now the write that would have held it ends its segment, and appends go on in the next.

@@ -21,7 +21,9 @@ from keelhaul.jobs.steps import Objection, first_objection, first_repeating, out
 
 T = TypeVar("T")
 
-_NOT_MARKS = bytes(set(range(256)) - set(b"[{]},"))
+_MARKS = b"[{]},"
+_NOT_MARKS = bytes(set(range(256)) - set(_MARKS))
+_BLOCK_BYTES = 256 << 10
 _BYTES_A_MARK = 128
 _DIGITS_TO_ZERO = bytes.maketrans(b"123456789", b"0" * 9)
 _TOO_MANY_DIGITS = b"0" * (limits.NUMBER_DIGITS + 1)
@@ -38,7 +40,11 @@ def check_size(size: int) -> None:
 
 def count_marks(body: bytes) -> int:
     """Its commas and brackets, with those inside strings."""
-    return len(body.translate(None, _NOT_MARKS))
+    if len(body) <= _BLOCK_BYTES:
+        return len(body.translate(None, _NOT_MARKS))
+    # Looking is several times faster than counting, and an image has none.
+    blocks = (body[at : at + _BLOCK_BYTES] for at in range(0, len(body), _BLOCK_BYTES))
+    return sum(count_marks(block) for block in blocks if any(mark in block for mark in _MARKS))
 
 
 def decoding_work(body: bytes, marks: int) -> int:
