@@ -13,6 +13,7 @@ from simulation.production import ProductionWorkload
 from simulation.reconfiguring import Operator
 from simulation.records import RecordWorkload
 from simulation.restoring import what_is_left_is_recovered
+from simulation.sessions import SessionWorkload
 from simulation.storm import Storm
 from simulation.tuning import draw_setup
 
@@ -26,6 +27,7 @@ WORKLOADS = {
     "partitions": GrowingWorkload,
     "agents": AgentWorkload,
     "graphs": GraphWorkload,
+    "sessions": SessionWorkload,
     "production": ProductionWorkload,
 }
 _ENDINGS = {
