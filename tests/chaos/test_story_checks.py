@@ -243,6 +243,14 @@ def end_a_stream_silently(h):
     del first_call(h, "chat", lambda call: "finish" in call.reply).reply["finish"]
 
 
+@spoils("live_text")
+def hold_live_text_back(h):
+    for call in (call for call in h.calls["chat"] if "heard" in call.reply):
+        call.end += 60
+        for request in h.requests[call.sent["mark"]]:
+            request.last_sent += 60
+
+
 @spoils("planned_stops")
 def drop_a_chat_at_sigterm(h):
     call = first_call(h, "chat", lambda call: "finish" in call.reply and call.end > call.start + 2)

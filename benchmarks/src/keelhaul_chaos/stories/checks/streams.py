@@ -9,6 +9,7 @@ from keelhaul_chaos.stories.checks.registry import covers
 from keelhaul_chaos.stories.record import Call, has_ended
 
 CHAT_GRACE_S = 22
+SILENCE_S = 10
 MARGIN_S = 2  # For a step's commit and its way to the client.
 
 
@@ -88,6 +89,22 @@ def judge_chat(h: History, job: Job, call: Call) -> Iterator[str]:
             yield f"{call} gave {got}, but {job} committed {expected}"
     elif "finish" not in reply and call.ok and call.fate == "answered":
         yield f"{call} on {job} just ended, with neither a finish nor an error"
+
+
+@covers("P90")
+def live_text(h: History) -> Iterator[str]:
+    """Only the attempt that was committed counts, since another's process may have been cut off."""
+    for call in (call for call in h.calls["chat"] if call.job and "heard" in call.reply):
+        job = h.job(call.job or "")
+        if not (job.mark and job.final and job.body["live"]):
+            continue
+        if not (reply := h.reply_in(job.final["steps"][-1])):
+            continue
+        start, end = max(reply.start, call.start), min(reply.last_sent, call.end)
+        for a, b in pairwise([start, *(t for t in call.reply["heard"] if start < t < end), end]):
+            is_long = b - a > SILENCE_S + h.timeline.recorder_stall_s(a, b)
+            if is_long and h.timeline.sound(call.at, a, b):
+                yield f"{call} was silent for {b - a:.1f} s while request {reply.n} sent text"
 
 
 @covers("P56")

@@ -157,6 +157,7 @@ class Client:
         if "data" not in fields:
             return
         if call.op == "chat":
+            call.reply.setdefault("heard", []).append(monotonic())
             chat_replies.take_piece(call, fields["data"])
             return
         data = msgspec.json.decode(fields["data"])
