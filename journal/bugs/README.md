@@ -562,3 +562,4 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [T8](T8-streaming-chats-called-unanswered.md): the load generator called chats that still streamed unanswered
 - [T9](T9-an-interrupted-story-run-never-ended.md): an interrupted `keelhaul chaos stories` never ended
 - [T10](T10-a-planted-bug-was-caught-by-luck.md): the planted bug `no-fencing` needed luck to break its named check
+- [T11](T11-a-simulated-lone-node-started-without-its-archive.md): a simulated lone node started without its archive

@@ -34,3 +34,10 @@ overrates weak scores on purpose: reading one as too weak costs more misses than
 | `test_many_light_tenants_keep_their_long_jobs_...` | Under 80 jobs are unfinished at the end. | Under 80 are not yet due at some moment. The old form fails, with 138. |
 | `test_quality_..._too_slow_for_the_default` | Shares under 0.4 and over 0.7 | Those limits again (0.28 and 0.85), but on a slower model |
 | `test_labels_do_not_change_how_another_tenants_scores_are_read` | A separation of at least 1.9 | At least 1.7, which is the least that the code estimates. It measures 1.87 to 2.35. |
+
+The first and the last now also check what their old limits stood for:
+
+- **The queue.** It settles at 130 to 155 jobs, where 0.5.0's settled at about 53. That costs no job its deadline: all 240 light jobs are on time in both,
+  and so are 2,398 of the flood's, against 2,224. The test requires all of the first and over 2,200 of the second. The old test checked neither.
+- **The separation.** With no labels at all it reads 1.93 to 2.52 on four seeds, so a limit of 1.9 tested the seed. The test now repeats its run without labels,
+  and requires the two to be within 0.3, where the old one allowed 0.6 around the true value. On those seeds they are at most 0.24 apart.

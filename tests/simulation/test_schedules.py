@@ -4,13 +4,19 @@ import os
 import subprocess
 import sys
 from collections import Counter
+from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
+from random import Random
 
 import pytest
 
 from simulation import checks, clients
+from simulation.cluster import Cluster
 from simulation.planted import BUGS, hunt, planted
+from simulation.records import RecordWorkload
 from simulation.schedule import run_schedule
+from simulation.tuning import draw_setup
 
 
 @pytest.mark.parametrize(
@@ -56,6 +62,19 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
 
 def test_a_gap_that_no_log_knows_to_be_committed_is_filled():
     assert run_schedule(3, 274, "graphs").counters["commits"]
+
+
+def test_a_lone_node_that_lost_its_archive_does_not_go_on():
+    random = Random(1)
+    cluster = Cluster(replace(draw_setup(random, 1), requests_per_s=30), random, RecordWorkload)
+    (node,) = cluster.nodes
+    with closing(cluster):
+        cluster.timeline.run(30)
+        cluster.empty_archive(node)
+        assert node.disk.lacks_rows
+        cluster.start(node)
+        cluster.timeline.run(10)
+        assert not node.process.replica.up
 
 
 @pytest.mark.parametrize("workload", ["records", "jobs"])

@@ -82,12 +82,7 @@ def test_hopeful_labels_do_not_move_a_tenant_up_an_overloaded_queue():
     assert zenith == pytest.approx(acme, rel=0.1)
 
 
-@pytest.mark.parametrize(
-    "label",
-    [lambda result: result.quality_score < 0.7, lambda result: result.quality_score > 0.85],
-    ids=["against the scores", "harsher than the scores"],
-)
-def test_labels_do_not_change_how_another_tenants_scores_are_read(label):
+def labelled_by_zenith(label):
     pool, rng, is_right = ScriptedPool(models(4, 16)), random.Random(1), {}
 
     def score(attempt):
@@ -103,15 +98,27 @@ def test_labels_do_not_change_how_another_tenants_scores_are_read(label):
                 pool.submit(tenant=tenant)
             pool.run(0.1)
         for task in pool.completed[seen:]:
-            if task.request.tenant == "zenith":
+            if task.request.tenant == "zenith" and label is not None:
                 pool.router.feedback(pool.now, task, label(task.results[0]))
+    return pool, is_right
+
+
+@pytest.mark.parametrize(
+    "label",
+    [lambda result: result.quality_score < 0.7, lambda result: result.quality_score > 0.85],
+    ids=["against the scores", "harsher than the scores"],
+)
+def test_labels_do_not_change_how_another_tenants_scores_are_read(label):
+    pool, is_right = labelled_by_zenith(label)
+    unlabelled = labelled_by_zenith(None)[0].router.state.models[-1].scale.separation
     results = [task.results[0] for task in pool.completed if task.request.tenant == "acme"][-300:]
     # With no second attempts, 85% would be right.
     assert sum(is_right[result.quality_score] for result in results) > 0.94 * len(results)
     for each in pool, restarted(pool):
         each.run(1)
         large = each.router.state.models[-1]
-        assert LEAST_UNAIDED <= large.scale.separation < 3.1
+        assert LEAST_UNAIDED < large.scale.separation < 3.1
+        assert large.scale.separation == pytest.approx(unlabelled, abs=0.3)
     chances = [option.confidence for option in results[-1].routing[0].options]
     assert chances == pytest.approx([0.7, 0.85], abs=0.15)
 

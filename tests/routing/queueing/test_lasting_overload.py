@@ -110,7 +110,11 @@ def test_many_light_tenants_keep_their_long_jobs_after_a_floods_queue_has_draine
     offer(pool, 240, each_second=submit_light, tenant="hog", deadline_s=60)
     # The queue swings over minutes, so it is not judged at one moment.
     assert min(due[60:200]) < 80
-    assert all(light)
+    pool.run(60)
+    on_time = {task for task in pool.completed if pool.ended_at[task] - task.accepted_at < 60}
+    assert on_time.issuperset(light)
+    # A queue that is drained to under 80 jobs gets 2,224 of the flood's done in time.
+    assert len(on_time) - len(light) > 2200
 
 
 def test_a_router_that_joins_an_overload_takes_short_jobs_first_and_all_forget_it_together():
