@@ -98,12 +98,13 @@ class Predictor:
         is_label, weights = weights is not None, weights or self.corrections.tenants.get(tenant)
         size, ease = self.lengths.size(features), self.quality.ease(features)
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
-        noise, shape = self.quality.split_noise(ease), self._shape(features, None)
+        noise, shape = self.quality.split_noise(ease), self._shape(features)
         forecast = Forecast(features, size, ease, noise, *shape, topics, tenant)
         forecast.is_blind = self._is_blind
         if weights is not None:
             forecast.unlabelled = msgspec.structs.replace(forecast, ease=ease.copy())
-            forecast.consequences = self._shape(features, weights)[1]
+            moved = stakes.fitted if is_label else stakes.corrected
+            forecast.consequences = moved(shape[1], self._labels.kinds(features), weights)
             self._labels.correct(forecast, weights, self._models)
             forecast.readings = {
                 model.position: self._calibration.own_reading(model, tenant, weights)
@@ -115,12 +116,10 @@ class Predictor:
                 forecast.worth = weights.worth(*claims)
         return forecast
 
-    def _shape(self, features: Features, weights: Weights | None) -> _Shape:
-        if (shape := self._shapes.get(key := (features.steps, weights))) is None:
-            consequences = stakes.predict(bulks := self.lengths.bulks(features))
-            if weights is not None:
-                consequences = stakes.corrected(consequences, self._labels.kinds(features), weights)
-            shape = self._shapes[key] = bulks, consequences
+    def _shape(self, features: Features) -> _Shape:
+        if (shape := self._shapes.get(features.steps)) is None:
+            bulks = self.lengths.bulks(features)
+            shape = self._shapes[features.steps] = bulks, stakes.predict(bulks)
         return shape
 
     def _claims(self, forecast: Forecast, index: int) -> tuple[float, float]:
@@ -166,7 +165,6 @@ class Predictor:
         self.corrections.learn(
             self._labels.observe(forecast, weights, task.results, models, correct)
         )
-        self._shapes.pop((forecast.features.steps, weights))
 
     def tick(self, now: float) -> None:
         self._ticks += 1

@@ -148,6 +148,21 @@ def test_labels_teach_which_steps_matter():
     assert gains[1] > 3 * max(gains[0], gains[2])
 
 
+def test_a_score_that_shows_earlier_mistakes_does_not_pass_for_mending_them():
+    pool, rng = scored_pool(2.8), random.Random(1)
+    pool.work(10)
+    for _ in range(2500):
+        is_sound, results = True, []
+        for _ in KINDS:
+            is_sound &= rng.random() < 0.85
+            results.append(recorded("small", chance(1.4 * (is_sound - 0.5) + rng.gauss(0, 0.5))))
+        pool.router.feedback(pool.now, job(results=results), is_sound)
+    forecast = pool.router.state.predictor.forecast(job())
+    for index, confidence in enumerate((1, 0, 1)):
+        forecast.advance(index, confidence)
+    assert forecast.sound < 0.35
+
+
 def test_labels_teach_each_models_good_topics():
     pool, rng = ScriptedPool(), random.Random(1)
     texts = {"small": "select join index query table", "large": "sonnet rhyme metre stanza verse"}

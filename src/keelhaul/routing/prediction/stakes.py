@@ -26,6 +26,22 @@ def predict(bulks: Sequence[float]) -> list[tuple[float, float]]:
 def corrected(
     chances: Sequence[tuple[float, float]], kinds: Sequence[int], weights: Weights
 ) -> list[tuple[float, float]]:
+    """For routing a job. This leaves out what labels say of repairs and of the last step.
+
+    A late step's score may also show an earlier mistake. To labels that looks just like a step
+    which mends mistakes, and the earlier steps would be neglected for it.
+    """
+    return [
+        (judged(min(harm, SUREST_HARM), math.exp(weights.get("harm", kind))), repair)
+        for (harm, repair), kind in zip(chances, kinds, strict=True)
+    ]
+
+
+def fitted(
+    chances: Sequence[tuple[float, float]], kinds: Sequence[int], weights: Weights
+) -> list[tuple[float, float]]:
+    """For explaining a label."""
+
     def moved(chance: float, sort: str, index: int) -> float:
         log_odds = sum([weights.get(sort, key) for key in keys(kinds, index)])
         return judged(chance, math.exp(log_odds))
