@@ -45,9 +45,13 @@ Each has been followed.
 
 Each was seen in one run, on a machine with more work than cores, and was not repeated.
 
-- `stale-models`, seed 74045: one node was reloaded with a file that lacked a model. A job that it had just accepted failed with `rejected`, though the other nodes had that model.
 - `slow-links`, seed 74037: 12 to 15 s after one node began to lag, another was not ready. It had lagged just before, so it may have been passed over as leader.
-- `last-disk-moves`, seed 74042: after a restore, reports counted one more ended job than the checker allowed. Whether the checker or the report is wrong was not found.
+
+These no longer apply:
+
+- A job failed as `rejected` because one node's file lacked its model. Models are now committed, so nodes cannot differ, and that run (`stale-models`, seed 74045) passes.
+- After a restore, reports counted one job too many (`last-disk-moves`). The cause was never found, and `recover` and the segments have replaced that restore, those sums and that plan.
+- Jobs once stayed 503 beside a damaged catalog. Only a folder that is being converted still has one.
 
 ## Tried, and left as they are
 
@@ -68,7 +72,7 @@ Each was seen in one run, on a machine with more work than cores, and was not re
 - In a small context, a live chat's first request is too large by design, and spends one of its eight attempts. None of 192 such chats on a virtual clock
   took over four. Not counting it would allow a ninth failed request.
 - Beside 20 tenants' slow schema checks, a trivial one waits for its turn: 3 to 7 s on three cores, and once 13.7 s on four. Each of eight such jobs completed in one attempt.
-- Not reproduced: jobs that stayed 503 beside one struck catalog, a full disk that `Leftovers` could not free, a stop with equal disks of 60 MiB,
+- Not reproduced: a full disk that `Leftovers` could not free, a stop with equal disks of 60 MiB,
   and refusals for CPU beside jobs of 256 steps.
 
 ## The bucket, budgets and plans

@@ -7,3 +7,6 @@
 **Fix.** A search that may leave the node, for the bucket or for a peer, now comes after the read index. So with a bucket, each read of an archived job takes one.
 
 **Test.** `test_a_follower_catches_up_before_it_asks_the_bucket_for_a_new_job`.
+
+The next run of that seed found another fault. A runner tried one node after another for an old job in a hung bucket, ran out of time, and blamed the majority.
+It now gives the last node's cause (`test_a_read_that_runs_out_of_time_gives_the_last_nodes_cause`).

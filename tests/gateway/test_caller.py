@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
+from support.virtual_loop import VirtualLoop
 
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import caller, submission
@@ -86,6 +87,16 @@ class Nodes:
 )
 async def test_a_reply_claims_only_what_is_sure(request_, habits, outcome):
     assert await Nodes(*habits).ask(request_, 0.1 if SILENT in habits else 5.0) == outcome
+
+
+def test_a_read_that_runs_out_of_time_gives_the_last_nodes_cause():
+    async def read():
+        async with RequestContext(5.0) as context:
+            await Nodes(CUT_OFF, SILENT).caller.call(READ, object, context)
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner, pytest.raises(Problem) as raised:
+        runner.run(read())
+    assert raised.value.detail == CUT_OFF.detail
 
 
 async def test_every_try_of_a_submission_follows_the_same_deletion():

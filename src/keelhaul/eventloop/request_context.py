@@ -14,12 +14,14 @@ RELAY_S = 2.5
 class RequestContext:
     """Its block ends in time, and says that nothing was done only if that is sure."""
 
-    __slots__ = ("_limit", "doubtful_tries", "until")
+    __slots__ = ("_limit", "cause", "doubtful_tries", "until")
 
     def __init__(self, within_s: float) -> None:
         self.until = asyncio.get_running_loop().time() + within_s
         # The tries that may have taken effect, or may yet. Any one makes every refusal a 504.
         self.doubtful_tries = 0
+        # The detail of the last node's refusal, which is repeated if the time runs out.
+        self.cause = ""
 
     @property
     def in_doubt(self) -> bool:
@@ -42,8 +44,10 @@ class RequestContext:
         try:
             await self._limit.__aexit__(kind, error, traceback)
         except TimeoutError:
-            no_leader = unavailable("The job's leader or a majority is out of reach.")
-            raise outcome_unknown() if self.in_doubt else no_leader from None
+            refusal = unavailable("The job's leader or a majority is out of reach.")
+            if self.cause:
+                refusal = Problem(503, "unavailable", self.cause)
+            raise outcome_unknown() if self.in_doubt else refusal from None
         if self.in_doubt and isinstance(error, Problem):
             raise in_doubt(error) from None
 

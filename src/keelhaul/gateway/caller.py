@@ -140,6 +140,8 @@ class Caller:
                 if once or not (has_moved or (is_the_nodes_own and has_other_ways)):
                     raise
                 refusal = refusal if has_moved else problem.with_traceback(None)
+                if problem.code == "unavailable":
+                    context.cause = problem.detail
             self._failed_at[node] = failed_at = self._now()
             if has_moved:
                 await asyncio.sleep(RETRY_S)
