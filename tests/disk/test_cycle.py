@@ -16,7 +16,7 @@ def lengths_ms(nodes, shares, cost_a_cycle_s=0.0005):
 
 @pytest.mark.parametrize(
     ("nodes", "share", "length_ms"),
-    [(3, 0.1, 3.125), (3, 0.3, 6.25), (3, 0.6, 12.5), (12, 0.6, 12.5), (12, 0.7, 25), (3, 1, 25)],
+    [(3, 0.1, 3.125), (3, 0.3, 6.25), (3, 0.6, 12.5), (12, 0.7, 12.5), (12, 0.8, 25), (3, 1, 25)],
 )
 def test_a_cycle_settles_at_what_the_cpu_affords(nodes, share, length_ms):
     assert set(lengths_ms(nodes, [share] * 20)[4:]) == {length_ms}

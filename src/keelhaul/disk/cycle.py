@@ -10,7 +10,7 @@ from keelhaul.eventloop.ticks import CYCLE_S
 _SHORTER_CYCLES = (3, CYCLE_S / 4), (6, CYCLE_S / 2)
 # The share of a core above which a cycle doubles, and that below which it halves again. The first
 # pair is for cycles up to `CYCLE_S`, which hardly show in a request's time.
-_SHORT_BOUNDS, _LONG_BOUNDS = (0.4, 0.2), (0.7, 0.45)
+_SHORT_BOUNDS, _LONG_BOUNDS = (0.4, 0.2), (0.8, 0.6)
 _LONGEST_S = 2 * CYCLE_S
 _MEASURED_S = 0.5
 # For processes that run late. It is reached well before admission refuses jobs.
