@@ -135,6 +135,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [What a flat profile costs, and what was left to take](cold-caches.md)
 - [What a small job costs, against 0.5.0](cost-of-small-jobs.md)
+- [The tails of twelve nodes: a short cycle and a spare worker](short-cycle-and-a-spare-worker.md)
 
 ## Benchmarks and checks
 

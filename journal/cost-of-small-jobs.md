@@ -48,6 +48,23 @@ The cheaper submit has three parts, each too small to show in throughput. These 
 
 That is 1.1% of the CPU, and all handling of requests fell by 1.5 to 2.1 points. This would explain a gain of about 3%, so part of the measured 4 to 9% may be noise.
 
-## Where it stands
+Three pairs with 0.5.0 then carried 82, 94 and 44 jobs a second, against 88, 105 and 52. About a tenth was still lost.
 
-Three pairs with 0.5.0 carried 82, 94 and 44 jobs a second, against 88, 105 and 52. **About a tenth is still lost.**
+## Larger batches while jobs are refused
+
+A second look at the profile found only shares of under 1%. But [a path costs most when it is entered](cold-caches.md), and each node still wrote its log 32 times a second, and took in outputs 19 times.
+A refusal is a certain miss, so a cluster that refuses jobs for want of CPU should first give up some latency.
+
+These pairs were offered 220 jobs a second for 42 s. Two identical builds carried 100 and 98.
+
+| | jobs a second: without, with | |
+| --- | --- | --- |
+| A late cluster of three has the cycle of a larger one, 37.5 ms in place of 9.4 | 88, 99 | Kept, while jobs are refused. |
+| 62.5 ms in place of 37.5 | 93, 93; 81, 84 | |
+| A late executor gathers outputs for 125 ms in place of 50 | 92, 100 | Kept as 150 ms, while jobs are refused. Admissions rose by only 4%. |
+| A stream gets a connection of its own only if it lasts for many turns of the loop | 111, 112 | Kept, since new connections fell from 0.88 a job to 0.25. |
+| Python's usual switch interval of 5 ms, in place of 0.2 | 74, 70 | |
+
+With all three, pairs with 0.5.0 carried 96, 107 and 95 jobs a second against 95, 108 and 83. The median acknowledgement took 199, 203 and 220 ms against 202, 180 and 212.
+`busy` took 0.7, 1.5 and 0.5 s at p99, against 0.7, 0.5 and 0.5. On paper a step takes about 65 ms longer in such a spell, and its slot stands idle for 50 of those.
+**A small job's own path is no cheaper than before.** The batches only make up for it where CPU is the limit.
