@@ -55,8 +55,8 @@ async def test_a_reader_that_is_behind_when_the_job_completes_gets_it_all(api, d
     narrow.connect(("127.0.0.1", api.port))
     narrow.sendall(HEAD + BODY)
     pieces = [f"{number:09} " * 100_000 for number in range(8)]
-    for piece in pieces:
-        drafts.put_nowait(Draft(0, 1, 0, piece))
+    for number, piece in enumerate(pieces):
+        drafts.put_nowait(Draft(0, 1, number * len(piece), piece))
     await until(lambda: api.server.shared.waiting)
     (call,) = api.server.shared.waiting
     await until(lambda: call.connection.writing_paused)
