@@ -28,12 +28,12 @@ async def must_wait(cpu, tenant):
     return turn.cancel()
 
 
-@pytest.mark.parametrize("tenants", ["a", "ab"])
+@pytest.mark.parametrize("tenants", ["a", "ab", "abcd", "abcdefgh"])
 def test_a_late_process_gives_its_busy_tenants_a_quarter_of_its_time(monkeypatch, tenants):
     loop, cpu, spent = VirtualLoop(), CpuQueue(lambda: 0.2), dict.fromkeys(tenants, 0.0)
     clocks = SimpleNamespace(monotonic=loop.time, thread_time=lambda: sum(spent.values()))
     monkeypatch.setattr(cpu_queue, "time", clocks)
-    monkeypatch.setattr(cpu_queue, "_BURST_S", 0.02)
+    monkeypatch.setattr(cpu_queue, "_BURST_S", min(0.02, 0.04 / len(tenants)))
 
     async def request(tenant):
         await asyncio.sleep(0)

@@ -3,10 +3,10 @@
 Each turn of the loop begins only so much work, so that timers and heartbeats stay punctual in a
 flood. What does not fit waits, and is served by start-time fair queuing.
 
-What a request costs cannot be told from its size, so it is also measured. Each payer earns a share
-of the time that passes, and one that has spent more is held back. Admission control sheds only
-jobs, so this must act first: the share shrinks as the process runs late, and is least before any
-job is refused.
+What a request costs cannot be told from its size, so it is also measured. The payers split a
+share of the time that passes, and one that has spent more is held back. Admission control sheds
+only jobs, so this must act first: the share shrinks as the process runs late, and is least before
+any job is refused.
 """
 
 import asyncio
@@ -57,17 +57,12 @@ def charge_caller(cpu_s: float) -> None:
 
 @dataclass(slots=True)
 class _Account:
-    # In CPU time, as of `settled_at`.
-    debt_s: float = 0.0
-    settled_at: float = 0.0
+    # Its debt is paid once each debtor has earned this much CPU time. None if it has no debt.
+    paid_at_s: float | None = None
     # What a request has lately cost, and what was spent since the last one began.
     cost_s: float = 0.0
     spent_s: float = 0.0
     rests_until: float = 0.0
-
-    @property
-    def must_wait(self) -> bool:
-        return self.debt_s > _BURST_S or self.settled_at < self.rests_until
 
 
 @dataclass(slots=True, order=True)
@@ -89,7 +84,10 @@ class CpuQueue:
         # Each line is either in the heap, or held back for its payer's debt.
         self._lines: dict[Payer, _Line] = {}
         self._heap: list[_Line] = []
-        self._held = 0
+        # A heap of the accounts in debt, each under a `paid_at_s` that it may since have raised.
+        self._debtors: list[tuple[float, int, _Account]] = []
+        # What one that had always been in debt would have earned by `_settled_at`.
+        self._earned_s = self._settled_at = 0.0
         self._virtual_s = 0.0
         # The work that has begun in this turn of the loop.
         self._begun_s = 0.0
@@ -111,7 +109,7 @@ class CpuQueue:
     async def take_turn(self, payer: Payer, waited_s: float = 0.0, cost_s: float = 0.0) -> None:
         """Return when the work may begin. It counts for at least what the payer's last cost."""
         account = self._settled(payer)
-        must_wait = account is not None and account.must_wait
+        must_wait = self._must_wait(account)
         if (line := self._lines.get(payer)) is None:
             if not (must_wait or self.is_full):
                 self._begin(account, cost_s)
@@ -159,21 +157,42 @@ class CpuQueue:
 
     def _charge(self, payer: Payer, cpu_s: float) -> None:
         if (account := self._settled(payer)) is None:
-            account = self._accounts[payer] = _Account(settled_at=time.monotonic())
-        account.debt_s = min(account.debt_s + cpu_s, _MOST_DEBT_S)
+            account = self._accounts[payer] = _Account()
+        self._add_debt(account, cpu_s)
         account.spent_s += cpu_s
 
+    def _add_debt(self, account: _Account, cpu_s: float) -> None:
+        if account.paid_at_s is None:
+            account.paid_at_s = self._earned_s
+            heapq.heappush(self._debtors, (self._earned_s, id(account), account))
+        account.paid_at_s = min(account.paid_at_s + cpu_s, self._earned_s + _MOST_DEBT_S)
+
+    def _must_wait(self, account: _Account | None) -> bool:
+        return account is not None and (
+            (account.paid_at_s or 0.0) > self._earned_s + _BURST_S
+            or self._settled_at < account.rests_until
+        )
+
     def _share(self) -> float:
-        """The payers that are held back split it."""
         shortage = min(self._late_s() / _LATE_S, 1.0)
-        return (_MOST_SHARE - shortage * (_MOST_SHARE - _LEAST_SHARE)) / max(self._held, 1)
+        return _MOST_SHARE - shortage * (_MOST_SHARE - _LEAST_SHARE)
 
     def _settled(self, payer: Payer) -> _Account | None:
-        if (account := self._accounts.get(payer)) is not None:
-            now = time.monotonic()
-            account.debt_s = max(account.debt_s - (now - account.settled_at) * self._share(), 0.0)
-            account.settled_at = now
-        return account
+        """Splits the share of the time since the last call among all who were in debt."""
+        now, debtors = time.monotonic(), self._debtors
+        left_s, self._settled_at = (now - self._settled_at) * self._share(), now
+        while debtors:
+            due_s, name, account = debtors[0]
+            if (needed_s := (due_s - self._earned_s) * len(debtors)) > left_s:
+                self._earned_s += left_s / len(debtors)
+                break
+            left_s, self._earned_s = left_s - needed_s, due_s
+            if account.paid_at_s is not None and account.paid_at_s > due_s:
+                heapq.heapreplace(debtors, (account.paid_at_s, name, account))
+            else:
+                heapq.heappop(debtors)
+                account.paid_at_s = None
+        return self._accounts.get(payer)
 
     def _begin(self, account: _Account | None, cost_s: float) -> float:
         """Returns the cost that was counted."""
@@ -183,10 +202,10 @@ class CpuQueue:
             likely_s = min(cost_s, 2 * max(account.spent_s, account.cost_s))
             if likely_s > _TURN_S:
                 # It fills a long turn by itself, so the others get as long after it.
-                account.rests_until = account.settled_at + 2 * likely_s
+                account.rests_until = self._settled_at + 2 * likely_s
             account.cost_s += _SMOOTHING * (account.spent_s - account.cost_s)
             account.spent_s = _OVERHEAD_S
-            account.debt_s += _OVERHEAD_S
+            self._add_debt(account, _OVERHEAD_S)
             cost_s = max(cost_s, account.cost_s)
         cost_s = max(cost_s, _OVERHEAD_S)
         self._begun_s += cost_s
@@ -209,7 +228,7 @@ class CpuQueue:
                 line.waiters.popleft()
             if not line.waiters:
                 del self._lines[line.payer]
-            elif (account := self._settled(line.payer)) is not None and account.must_wait:
+            elif self._must_wait(account := self._settled(line.payer)):
                 self._hold(line)
             else:
                 turn, cost_s = line.waiters.popleft()
@@ -220,12 +239,9 @@ class CpuQueue:
         self._end_turn_soon()
 
     def _hold(self, line: _Line) -> None:
-        self._held += 1
         asyncio.get_running_loop().call_later(_POLL_S, self._look_again, line)
 
     def _look_again(self, line: _Line) -> None:
-        self._settled(line.payer)
-        self._held -= 1
         line.start_s = max(line.start_s, self._virtual_s)
         heapq.heappush(self._heap, line)
         self._serve()
