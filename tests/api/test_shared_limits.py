@@ -20,7 +20,7 @@ from support.scripted_api import JOB, assert_problem, scripted_api, until
 from support.scripted_server import answering
 
 from keelhaul.admission.fair_share import FairShare
-from keelhaul.api import feed_waits, limits, submitting
+from keelhaul.api import arrivals, dispatch, feed_waits, limits, submitting
 from keelhaul.api.capacity import Claim, SharedLimit
 from keelhaul.api.connection import Connection
 from keelhaul.config.schema import Key, Tls, split_address
@@ -175,6 +175,43 @@ async def test_a_flood_of_changes_is_handled_a_few_at_a_time(api, monkeypatch):
         assert b" 202 " in await reader.read()
         writer.close()
     assert max(by_turn.values()) <= 8
+
+
+async def test_only_so_many_requests_are_parsed_in_a_turn(api, monkeypatch):
+    turn, by_turn = 0, Counter()
+    monkeypatch.setattr(arrivals, "_MOST_A_TURN", 3)
+    monkeypatch.setattr(dispatch, "check_headers", lambda _: by_turn.update([turn]))
+    connections = [await api.connect() for _ in range(40)]
+    for requests in 40, 80:
+        for _, writer in connections:
+            writer.write(b"GET /v1/nothing HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        while by_turn.total() < requests:
+            turn += 1
+            await asyncio.sleep(0)
+        for reader, _ in connections:
+            await reader.readuntil(b" 404 ")
+    for _, writer in connections:
+        writer.close()
+    assert max(by_turn.values()) <= 6
+
+
+async def test_a_request_whose_first_piece_is_held_is_read_in_order(api, monkeypatch):
+    monkeypatch.setattr(arrivals, "_MOST_A_TURN", 0)
+    body = json.dumps(JOB).encode()
+    head = b"POST /v1/jobs HTTP/1.0\r\nContent-Length: %d\r\n\r\n" % len(body)
+    reader, writer = await api.connect(head + body[:9])
+    await until(lambda: api.server._arrivals.waiting)
+    writer.write(body[9:])
+    assert b" 202 " in await reader.read()
+    writer.close()
+
+
+async def test_a_flood_is_not_over_while_its_requests_are_read_late(api, monkeypatch):
+    monkeypatch.setattr(Connection, "unread_s", lambda _: 6.6)
+    monkeypatch.setattr("keelhaul.api.call._FLOODED_S", 600)
+    api.server.shared.flooded_at = long_ago = asyncio.get_running_loop().time() - 300
+    assert_problem(await api.ask("POST", "/v1/jobs", json=JOB), 503, "unavailable")
+    assert api.server.shared.flooded_at > long_ago
 
 
 async def test_the_time_that_a_change_has_queued_counts_toward_its_limit(api, monkeypatch):

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from keelhaul.api import limits
 from keelhaul.api.connection import Connection
 
-# As many as the loop reads in a turn, or in a flood the new ones would wait longest of all.
+# More than `Arrivals` lets begin in a turn, or in a flood the new ones would wait longest of all.
 _MOST_A_TURN = 1024
 _OUT_OF_FILES_PAUSE_S = 0.1
 

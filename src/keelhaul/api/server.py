@@ -11,6 +11,7 @@ from typing import cast
 from aiohttp import web
 
 from keelhaul.api import limits
+from keelhaul.api.arrivals import Arrivals
 from keelhaul.api.call import Shared
 from keelhaul.api.capacity import Capacity
 from keelhaul.api.connection import Connection
@@ -51,6 +52,7 @@ class ApiServer:
     def __init__(self, service: Service) -> None:
         self._service = service
         self.shared = Shared(service, Capacity(_connection_limit()))
+        self._arrivals = Arrivals()
         self._dispatcher = RequestDispatcher(self.shared)
         # Handlers are not cancelled when a client leaves: a submission must run to its end.
         self._server = web.Server(self._dispatcher.handle, handler_cancellation=False)
@@ -113,6 +115,7 @@ class ApiServer:
         deadline = now() + _ARRIVAL_S
         while now() < deadline and (
             shared.uploading
+            or self._arrivals.waiting
             or self._listener.is_opening
             or any(cast(Connection, each).is_new for each in self._server.connections)
         ):
@@ -122,7 +125,8 @@ class ApiServer:
             call.interrupt(unavailable("This node is stopping."))
 
     def _connect(self) -> Connection:
-        return Connection(self._server, self.shared.capacity.connections, self._dispatcher.refuse)
+        limit = self.shared.capacity.connections
+        return Connection(self._server, limit, self._arrivals, self._dispatcher.refuse)
 
     async def _watch_keys(self) -> None:
         """End each wait, stream and chat whose key has been removed."""
