@@ -1,6 +1,7 @@
 """The jobs and chats that clients send. See `servers` for the directives in their text."""
 
 import random
+from base64 import b64decode, b64encode
 from collections.abc import Mapping
 from typing import Any, TypeVar
 
@@ -10,7 +11,6 @@ from keelhaul_chaos.stories.record import Json
 T = TypeVar("T")
 COMMON_TAGS = {"hot": 20, "warm/é": 4, "cold %2F?": 1}
 PNG = "iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAAAAAA6fptVAAAACklEQVR4nGNoAAAAggCBd81ytgAAAABJRU5ErkJggg=="
-PICTURE = {"type": "image_url", "image_url": {"url": f"data:image/png;base64,{PNG}"}}
 LABELS = {"review": 6, "tutor": 2, None: 2}
 QUERY = {"type": "object", "properties": {"query": {"type": "string"}}, "required": ["query"]}
 FUNCTION = {"name": "look_up", "parameters": QUERY}
@@ -36,6 +36,11 @@ PRICE = {"price": {"type": "number", "multipleOf": 0.01}}
 def json_format(members: Json) -> Json:
     schema = {"type": "object", "properties": members, "required": list(members)}
     return {"type": "json_schema", "json_schema": {"name": "verdict", "schema": schema}}
+
+
+def picture(tail: bytes) -> Json:
+    data = b64encode(b64decode(PNG) + tail).decode()
+    return {"type": "image_url", "image_url": {"url": f"data:image/png;base64,{data}"}}
 
 
 def pick(rng: random.Random, weights: Mapping[T, float]) -> T:
@@ -91,7 +96,9 @@ class Author:
         job: Json = {"messages": self.messages(text)} if rng.random() < 0.2 else {"input": text}
         if len(job.get("messages", ())) > 1 and rng.random() < 0.5:
             hello = job["messages"][-3]
-            hello["content"] = [PICTURE, {"type": "text", "text": hello["content"]}]
+            # Most frames of a large image are stored decoded.
+            tail = rng.randbytes(rng.randint(150_000, 400_000)) if self.tricky else b""
+            hello["content"] = [picture(tail), {"type": "text", "text": hello["content"]}]
         job |= {"steps": steps, "metadata": {"mark": self.mark}}
         if label := pick(rng, LABELS):
             job["workflow"] = label
