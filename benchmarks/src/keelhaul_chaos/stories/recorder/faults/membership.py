@@ -15,6 +15,7 @@ class MembershipFaults(DiskFaults):
     async def reconfigure(self, dead: str | None = None) -> None:
         """Grows, shrinks or moves the cluster, with a fault meanwhile, and destroys what left."""
         cluster, old = self.cluster, list(self.cluster.nodes)
+        assert not cluster.relays, "no relay would lead to the new nodes"
         size = self.rng.choice([1, 2, 3, 3, 3, 4, 5, 5])
         alive = [node for node in old if node != dead]
         kept = self.rng.sample(alive, self.rng.randint(1, min(size, len(alive))))
