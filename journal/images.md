@@ -92,6 +92,8 @@ Our guess had been the disk: an image or two make a checkpoint due on each node,
 In every row, most jobs that were due in the first 40 ms after an image were late. It passes through the receiver, the leader, the followers and an executor, and a small job needs the same loops and links.
 What is left of their profile is flat: the kernel has 22%, copies 14%, JSON 7% and AES 3%.
 
+On three busy cores, the code that we kept took the p99 from 23 to 35 ms, and from 25 to 30. In a third pair, 23 to 188, another benchmark had started on those cores.
+
 So the target needs an image to travel beside the log, in pieces, with only its name in the entry. That changes what a follower must have before it acknowledges, and was not built.
 
 ## A real model

@@ -54,3 +54,6 @@ One node, 200 jobs a second of 150 KB with about 5,000 unfinished, for 70 s, one
 | now | 17 ms | 90 ms | 0 |
 
 The log's tail in memory may now hold a quarter of the live jobs' bytes, since a peer that it does not reach must be sent them all.
+
+On twelve nodes at 500 small jobs a second, a node writes 0.55 of 0.5.0's bytes, where the aim was half. In one run the log took 4.2 KB a job, the archive 3.4 and checkpoints 0.45, going by the three threads that wrote most.
+So even with no checkpoints at all it would be missed, and we left them as they are.
