@@ -296,6 +296,8 @@ class Story:
             twins = [*racers, racers[0]] if self.chance(0.4) else racers
             calls = await asyncio.gather(*(self.append(job, each) for each in twins))
             view = next((self.client.last_view(call) for call in calls if call.ok), None)
+            if not view and any(call.status == 429 for call in calls):
+                await self.insist(lambda: self.on_job("cancel", job, "POST", "/cancel"))
             if view and self.chance(0.7):
                 view = await self.follow(job, or_waiting=True)
         if sent:
