@@ -1,7 +1,9 @@
 import asyncio
 import contextlib
+import gc
 import ssl
 import time
+import weakref
 from unittest.mock import Mock
 
 import msgspec
@@ -231,3 +233,15 @@ async def test_a_message_that_is_still_being_encoded_is_not_overtaken():
         mesh.send([1], b"5")
         await until(lambda: len(heard) == 6)
         assert b"".join(heard) == b"012345"
+
+
+async def test_a_closed_link_is_freed_without_a_collection():
+    gc.disable()
+    try:
+        async with pair() as (first, _, _):
+            await until(lambda: first.mesh.outgoing)
+            link = weakref.ref(first.mesh.outgoing[1])
+            link().close()
+            await until(lambda: link() is None)
+    finally:
+        gc.enable()

@@ -304,7 +304,7 @@ def as_json(value: object) -> str:
     return msgspec.json.encode(value).decode()
 
 
-@lru_cache(4096)
+@lru_cache(512)
 def _both_keys(tag: str, tenant: str) -> bytes:
     # The second is for an operator who lists every tenant's jobs.
     return tag_key(tag, tenant) + tag_key(tag, None)
