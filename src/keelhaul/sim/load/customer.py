@@ -28,6 +28,7 @@ from keelhaul.sim.world.images import as_read
 _SUBMIT_TIMEOUT = aiohttp.ClientTimeout(total=12)
 _POLL_TIMEOUT = aiohttp.ClientTimeout(total=72)
 _POLL_QUERY = "?wait=60"
+_CHATS = "/v1/chat/completions"
 _EVENTS_TIMEOUT = aiohttp.ClientTimeout(connect=12, sock_read=72)
 _SUBMIT_PATIENCE_S = 60.0
 # Causes are counted by their text, so it gives a wait only as one of these ranges.
@@ -76,7 +77,7 @@ class Customer:
     async def offer(self, request: JobRequest, due_s: float) -> None:
         """When cancelled, notes the job as unanswered or unfinished."""
         self._note(Event.OFFERED, due_s)
-        if request.live:
+        if request.live and request.session is None:
             await self._chat(request, due_s)
             return
         event, is_sent = Event.UNANSWERED, False
@@ -118,8 +119,26 @@ class Customer:
             text = "\n\n".join([request.input, *[step.output for step in done]])
             steps = (request.steps[len(done)],)
             request = replace(request, input=text, steps=steps, deadline_s=None, session=None)
+        if request.live:
+            return await self._stream_call(request, headers)
         body = msgspec.json.encode(request)
         return await self._submit("/v1/jobs", body, _SUBMIT_TIMEOUT, _read_job, **headers)
+
+    async def _stream_call(
+        self, request: JobRequest, headers: dict[str, str]
+    ) -> tuple[Event, SeenJob | None, NodeLink | None]:
+        """A session's call as a live chat. It counts as acknowledged only once it has ended."""
+        headers["Keelhaul-Step"] = request.steps[0].kind
+        if request.workflow:
+            headers["Keelhaul-Workflow"] = request.workflow
+        event, chat, node = await self._submit(
+            _CHATS, chat_body(request), _EVENTS_TIMEOUT, lambda r: SeenChat().read(r), **headers
+        )
+        return (
+            event,
+            replace(chat.as_job(self._world), created_at=time.time()) if chat else None,
+            node,
+        )
 
     async def _finish_session(
         self, request: JobRequest, call: SeenJob, due_s: float
@@ -174,9 +193,7 @@ class Customer:
             return streams[-1].read(reply)
 
         try:
-            event, chat, _ = await self._submit(
-                "/v1/chat/completions", chat_body(request), _EVENTS_TIMEOUT, read
-            )
+            event, chat, _ = await self._submit(_CHATS, chat_body(request), _EVENTS_TIMEOUT, read)
         finally:
             after_s = self._since(due_s)
             if not streams:

@@ -67,6 +67,8 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     sessions: float = 0.0
     images: float = 0.0
     image_bytes: int = IMAGE_BYTES
+    # Whether a session's calls are live chats.
+    streams_sessions: bool = False
     one_tenant: bool = False
     # A factor on the lengths of outputs.
     stretch: float = 1.0
@@ -104,7 +106,8 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
             if (draw := draw - self.chats) < self.graphs:
                 request = as_graph(request, rng.randint(2, len(ITEMS)))
             elif (draw := draw - self.graphs) < self.sessions:
-                request = msgspec.structs.replace(request, session=SessionCall(uuid.uuid4().hex))
+                session, live = SessionCall(uuid.uuid4().hex), self.streams_sessions
+                request = msgspec.structs.replace(request, session=session, live=live)
             else:
                 request = with_skips(request) if self.skips else request
                 if draw - self.sessions < self.images:
