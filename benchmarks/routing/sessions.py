@@ -14,7 +14,7 @@ from keelhaul_bench.routing.cases import Case
 from keelhaul_bench.routing.family import tuning
 from keelhaul_bench.routing.ground import Ground
 from keelhaul_bench.routing.summary import Summary, run_and_summarise
-from keelhaul_bench.routing.trial import Pool, Trial
+from keelhaul_bench.routing.trial import OURS, Pool, Trial
 
 
 def run(options: argparse.Namespace, load: float, style: str, world: str) -> Summary:
@@ -23,7 +23,8 @@ def run(options: argparse.Namespace, load: float, style: str, world: str) -> Sum
     case = Case(
         measured_s=options.seconds, lead_out_s=20, load=load, labelled_share=options.labelled
     )
-    return run_and_summarise(agents.set_up(Trial(pool, case, options.seed), agents.STYLES[style]))
+    trial = Trial(pool, case, options.seed)
+    return run_and_summarise(agents.set_up(trial, agents.STYLES[style], options.router))
 
 
 def main() -> None:
@@ -35,6 +36,7 @@ def main() -> None:
     parser.add_argument("--partitions", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=240)
     parser.add_argument("--labelled", type=float, default=0.0, help="the share that gets feedback")
+    parser.add_argument("--router", default=OURS, help="or a release, such as 0.5.0")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--processes", type=int, default=1)
     options = parser.parse_args()

@@ -5,6 +5,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 from support.local_cluster import running_cluster
 
 from keelhaul.client import Client
@@ -88,8 +89,11 @@ def test_a_cluster_runs_them_as_the_load_generator_expects(tmp_path):
         with Client(cluster.urls) as client:
             listed = client.jobs(status="completed", limit=100).jobs
             jobs = [client.get(job.id, with_request=True) for job in listed]
+        live = replace(plan, duration_s=0.5, graphs=0, sessions=1, streams_sessions=True)
+        streamed = run_load(live)
     total = report.total
     assert report.kept_promises and total.completed == total.acknowledged, report
     assert total.acknowledged + total.busy == total.offered
     assert any(job.output_from for job in jobs) and any("messages" in job.request for job in jobs)
     assert max(Counter(job.session for job in jobs if job.session).values()) > 1
+    assert streamed.kept_promises and streamed.total.completed == streamed.total.acknowledged > 0

@@ -13,7 +13,6 @@ from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.sessions import SessionCall
 from keelhaul.leader.sessions import CallReport, Ended, SessionBook, earlier_step
-from keelhaul.routing import create_router
 from keelhaul.routing.interface import (
     Action,
     Attempt,
@@ -25,9 +24,8 @@ from keelhaul.routing.interface import (
     Router,
     Task,
 )
-from keelhaul_bench.routing.arrivals import schedule
 from keelhaul_bench.routing.engine import Engine
-from keelhaul_bench.routing.trial import Trial
+from keelhaul_bench.routing.trial import OURS, Trial
 
 
 @dataclass(frozen=True)
@@ -55,13 +53,9 @@ STYLES = {
 }
 
 
-def set_up(trial: Trial, style: Style) -> Engine:
-    pool = trial.pool
-    arrivals = schedule(pool.ground, trial.case, pool.capacity, trial.seed)
-    engine = Engine(pool.ground, trial.case, arrivals, pool.counts)
-    routers = [create_router(1000 * trial.seed + cell) for cell in range(pool.cells)]
-    engine.assign(routers)
-    engine.routers = [cast(Router, Agents(routers, style))]
+def set_up(trial: Trial, style: Style, router: str = OURS) -> Engine:
+    engine = trial.set_up(router)
+    engine.routers = [cast(Router, Agents([*engine.routers], style))]
     return engine
 
 
@@ -73,7 +67,7 @@ class Agents:
         self._book, self._rng = SessionBook(), Random(0)
         # By job: the whole, and its latest call.
         self._jobs: dict[str, tuple[Task, Task]] = {}
-        self._router_of: dict[Task, Router] = {}
+        self._router_of: dict[tuple[str, float], Router] = {}
         self._actions: list[Action] = []
 
     def admit(self, now: float, task: Task) -> Refusal | None:
@@ -100,28 +94,28 @@ class Agents:
         call = self._jobs[task.id][1]
         if call is not task and task.results:
             call.commit(task.results[-1])
-            self._router_of[call].advance(now, call)
+            self._router_of[_key(call)].advance(now, call)
             if task.progress.is_complete:
                 return
             if refusal := self.admit(now, task):
                 self._actions.append(Fail(task, "busy", refusal.cause))
                 return
             call = self._jobs[task.id][1]
-        self._router_of[call].advance(now, call)
+        self._router_of[_key(call)].advance(now, call)
 
     def drop(self, now: float, task: Task) -> None:
         call = self._jobs[task.id][1]
-        self._router_of[call].drop(now, call)
+        self._router_of[_key(call)].drop(now, call)
 
     def feedback(self, now: float, task: Task, correct: bool) -> None:
         call = self._jobs[task.id][1]
-        self._router_of[call].feedback(now, call, correct)
+        self._router_of[_key(call)].feedback(now, call, correct)
 
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
-        self._router_of[attempt.task].finished(now, attempt, completion)
+        self._router_of[_key(attempt.task)].finished(now, attempt, completion)
 
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
-        self._router_of[attempt.task].failed(now, attempt, failure)
+        self._router_of[_key(attempt.task)].failed(now, attempt, failure)
 
     def probed(self, now: float, server: str, alive: bool) -> None:
         for router in self._routers:
@@ -144,7 +138,7 @@ class Agents:
 
     def _offer(self, now: float, task: Task, call: Task) -> Refusal | None:
         self._jobs[task.id] = task, call
-        self._router_of[call] = router = self._rng.choice(self._routers)
+        self._router_of[_key(call)] = router = self._rng.choice(self._routers)
         return router.admit(now, call)
 
     def _request(self, task: Task) -> JobRequest:
@@ -163,3 +157,8 @@ class Agents:
             live=style.is_streamed,
             session=SessionCall(task.id, shares_deadline=True) if style.has_session else None,
         )
+
+
+def _key(call: Task) -> tuple[str, float]:
+    """An earlier release's attempts name its own copy of the call."""
+    return call.id, call.accepted_at

@@ -74,6 +74,10 @@ class Released:
         fields = _fields(asked, ("input", "workflow", "tenant", "deadline_s", "prefer"))
         if asked.prefer == "balanced":
             del fields["prefer"]  # 0.3.0 has no other.
+        if asked.messages:
+            fields["messages"] = tuple(types.Message(m.role, m.content) for m in asked.messages)
+        if asked.live:
+            fields["live"] = True
         request = types.JobRequest(steps=steps, **fields)
         self._twins[task] = self._old.routing.interface.Task(task.id, request, task.accepted_at)
         self._tasks[task.id] = task
