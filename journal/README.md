@@ -44,6 +44,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Noticing a model that gets worse](worse-models.md)
 - [Tuning on random worlds, and trusting scores by degrees](random-worlds.md)
 - [Labels move a tenant's bids, but not their sum](labels-and-bids.md)
+- [Why labels gain less than they did](why-labels-gain-less.md)
 - [Scores no longer say how good a model is](how-good-a-model-is.md)
 
 ## Overload and shares
