@@ -67,4 +67,5 @@ These pairs were offered 220 jobs a second for 42 s. Two identical builds carrie
 
 With all three, pairs with 0.5.0 carried 96, 107 and 95 jobs a second against 95, 108 and 83. The median acknowledgement took 199, 203 and 220 ms against 202, 180 and 212.
 `busy` took 0.7, 1.5 and 0.5 s at p99, against 0.7, 0.5 and 0.5. On paper a step takes about 65 ms longer in such a spell, and its slot stands idle for 50 of those.
+With no sampler, and 157 jobs offered a second for two minutes, three pairs carried 119, 108 and 118 against 115, 105 and 116. `busy` was then quicker at p99 in each.
 **A small job's own path is no cheaper than before.** The batches only make up for it where CPU is the limit.
