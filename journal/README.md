@@ -60,6 +60,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Refusing no more than a shortage of CPU requires](recovering-from-a-loss.md)
 - [One queue for CPU, and what overload still costs](one-cpu-queue.md)
 - [Quicker refusals under overload](quicker-refusals.md)
+- [Bounded turns in a flood](bounded-turns.md)
 - [Sharing the API among tenants, and what a tenant may see](sharing-the-api.md)
 
 ## Jobs and the API

@@ -25,9 +25,6 @@ Each has been followed.
 ## Requests
 
 - Three nodes on one core carry a tenth fewer small jobs than on 0.5.0 ([figures](cost-of-small-jobs.md)).
-- `CpuQueue` splits its share only among the payers that it holds back. On a scripted clock, four equally busy tenants were never held, and took 61% of a late process.
-- In `test_a_flood_with_a_kill_at_its_peak_is_answered_in_time`, a 503 once took 10.07 s on cores that other tests shared. In four later runs the slowest took 6.6 to 8.0 s.
-  By reading, a flooded request's limit is 6.5 s, and its reply then waits for several turns of the loop, whose length nothing bounds.
 - With jobs of 28 KB, one node accepted 12 to 17% fewer than before requests were paced. In one flood most refusals were `unavailable`, not `busy`.
 - The client sends `Decimal("NaN")` as text. That was seen once, against a mock.
 

@@ -451,6 +451,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [J66](J66-refused-interval-fails-every-job.md): a server that refused `stream_interval` in an unusual way failed every job
 - [J69](J69-weights-skewed-after-a-start.md): weights were skewed after a start
 - [J71](J71-confined-jobs-admitted-too-late.md): jobs confined to a slow model were admitted to be late
+- [J72](J72-chat-is-silent-while-its-step-runs-again.md): a live chat was silent while its step ran again
 
 ## Other faults
 
@@ -547,6 +548,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B93](B93-stale-file-lifts-limits.md): a stale file raised a budget, or lifted a tenant's list of models
 - [B94](B94-new-job-needs-the-bucket.md): in an outage of the bucket, a follower answered 503 for a new job
 - [B95](B95-chat-waits-for-a-missing-key.md): a chat waited in silence for a model whose key no machine had
+- [B96](B96-busy-tenants-were-never-held.md): several equally busy tenants were never held back
 
 ## Tests
 
