@@ -32,6 +32,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Paid models under a budget](paid-models.md)
 - [What plain rules did better: using slack, and whole jobs](slack-and-whole-jobs.md)
 - [Which of the router's mechanisms earn their lines](router-ablations.md)
+- [Time with scores, and agents' calls: levers that were not kept](time-and-conversations.md)
 
 ## Learning quality
 

@@ -1,0 +1,57 @@
+# Time with scores, and agents' calls: levers that were not kept
+
+## The problem
+
+With scores, jobs took 1.08 of 0.3.0's time, against a target of 1. Calls with no headers kept about half of their excess misses, and streamed sessions missed 6 points more than whole jobs.
+
+All figures are from tuning worlds. [A patch](time-and-conversations.patch) has the floor under the cost of time, and the reading of conversations with its test.
+
+## Time that buys no misses
+
+Changes are in percent, in the [stand-in](back-to-0.3.0.md#instruments), over 80 worlds. Errors in misses are 0.3 to 0.6.
+
+| lever, alone | misses | time |
+| --- | --- | --- |
+| In the cost of time, a deadline counts for at most 4 mean run times | −0.3 | −1.8 |
+| At most 2 | +0.9 | −4.1 |
+| At most 1 | +2.3 | −9.1 |
+| Exactly 2, whatever the deadline | +0.7 | −4.2 |
+| Twice the price of slowing a server's other requests | +0.9 | −3.3 |
+| Four times | +3.3 | −8.4 |
+| Time costs three times as much in a further attempt | 0.0 | −1.3 |
+| A second in a queue costs four times as much (two seeds) | −0.7, 0.0 | +0.4, −0.2 |
+| At most 3 outputs a step | +1.7 | −3.7 |
+| The likely second attempt starts beside the first, for 6% more requests | −1.6 | −1.1 |
+
+| in the real router, 24 worlds | misses | time |
+| --- | --- | --- |
+| A deadline counts for at most 3 mean run times | +0.5 ± 0.6 | −2.5 |
+| 2.5 times the price of slowing others | +2.4 ± 0.9 | −5.9 |
+| Eight servers compared, mostly by their number of requests | −0.5 ± 0.9 | −0.1 |
+
+So only 2 to 3% of the time is nearly free. Taking it would not meet the target, and would value time above 0.3.0, which the default must not do. The whole 8% would cost about 2% more misses. We kept the misses.
+
+## Streamed sessions
+
+A streamed call gets no second attempt, so we guessed that it should be planned like a job with no scores. That was wrong. In 18 worlds, the settings for time, risk and length cost 0.4 ± 0.1 points, and the added doubt 0.3 ± 0.1.
+
+## Calls with no headers
+
+The router reads only the last user's message, which in a conversation may just say "Check that". Figures are points of misses, in 18 worlds with errors of 0.3 to 0.6.
+
+| lever | misses |
+| --- | --- |
+| Also read the first user's message | +0.2 |
+| And know a step by its follow-up, not its depth | −0.6 |
+| The same in 18 fresh worlds, with the floor under the cost of time | −0.25 |
+| On top of that: aim at 6 run times, or at 11, in place of 8 | +1.0, −0.1 |
+| A third of the doubt about that aim | +0.2 |
+| Run times from the models' geometric mean | −0.4 |
+| No limit of 60 s on the aim | 0.0 |
+| Three times the lead for older conversations | +0.3 |
+| A markup in full proportion to length | +0.4 |
+
+None is clearly better than nothing.
+
+**The earlier baseline was too kind.** It took today's router on chats of one message for 0.5.0 on conversations. The benchmark can now run 0.5.0 itself. In the fresh worlds whole jobs missed 20.1%, conversations 24.5%, and 0.5.0's conversations 26.0%.
+With the patch, hurrying saved 28 and 15 points in two worlds with tight deadlines, and cost up to 8 in nine others. No one aim suits both, so only a session's deadline closes the gap.
