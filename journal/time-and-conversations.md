@@ -55,3 +55,8 @@ None is clearly better than nothing.
 
 **The earlier baseline was too kind.** It took today's router on chats of one message for 0.5.0 on conversations. The benchmark can now run 0.5.0 itself. In the fresh worlds whole jobs missed 20.1%, conversations 24.5%, and 0.5.0's conversations 26.0%.
 With the patch, hurrying saved 28 and 15 points in two worlds with tight deadlines, and cost up to 8 in nine others. No one aim suits both, so only a session's deadline closes the gap.
+In the manual's six worlds, conversations miss 3.5, 3.7 and 4.5 points more than whole jobs at the three loads. That is 83, 86 and 70% of 0.5.0's own gap, or 53, 60 and 55% of the gap from its conversations to today's whole jobs. The aim was half.
+
+## The held-out worlds
+
+They ran once, at `b52de0cf`. Only the figure for labels moved by more than its error, from 0.995 ± 0.026 to 0.958 ± 0.015.
