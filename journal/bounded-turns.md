@@ -36,6 +36,8 @@ In the traced run turns took 0.3 to 1 s, and requests waited 4.2 to 5.8 s to be 
 
 The second half of the fix was not measured alone. By reading, while every change is refused on arrival, the queue is empty, so after 5 s the flood passed for over. The next requests then got the 5 s that are meant for those that sat through a pause.
 
+A tester (a model) found that callers who hung up while they were held left tracebacks in the log. Their bytes are now dropped.
+
 ## What it does not do
 
 - The wait to be parsed is in order of arrival, since no key has been read yet. Before, everyone waited for the same long turn.

@@ -206,6 +206,20 @@ async def test_a_request_whose_first_piece_is_held_is_read_in_order(api, monkeyp
     writer.close()
 
 
+async def test_a_held_request_is_dropped_once_its_connection_is_closing(api, monkeypatch):
+    monkeypatch.setattr(arrivals, "_MOST_A_TURN", 0)
+    _, writer = await api.connect(b"GET /healthz HTTP/1.0\r\n\r\n")
+    await until(lambda: api.server._arrivals.waiting)
+    (connection,) = api.server._server.connections
+    await until(lambda: connection._waiter)
+    serving = connection._task_handler
+    connection.transport.close()
+    api.server._arrivals.waiting.pop()()
+    writer.close()
+    await asyncio.wait([serving])
+    assert serving.cancelled() or serving.exception() is None
+
+
 async def test_a_flood_is_not_over_while_its_requests_are_read_late(api, monkeypatch):
     monkeypatch.setattr(Connection, "unread_s", lambda _: 6.6)
     monkeypatch.setattr("keelhaul.api.call._FLOODED_S", 600)
