@@ -550,6 +550,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B94](B94-new-job-needs-the-bucket.md): in an outage of the bucket, a follower answered 503 for a new job
 - [B95](B95-chat-waits-for-a-missing-key.md): a chat waited in silence for a model whose key no machine had
 - [B96](B96-busy-tenants-were-never-held.md): several equally busy tenants were never held back
+- [B98](B98-new-name-and-model-start-a-new-budget.md): a paid model with a new `name` and a new `model` starts its day's budget again (open)
 
 ## Tests
 

@@ -268,3 +268,27 @@ def test_only_apply_makes_a_paid_model_free(name):
     assert (kept.slots, kept.cost, kept.budget_per_day) == (3, Cost(3.0, 15.0), 5.0)
     assert "`keelhaul apply`" in reloaded.left_out[0]
     assert apply(first(paid), older).entries.models[0].cost is None
+
+
+@pytest.mark.xfail(strict=True, reason="B98: it gets a new id, and spending is counted by id")
+def test_a_paid_model_keeps_its_spending_when_its_name_and_model_change_at_once():
+    small, paid = priced(5.0).models
+    before = first(priced(5.0))
+    after = apply(before, file(models=(small, replace(paid, name="newer", model="id-2"))))
+    assert after.entries.models[1].id == before.entries.models[1].id
+
+
+@pytest.mark.parametrize("tenants", [(), (Tenant("acme", weight=2.0),)])
+def test_a_file_that_loses_a_tenants_models_lifts_that_limit(tenants):
+    limited = file(tenants=(Tenant("acme", weight=2.0, models=("small",)),))
+    after = reload(first(limited), limited, file(tenants=tenants))
+    assert after.settings.entries.tenants == tenants and not after.left_out
+
+
+def test_a_stale_file_brings_a_removed_model_back_only_if_its_entry_is_edited():
+    small, large = file().models
+    settings = apply(first(file()), file(models=(small,)))
+    other = file(models=(replace(small, slots=3), large))
+    assert names(reload(settings, file(), other).settings) == ["small"]
+    own = file(models=(small, replace(large, slots=3)))
+    assert names(reload(settings, file(), own).settings) == ["small", "large"]

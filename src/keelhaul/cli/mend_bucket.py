@@ -17,6 +17,13 @@ async def command(client: AsyncClient, as_json: bool, name: str, give_up: bool) 
     for all the incomplete uploads that begin so. Exits 1 if some jobs have no copy.
     """
     mended = await client.mend_bucket(name, give_up=give_up)
+    if give_up and mended.remade:
+        # This comes first, since a later upload's failure brings none of them back.
+        click.echo(
+            f"Dropped every job that had no copy from {mended.remade} of the uploads. "
+            "Any such job is gone for good, and answers 404.",
+            err=True,
+        )
     if mended.failure:
         raise click.ClickException(f"The bucket cannot be mended now: {mended.failure}.")
     if not mended.checked:
