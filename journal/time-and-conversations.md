@@ -57,6 +57,11 @@ None is clearly better than nothing.
 With the patch, hurrying saved 28 and 15 points in two worlds with tight deadlines, and cost up to 8 in nine others. No one aim suits both, so only a session's deadline closes the gap.
 In the manual's six worlds, conversations miss 3.5, 3.7 and 4.5 points more than whole jobs at the three loads. That is 83, 86 and 70% of 0.5.0's own gap, or 53, 60 and 55% of the gap from its conversations to today's whole jobs. The aim was half.
 
+## Sessions on real processes
+
+We first ran nine clusters of 12 nodes at once on 32 cores, guessing three cores for each. That left no CPU idle, so it measured a shortage and not routing. In three turns whole jobs missed 17 to 52%, sessions 41 to 77%, and streamed sessions 50 to 81%, mostly as refusals.
+Up to a quarter of the sessions that had begun then failed, and the script did not keep the cause. [The manual](../docs/sessions.md#what-it-gains) has the smaller runs that followed.
+
 ## The held-out worlds
 
 They ran once, at `b52de0cf`. Only the figure for labels moved by more than its error, from 0.995 ± 0.026 to 0.958 ± 0.015.

@@ -1,8 +1,8 @@
 """Misses of the same work as whole jobs, as sessions and as streamed sessions, on real processes.
 
-    python benchmarks/routing/real_sessions.py --at-once 9
+    python benchmarks/routing/real_sessions.py --at-once 3
 
-Each run has fresh nodes and simulated servers, and wants about three cores.
+Each run has fresh nodes and simulated servers, for which three cores are too few.
 """
 
 import argparse
