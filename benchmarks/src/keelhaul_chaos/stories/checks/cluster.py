@@ -81,7 +81,7 @@ def logs(h: History) -> Iterator[str]:
 @covers("P27")
 def reservations(h: History) -> Iterator[str]:
     spans = defaultdict(list)
-    for request in h.record.requests:
+    for request in h.record.requests + h.record.gradings:
         spans[request.server].append((request.start, request.last_sent))
     for call in (call for call in h.calls["pool"] if call.ok):
         for server in (each for each in call.reply["servers"] if each["reserved_tokens"]):
