@@ -98,3 +98,11 @@ Without weights the mix drifted from 6:3:1 to 1:1:1, which is why `scale_weight`
 
 Demand is counted as steps end, so a backlog shows late. With servers that take up to four minutes to start, it overshot by a third and wavered by up to three servers on the way.
 Scaling only the large model took over 12 minutes. For a model that is not scaled, the figure can alternate between two numbers. Counting work as it is offered should mend the first two.
+
+## The final measurement's method
+
+This was written down before any of its results was seen. Each is run once, by `benchmarks/planning/accuracy.py`, with the router of `c6a1520c`.
+
+- Cases 2000 to 2009, with every job labelled. The truth is the mean of four streams of jobs. The best server is the one with the fewest misses in that mean, and a near-tie counts as wrong.
+- The same cases with no labels, and two streams: `--labelled 0 --no-gains --repeats 2`.
+- Cases 2010 to 2015 as sessions and graphs, with labels and two streams: `--first 2010 --cases 6 --other-forms --no-gains --repeats 2`.

@@ -7,12 +7,14 @@ from statistics import fmean
 from typing import NamedTuple
 
 from keelhaul.planning.traces import SAMPLED_JOBS, Outcome, PoolModel, Traffic, trace_job
-from keelhaul.routing import create_router
 from keelhaul.sim.world import WORLDS
-from keelhaul_bench.routing.arrivals import Fate, schedule
+from keelhaul_bench.routing import agents
+from keelhaul_bench.routing.arrivals import Fate
 from keelhaul_bench.routing.cases import Case
 from keelhaul_bench.routing.engine import Engine
+from keelhaul_bench.routing.graphs import SHAPES, GraphEngine, with_shape
 from keelhaul_bench.routing.ground import Ground
+from keelhaul_bench.routing.trial import OURS, Pool, Trial
 
 _LEAD_IN_S = 60.0
 # As many as a leader gives one executor.
@@ -40,6 +42,13 @@ class Setting:
     servers: Sequence[int]
     jobs_per_s: float
     labelled_share: float = 0.0
+    # How its jobs are sent: "chains", "sessions", or one of `graphs.SHAPES`.
+    form: str = "chains"
+
+    @property
+    def ground(self) -> Ground:
+        world, shape = WORLDS[self.world], SHAPES.get(self.form)
+        return Ground(with_shape(world, shape) if shape else world)
 
     def traffic(self, seconds: float, seed: int = 1, lead_in_s: float = _LEAD_IN_S) -> Traffic:
         """It is taken while jobs still arrive, so the latest are unfinished."""
@@ -61,7 +70,7 @@ class Setting:
         return Traffic(seconds, 0.0, seconds, len(accepted), jobs, refused, models)
 
     def measure(self, seconds: float, seed: int = 2) -> Measured:
-        source = Ground(WORLDS[self.world]).jobs(0)
+        source = self.ground.jobs(0)
         deadline_s = fmean(source.next_job().request.deadline_s or 0.0 for _ in range(200))
         # An empty queue takes in a deadline's worth of work, which hides an overload for a while.
         case = Case(lead_in_s=min(max(2 * deadline_s, 100), 500), measured_s=seconds, lead_out_s=30)
@@ -75,9 +84,13 @@ class Setting:
         )
 
     def engine(self, case: Case, seed: int) -> Engine:
-        ground = Ground(WORLDS[self.world])
-        case = replace(case, load=1.0, labelled_share=self.labelled_share)
-        engine = Engine(ground, case, schedule(ground, case, self.jobs_per_s, seed), self.servers)
-        slots = sum(server.model.slots for server in engine.servers.values())
-        engine.assign([create_router(cell) for cell in range(-(-slots // _SLOTS_A_ROUTER))])
-        return engine
+        ground = self.ground
+        slots = sum(m.slots * n for m, n in zip(ground.world.models, self.servers, strict=True))
+        pool = Pool(ground, cells=-(-slots // _SLOTS_A_ROUTER))
+        pool.counts, pool.capacity = [*self.servers], self.jobs_per_s
+        trial = Trial(pool, replace(case, load=1.0, labelled_share=self.labelled_share), seed)
+        if self.form == "sessions":
+            return agents.set_up(trial, agents.STYLES["labelled"])
+        if shape := SHAPES.get(self.form):
+            return GraphEngine(trial, [*shape.forms.values()][1])
+        return trial.set_up(OURS)
