@@ -1,10 +1,11 @@
 """Resizes a simulated pool to `keelhaul_model_servers_wanted`, while its load rises and falls.
 
-python benchmarks/planning/closed_loop.py
+python benchmarks/planning/closed_loop.py [SEED]
 """
 
+import sys
 from concurrent.futures import ProcessPoolExecutor
-from itertools import groupby
+from itertools import groupby, repeat
 from math import inf
 from statistics import fmean
 
@@ -21,8 +22,8 @@ CASES = {
 }
 
 
-def run(name):
-    pool = Autoscaled(Ground(QUILLMARK), (6, 3, 1), RATES, PHASE_S, **CASES[name])
+def run(name, seed):
+    pool = Autoscaled(Ground(QUILLMARK), (6, 3, 1), RATES, PHASE_S, seed=seed, **CASES[name])
     pool.run()
     lines = [name]
     for number, rate in enumerate(RATES):
@@ -39,4 +40,5 @@ def run(name):
 
 if __name__ == "__main__":
     with ProcessPoolExecutor(len(CASES)) as processes:
-        print(*processes.map(run, CASES), sep="\n")
+        seeds = repeat(int(sys.argv[1]) if sys.argv[1:] else 1)
+        print(*processes.map(run, CASES, seeds), sep="\n")

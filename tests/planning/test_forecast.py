@@ -93,6 +93,50 @@ def test_the_extremes_give_a_plan(load, servers):
     assert (plan(traffic(), load, small=servers).planned.miss_rate > 0.9) == (servers == 1)
 
 
+def test_an_outage_in_the_sample_gives_a_warning_and_an_overload_does_not():
+    recent = traffic()
+    assert not plan(recent).warnings
+    assert not plan(traffic(servers={"small": 2}, refused=200)).warnings
+    stalled = [replace(job, outcome="late") for job in recent.jobs[:20]]
+    (warning,) = plan(replace(recent, jobs=stalled + recent.jobs[20:])).warnings
+    assert warning.startswith("20% of the recent jobs were late")
+    sooner = [replace(job, created_at=job.created_at - 60) for job in recent.jobs[:50]]
+    recent = replace(recent, began_at=-60, seconds=160, jobs=sooner + recent.jobs[50:])
+    (warning,) = plan(recent).warnings
+    assert warning.startswith("No job was accepted for about 61 s")
+
+
+def test_long_jobs_count_in_full_though_few_of_them_have_labels_yet():
+    recent, long = traffic(label=lambda number: True), replace(part(), output_tokens=150)
+    recent.jobs += [
+        replace(job, steps=[StepTrace("step", [], [long])], correct=None if n >= 30 else False)
+        for n, job in enumerate(recent.jobs)
+    ]
+    # Of the labels, 23% say wrong.
+    assert plan(recent).now.wrong_share == pytest.approx(0.5, abs=0.05)
+
+
+def test_a_job_that_runs_past_its_deadline_is_late_unless_it_waits_for_its_client():
+    recent = traffic()
+    for job in recent.jobs[:20]:
+        job.outcome, job.duration_s = "running", None
+    assert plan(recent).now.late_share == 0
+    for job in recent.jobs[:20]:
+        job.steps = [StepTrace("step", [], [])]
+    assert plan(recent).now.late_share == 0.2
+
+
+def test_labels_show_whether_a_later_step_mends_a_wrong_one():
+    shaky, sure = ([part({"small": chance})] for chance in (0.5, 0.999))
+    first, last = (
+        [StepTrace("a", [], one), StepTrace("b", [0], other)]
+        for one, other in ((shaky, sure), (sure, shaky))
+    )
+    recent = traffic(last, label=lambda number: number % 2 == 0)
+    recent.jobs += traffic(first, label=lambda number: True).jobs
+    assert Workload(recent, whole_jobs(recent)).rightness.stakes.repair > 0.6
+
+
 def test_what_cannot_be_planned_says_why():
     recent = traffic()
     down = replace(recent, models=[*recent.models, PoolModel("large", 1, False, 0, 0)])

@@ -17,11 +17,11 @@ def model(name, servers, **fields):
     return Model(name, tuple(f"{name}{n}" for n in range(servers)), slots=10, **fields)
 
 
-def wanted(models, *flows, seconds=400, busy=0.0, down=()):
+def wanted(models, *flows, seconds=400, busy=0.0, down=(), steps_left=lambda now: 0):
     """Each flow is steps a second, and their seconds on each model that they may use."""
     demand = Demand()
     for now in range(seconds):
-        demand.tick(now)
+        demand.tick(now, steps_left(now))
         for rate, times in flows:
             demand.count([Option(name, 0.9, 1, rate * s, 0.0) for name, s in times.items()])
     loads = [
@@ -46,6 +46,13 @@ def wanted(models, *flows, seconds=400, busy=0.0, down=()):
 )
 def test_the_pool_follows_the_load_in_its_own_mix_and_ignores_small_changes(rate, servers):
     assert wanted([model("small", 16), model("large", 4)], (rate, EITHER)) == servers
+
+
+@pytest.mark.parametrize(("growth_per_s", "servers"), [(0, 10), (-0.5, 5), (0.5, 15), (100, 20)])
+def test_a_backlog_counts_as_it_grows_and_not_again_as_it_drains(growth_per_s, servers):
+    flow = 53, {"small": 1.0}
+    found = wanted([model("small", 1)], flow, steps_left=lambda now: 200 + growth_per_s * now)
+    assert found == (servers,)
 
 
 def test_weights_restore_the_mix():
@@ -74,7 +81,7 @@ def test_work_that_has_moved_to_another_process_counts_once():
     processes = Demand(), Demand()
     for now in range(400):
         for demand in processes:
-            demand.tick(now)
+            demand.tick(now, 0)
         processes[now >= 330].count([Option("small", 0.9, 1, 54.0, 0.0)])
     demands = [demand.slots(400) for demand in processes]
     load = ModelLoad("small", 10, 0, 0, 0, 0, 0, False)

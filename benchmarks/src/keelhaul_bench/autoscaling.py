@@ -35,12 +35,13 @@ class Autoscaled(Engine):
         *,
         weights: Sequence[float | None] = (),
         start_s: Sequence[float] = (),
+        seed: int = 1,
     ) -> None:
         """`start_s` is how long each model's new servers take. At infinity, its number is fixed."""
         phases = [Surge(n * phase_s, (n + 1) * phase_s, r) for n, r in enumerate(jobs_per_s)]
         case = Case(measured_s=phase_s * len(phases), load=0.0, surges=tuple(phases))
         super().__init__(
-            ground, case, schedule(ground, case, 1.0, 1), [_MOST_SERVERS] * len(servers)
+            ground, case, schedule(ground, case, 1.0, seed), [_MOST_SERVERS] * len(servers)
         )
         self.readings: list[Reading] = []
         self.routers, self._demand = [create_router(0)], Demand()
@@ -55,7 +56,7 @@ class Autoscaled(Engine):
         super()._commit(commit)
 
     def _scale(self) -> None:
-        self._demand.tick(now := self.now)
+        self._demand.tick(now := self.now, self.routers[0].steps_left())
         models = self._hold()
         wanted = servers_wanted(
             models, [self._demand.slots(now)], loads := self.routers[0].model_loads(now)

@@ -55,6 +55,8 @@ async def command(client: AsyncClient, servers: dict[str, int], load: float, as_
         click.echo(
             "Rightness is an estimate. To measure it, send feedback on a fair share of jobs."
         )
+    for warning in plan.warnings:
+        click.echo(f"Warning: {warning}")
 
 
 def _cells(forecast: Forecast) -> list[str]:

@@ -8,6 +8,7 @@ step may use. That does not grow with the pool.
 import math
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from keelhaul.config.schema import Model
 from keelhaul.jobs.result import Option
@@ -21,10 +22,19 @@ _LOW, _HIGH = 0.75, 1.2
 # it steady while long steps run, or after the process that counted the demand has died.
 _FULL = 0.9
 _LONG_S, _SNAPSHOT_S = 300.0, 5.0
+# Offered steps count up to this multiple of those that end. A batch may have hours to run.
+_MOST_GROWTH = 2.0
 _BALANCING_ROUNDS = 60
 # Clients choose the sets of models, so their number needs a bound.
 _MOST_KEYS = 1000
 _BETWEEN = "\0"
+
+
+class _Snapshot(NamedTuple):
+    at: float
+    seconds: dict[str, float]
+    steps_ended: int
+    steps_left: int
 
 
 class Demand:
@@ -33,10 +43,12 @@ class Demand:
     def __init__(self) -> None:
         # Each key is the models that a step may use, and then the one whose seconds it sums.
         self._seconds: dict[str, float] = {}
-        self._snapshots: deque[tuple[float, dict[str, float]]] = deque()
+        self._steps_ended = self._steps_left = 0
+        self._snapshots = deque[_Snapshot]()
 
     def count(self, options: Sequence[Option]) -> None:
         """Call for each step of a normal job, as its output is chosen."""
+        self._steps_ended += 1
         allowed, seconds = _BETWEEN.join([option.model for option in options]), self._seconds
         for option in options:
             key = f"{allowed}{_BETWEEN}{option.model}"
@@ -44,19 +56,25 @@ class Demand:
                 return
             seconds[key] = seconds.get(key, 0.0) + option.predicted_s
 
-    def tick(self, now: float) -> None:
-        snapshots = self._snapshots
-        if not snapshots or now - snapshots[-1][0] >= _SNAPSHOT_S:
-            snapshots.append((now, self._seconds.copy()))
-        while len(snapshots) > 1 and now - snapshots[1][0] >= _LONG_S:
+    def tick(self, now: float, steps_left: int) -> None:
+        snapshots, self._steps_left = self._snapshots, steps_left
+        if not snapshots or now - snapshots[-1].at >= _SNAPSHOT_S:
+            snapshots.append(_Snapshot(now, self._seconds.copy(), self._steps_ended, steps_left))
+        while len(snapshots) > 1 and now - snapshots[1].at >= _LONG_S:
             snapshots.popleft()
 
     def slots(self, now: float) -> list[dict[str, float]]:
-        """Those seconds a second: over the last minute, the last two, and so on up to its age."""
+        """Those seconds a second: over the last minute, the last two, and so on up to its age.
+
+        They are scaled from the steps that ended to those that came. Otherwise a backlog would
+        count only as it drains, when the servers that it needed have already started.
+        """
         means: list[dict[str, float]] = []
-        for then, before in reversed(self._snapshots):
+        for then, before, ended, left in reversed(self._snapshots):
             if (age_s := now - then) >= 60 * (len(means) + 1):
-                means.append({k: (s - before.get(k, 0)) / age_s for k, s in self._seconds.items()})
+                growth = 1 + (self._steps_left - left) / max(self._steps_ended - ended, 1)
+                scale = min(max(growth, 0.0), _MOST_GROWTH) / age_s
+                means.append({k: scale * (s - before.get(k, 0)) for k, s in self._seconds.items()})
         return means
 
 

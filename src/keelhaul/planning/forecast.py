@@ -2,15 +2,16 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from statistics import fmean
 from typing import NamedTuple
 
+from keelhaul.planning import outages
 from keelhaul.planning.plan import Forecast, Plan, PlanError, check_load, check_servers
 from keelhaul.planning.replay import Replay, Tally
-from keelhaul.planning.sample import whole_jobs
-from keelhaul.planning.traces import Traffic
+from keelhaul.planning.sample import outcome_of, whole_jobs, wrong_share
+from keelhaul.planning.traces import JobTrace, Traffic
 from keelhaul.planning.workload import Workload
 
 # A replay measures about this many steps. A large pool is scaled down, with its traffic, to suit.
@@ -57,6 +58,10 @@ class _Rates(NamedTuple):
     wrong: float
     mean_s: float
 
+    @property
+    def not_on_time(self) -> float:
+        return 1 - (1 - self.refused) * (1 - self.failed) * (1 - self.late)
+
 
 def make_plan(
     traffic: Traffic,
@@ -90,7 +95,7 @@ def make_plan(
         scenarios.append(_Scenario(far, _between(1.0, load, 1 / share)))
     tallies = [*mapper(replay, scenarios)]
     before, after = tallies[0], tallies[-1]
-    observed = _observed(traffic, before, refused)
+    observed = _observed(traffic, jobs, before, refused)
     expected = _corrected(_rates(after), _rates(before), observed)
     expected = _Rates(*[_between(a, b, share) for a, b in zip(observed, expected, strict=True)])
     here, there = (tally.worth.of_next_slots(planned.servers) for tally in (before, after))
@@ -105,6 +110,7 @@ def make_plan(
         sampled=len(traffic.jobs),
         labelled=labelled,
         rightness_is_estimate=labelled < _ENOUGH_LABELS,
+        warnings=outages.warnings(traffic, observed.not_on_time, _rates(before).not_on_time),
     )
 
 
@@ -158,23 +164,23 @@ def _rates(tally: Tally) -> _Rates:
     )
 
 
-def _observed(traffic: Traffic, tally: Tally, refused: float) -> _Rates:
+def _observed(traffic: Traffic, whole: Sequence[JobTrace], tally: Tally, refused: float) -> _Rates:
     """The replay fills in what the sample cannot show: labels, and the ends of running jobs."""
     jobs, replayed = traffic.jobs, _rates(tally)
-    outcomes = Counter(job.outcome for job in jobs)
-    unseen_late = replayed.late - tally.seen_late / max(tally.admitted, 1)
+    outcomes = Counter(outcome_of(job, traffic.sampled_at) for job in jobs)
+    unseen_late = tally.undecided_late / max(tally.admitted, 1)
     sound = len(jobs) - outcomes["failed"]
-    labels = [job.correct for job in jobs if job.outcome == "on_time" and job.correct is not None]
-    wrong = labels.count(False) + _ESTIMATE_LABELS * replayed.wrong
+    labels = sum(job.outcome == "on_time" and job.correct is not None for job in whole)
+    wrong = labels * wrong_share(whole) + _ESTIMATE_LABELS * replayed.wrong
     durations = [job.duration_s for job in jobs if job.duration_s is not None]
     mean_s = fmean(durations or [replayed.mean_s])
-    if outcomes["running"] and durations and tally.seen_durations:
+    if any(job.outcome == "running" for job in jobs) and durations and tally.seen_durations:
         mean_s *= replayed.mean_s / fmean(tally.seen_durations)
     return _Rates(
         refused=refused,
         failed=outcomes["failed"] / len(jobs),
         late=outcomes["late"] / sound + min(unseen_late, outcomes["running"] / sound),
-        wrong=wrong / (len(labels) + _ESTIMATE_LABELS),
+        wrong=wrong / (labels + _ESTIMATE_LABELS),
         mean_s=mean_s,
     )
 

@@ -38,6 +38,8 @@ class Plan(msgspec.Struct):
     labelled: int
     # With few labels, the share of wrong jobs is mostly what the router believes.
     rightness_is_estimate: bool
+    # Sentences on why that traffic may be untypical.
+    warnings: list[str]
 
 
 class PlanQuery(msgspec.Struct, forbid_unknown_fields=True):

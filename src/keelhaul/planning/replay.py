@@ -62,7 +62,8 @@ class Tally:
     durations: list[float] = field(default_factory=list)
     # What a sample would have shown, which lacks the ends of the jobs that still ran.
     seen_durations: list[float] = field(default_factory=list)
-    seen_late: int = 0
+    # The late ones whose deadlines had yet to pass at the time of the sample.
+    undecided_late: int = 0
     worth: Worth = field(default_factory=Worth)
 
 
@@ -183,8 +184,12 @@ class Replay:
             return
         self._jobs[task.id] = job
         self._tally.admitted += job.is_measured
+        self._tally.undecided_late += job.is_measured and self._is_undecided(job)
         self._start(job, task, task.progress.ready()[1:])
         self._at(self._now + job.template.trace.timeout_s, self._end, job)
+
+    def _is_undecided(self, job: _Job) -> bool:
+        return job.template.trace.due_at > self._workload.sampled_at
 
     def _start(self, job: _Job, task: Task, other_steps: list[int]) -> None:
         others = [dataclasses.replace(task, step=step) for step in other_steps]
@@ -201,7 +206,8 @@ class Replay:
         task, job, tally = commit.task, self._jobs[commit.task.id], self._tally
         if not job.tasks:
             return
-        job.sound = rightness.after_step(job.sound, commit.result.output.endswith(" "))
+        is_right = commit.result.output.endswith(" ")
+        job.sound = self._workload.rightness.stakes.after_step(job.sound, is_right)
         if job.is_measured:
             margins = job.template.margins[task.index][item_of(task.step) or 0]
             chances = {model: _cdf(margin) for model, margin in margins.items()}
@@ -218,7 +224,7 @@ class Replay:
             tally.durations.append(seconds)
             if job.template.trace.created_at + seconds <= self._workload.sampled_at:
                 tally.seen_durations.append(seconds)
-                tally.seen_late += not is_on_time
+            tally.undecided_late -= is_on_time and self._is_undecided(job)
             tally.on_time += is_on_time
             tally.hits += is_on_time * job.sound
 

@@ -8,7 +8,7 @@ router chose by is in the trace. Margins and separations are as in `routing`.
 import math
 from collections.abc import Sequence
 from statistics import NormalDist, fmean
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -18,14 +18,24 @@ from keelhaul.planning.traces import JobTrace, PartTrace
 # with the job, with the step, and with the same model's other attempts, and of the rest.
 JOB_NOISE, STEP_NOISE, MODEL_NOISE, FRESH_NOISE = 0.2, 0.3, 0.25, 0.25
 # The chances that a wrong step spoils a sound job, and that a right one mends a spoiled job.
-HARM, REPAIR = 0.78, 0.1
+_HARM, _REPAIR = 0.78, 0.1
 _SEPARATION = 1.4
-# The standard deviations of the beliefs that labels correct. The first is for the logarithm of the
-# separation, and the others are for the terms of `_terms`.
-_SPREADS, _MODEL_SPREAD = (0.5, 1.0, 0.25, 0.4, 0.15), 0.1
+# The standard deviations of the beliefs that labels correct. The first are for the logarithm of the
+# separation and the probits of those two chances. The others are for the terms of `_terms`.
+_SPREADS, _MODEL_SPREAD = (0.5, 0.6, 0.6, 1.0, 0.25, 0.4, 0.15), 0.1
 _NODES, _NODE_WEIGHTS = np.polynomial.hermite_e.hermegauss(5)
 _probit = NormalDist().inv_cdf
 _T = TypeVar("_T", float, np.ndarray)
+
+
+class Stakes(NamedTuple):
+    harm: float
+    repair: float
+
+    def after_step(self, sound: _T, right: _T) -> _T:
+        """A job's chance of being sound, after a step with this chance of being right."""
+        after: _T = sound * (1 - self.harm * (1 - right)) + (1 - sound) * self.repair * right
+        return after
 
 
 class Rightness:
@@ -45,13 +55,14 @@ class Rightness:
         ]
         if labelled:
             self._fit(labelled)
+        self.stakes = _stakes(self._weights)
 
     @property
     def separation(self) -> float:
         return _SEPARATION * math.exp(self._weights[0])
 
     def margins(self, part: PartTrace, size: float) -> dict[str, float]:
-        weights, ease = self._weights[1:].tolist(), self.ease(part)
+        weights, ease = self._weights[3:].tolist(), self.ease(part)
         return {
             model: _believed(part, model)
             + sum(map(float.__mul__, weights, self._terms(model, ease, size)))
@@ -80,7 +91,7 @@ class Rightness:
 
         def chances(weights: np.ndarray) -> np.ndarray:
             separation = _SEPARATION * math.exp(weights[0])
-            return records.chances(margins + matrix @ weights[1:], separation)
+            return records.chances(margins + matrix @ weights[3:], separation, _stakes(weights))
 
         for _ in range(5):
             chance = chances(weights)
@@ -110,7 +121,7 @@ class _Records:
             ranks = np.searchsorted(ordered, scores) + np.searchsorted(ordered, scores, "right")
             self._ranks.append((np.array(places), ranks / (2 * len(places))))
 
-    def chances(self, margins: np.ndarray, separation: float) -> np.ndarray:
+    def chances(self, margins: np.ndarray, separation: float, stakes: Stakes) -> np.ndarray:
         """Each job's chance of being right, given its scores."""
         evidence = np.ones(len(margins))
         for places, ranks in self._ranks:
@@ -130,14 +141,13 @@ class _Records:
         sound = np.ones_like(of_job)
         for place in range(self._lengths.max()):
             goes_on = self._lengths > place
-            sound[goes_on] = after_step(sound[goes_on], right[self._first_parts[goes_on] + place])
+            own = right[self._first_parts[goes_on] + place]
+            sound[goes_on] = stakes.after_step(sound[goes_on], own)
         return np.asarray((sound * of_job).sum(1) / of_job.sum(1)).clip(0.005, 0.995)
 
 
-def after_step(sound: _T, right: _T) -> _T:
-    """A job's chance of being sound, after a step with this chance of being right."""
-    after: _T = sound * (1 - HARM * (1 - right)) + (1 - sound) * REPAIR * right
-    return after
+def _stakes(weights: np.ndarray) -> Stakes:
+    return Stakes(*_cdf(np.array([_probit(_HARM), _probit(_REPAIR)]) + weights[1:3]).tolist())
 
 
 def parts_of(job: JobTrace) -> list[PartTrace]:

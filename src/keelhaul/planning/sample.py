@@ -3,19 +3,21 @@
 import heapq
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from random import Random
 from statistics import fmean
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from keelhaul.planning.traces import JobTrace, OptionTrace, PartTrace, StepTrace, Traffic
+from keelhaul.planning.traces import JobTrace, OptionTrace, Outcome, PartTrace, StepTrace, Traffic
 
 # A step that has yet to run is drawn from the few most alike of this many that have.
 _CANDIDATES, _NEAREST = 60, 8
 # The variance of log lengths between a job's steps, over that between jobs.
 _STEP_VARIANCE = 0.2
+# A job with no label is taken to be like this many labelled ones that are nearest in length.
+_NEAREST_LABELS = 30
 _TRIVIAL = OptionTrace(0.95, 1, 0.0)
 
 
@@ -30,7 +32,11 @@ def whole_jobs(traffic: Traffic) -> list[JobTrace]:
     """The unfinished jobs are the long ones, so they must not be left out."""
     bases = {name: model.name for model in traffic.models for name in (model.name, *model.adapters)}
     jobs = [
-        replace(job, steps=[_on_the_pool(step, bases) for step in job.steps])
+        replace(
+            job,
+            steps=[_on_the_pool(step, bases) for step in job.steps],
+            outcome=outcome_of(job, traffic.sampled_at),
+        )
         for job in traffic.jobs
         if job.steps and job.outcome != "failed"
     ]
@@ -52,6 +58,34 @@ def whole_jobs(traffic: Traffic) -> list[JobTrace]:
                 step.parts = _drawn(own, donors[key], lasting, rng, is_running=is_running)
                 is_running = False
     return jobs
+
+
+def outcome_of(job: JobTrace, sampled_at: float) -> Outcome:
+    """An open job with no step to run is waiting for its client, which does not make it late."""
+    is_busy = job.outcome == "running" and not all(step.parts for step in job.steps)
+    return "late" if is_busy and job.due_at <= sampled_at else job.outcome
+
+
+def wrong_share(jobs: Sequence[JobTrace]) -> float:
+    """Of the whole jobs that are, or may be, on time. It is 0 if none has a label.
+
+    Those with no label yet are the longer ones, which are often the harder.
+    """
+    timely = sorted((job for job in jobs if job.outcome != "late"), key=tokens_of)
+    wrongs = [not job.correct for job in timely if job.correct is not None]
+    if not wrongs:
+        return 0.0
+    total, passed = float(sum(wrongs)), 0
+    for job in timely:
+        passed += job.correct is not None
+        if job.correct is None:
+            first = max(min(passed - _NEAREST_LABELS // 2, len(wrongs) - _NEAREST_LABELS), 0)
+            total += fmean(wrongs[first : first + _NEAREST_LABELS])
+    return total / len(timely)
+
+
+def tokens_of(job: JobTrace) -> int:
+    return sum(part.output_tokens for step in job.steps for part in step.parts)
 
 
 def _steps_in_turn(job: JobTrace) -> Iterator[tuple[int, StepTrace, list[object], _Donor]]:

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from keelhaul.jobs.progress import JobProgress
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.step_ids import index_of, round_of
 
@@ -67,6 +68,10 @@ class JobTrace(msgspec.Struct, array_like=True, gc=False):
     # None unless it has completed.
     duration_s: float | None
     correct: bool | None
+
+    @property
+    def due_at(self) -> float:
+        return self.created_at + min(self.deadline_s or DEFAULT_DEADLINE_S, self.timeout_s)
 
 
 class PoolModel(msgspec.Struct):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.request import ForEach, JobRequest, StepRequest
 from keelhaul.planning.rightness import Rightness, parts_of, size_of
+from keelhaul.planning.sample import tokens_of
 from keelhaul.planning.speeds import fit_speed
 from keelhaul.planning.traces import JobTrace, Traffic
 
@@ -68,7 +69,7 @@ class Workload:
         rng, uses = Random(0), [0] * len(self.templates)
         # A share of the jobs must hold its share of the long ones, so they are dealt out by size.
         owed = [0.0] * len(uses)
-        tokens = [sum(p.output_tokens for p in parts_of(each.trace)) for each in self.templates]
+        tokens = [tokens_of(each.trace) for each in self.templates]
         for rank, number in enumerate(sorted(range(len(uses)), key=tokens.__getitem__)):
             owed[number] = rank * _GOLDEN_RATIO % 1
         brevity = self.seconds / self._traffic.seconds

@@ -120,6 +120,10 @@ class Backlog:
         return slots - sum(self._idle_paid_slots().values()) if self._paid else slots
 
     @property
+    def steps(self) -> int:
+        return self._steps
+
+    @property
     def is_crowded(self) -> bool:
         return self._active >= CROWDED * self.slots
 

@@ -386,6 +386,9 @@ class Router(Protocol):
 
     def background_room(self, now: float) -> BackgroundRoom: ...
 
+    def steps_left(self) -> int:
+        """About how many steps the normal jobs in flight have yet to finish."""
+
     def server_loads(self, now: float) -> list[ServerLoad]:
         """Every server that is held or still runs an attempt from here."""
 

@@ -297,6 +297,9 @@ class PolicyRouter:
     def background_room(self, now: float) -> BackgroundRoom:
         return self._dispatcher.room.total(now)
 
+    def steps_left(self) -> int:
+        return self.state.backlog.steps
+
     def server_loads(self, now: float) -> list[ServerLoad]:
         leaving = [server for server in self.state.leaving.values() if server.runs]
         return [

@@ -343,7 +343,8 @@ class Worker:
 
     async def _record_vitals(self) -> None:
         while True:
-            self._vitals.observe(self._now(), self._config())
+            steps_left = sum(host.core.router.steps_left() for host in self.executors.values())
+            self._vitals.observe(self._now(), self._config(), steps_left)
             await next_tick(1.0)
 
     def _tokens_used(self, tenants: Collection[str]) -> Counter[str]:

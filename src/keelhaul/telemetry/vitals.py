@@ -41,7 +41,7 @@ class VitalsRecorder:
         # Since when each set of discovered servers was in force, and its digest.
         self._versions: deque[tuple[float, bytes]] = deque()
 
-    def observe(self, now: float, config: Config) -> None:
+    def observe(self, now: float, config: Config, steps_left: int = 0) -> None:
         """Call about once a second."""
         snapshots = self._snapshots
         if not snapshots or now - snapshots[-1][0] >= _SNAPSHOT_S:
@@ -56,7 +56,7 @@ class VitalsRecorder:
         while len(self._pools) > 1 and self._pools[1][0] < time.time() - KEPT_S:
             self._pools.popleft()
         self.refusals.forget_old(time.time())
-        self.demand.tick(now)
+        self.demand.tick(now, steps_left)
 
     def mean_servers(self, model: str, began_at: float, ended_at: float) -> float:
         """Those in the settings, between two Unix times."""

@@ -56,5 +56,6 @@ function showPlan(plan) {
     el("p", { className: "soft" },
       `From ${whole(plan.sampled)} jobs in ${whole(plan.traffic_s)} s of traffic, of which ${whole(plan.labelled)} have feedback.`,
       plan.rightness_is_estimate ? " Rightness is an estimate." : ""),
+    ...plan.warnings.map((warning) => el("p", { className: "bad" }, warning)),
   );
 }
