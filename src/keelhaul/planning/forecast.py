@@ -34,7 +34,7 @@ _LEAD_IN, _LEAD_OUT = 0.3, 0.08
 _LEAST_CHANGE = 0.15
 _FEW_REFUSED = 0.05
 # A pool may be overloaded if this share of jobs is not on time. A smaller gain than this is noise.
-_MANY_LATE, _LEAST_GAIN = 0.05, 0.015
+_MANY_LATE, _LEAST_GAIN = 0.035, 0.015
 # The replay's own estimate of rightness weighs as much as this many labels.
 _ESTIMATE_LABELS = 10
 # With fewer, the labels' standard error is often over 2 points.
@@ -99,8 +99,8 @@ def make_plan(
     expected = _corrected(_rates(after), _rates(before), observed)
     expected = _Rates(*[_between(a, b, share) for a, b in zip(observed, expected, strict=True)])
     here, there = (tally.worth.of_next_slots(planned.servers) for tally in (before, after))
-    boost = _understatement(workload, replay, scenarios[-1], after, offered / traffic.seconds)
-    worths = {name: boost * _between(here[name], there[name], share) for name in here}
+    unpriced = _unpriced(workload, replay, scenarios[-1], after, offered / traffic.seconds)
+    worths = {m: _between(here[m], there[m], share) + unpriced * after.worth.pace(m) for m in here}
     labelled = sum(job.correct is not None for job in traffic.jobs)
     return Plan(
         now=_shown(observed, present, offered / traffic.seconds),
@@ -132,26 +132,29 @@ def _replay(workload: Workload, steps: int, scenario: _Scenario) -> Tally:
     return Replay(workload, held).run(load, *times)
 
 
-def _understatement(
+def _unpriced(
     workload: Workload,
     replay: Callable[[_Scenario], Tally],
     scenario: _Scenario,
     tally: Tally,
     jobs_per_s: float,
 ) -> float:
-    """How many times more than its prices say a larger pool would save.
+    """The jobs that a larger pool would save beyond its prices, for each further step it runs.
 
     Prices leave out the jobs that an overload sheds. But its gain is large enough to be measured.
     """
     if (rates := _rates(tally)).refused + rates.late < _MANY_LATE:
-        return 1.0
+        return 0.0
     eased = replay(_Scenario(scenario.servers, scenario.load / math.exp(_LEAST_CHANGE)))
     before, after = (t.hits / max(t.admitted + t.refused.total(), 1) for t in (tally, eased))
     worths = tally.worth.of_next_slots(scenario.servers)
-    priced = sum(worths[m.name] * m.slots * scenario.servers[m.name] for m in workload.models)
-    if after - before < _LEAST_GAIN or not priced:
-        return 1.0
-    return max((after - before) * scenario.load * jobs_per_s / (_LEAST_CHANGE * priced), 1.0)
+    slots = {m.name: m.slots * scenario.servers[m.name] for m in workload.models}
+    priced = sum(worths[name] * count for name, count in slots.items())
+    steps_per_s = sum(tally.worth.pace(name) * count for name, count in slots.items())
+    if after - before < _LEAST_GAIN or not steps_per_s:
+        return 0.0
+    saved = (after - before) * scenario.load * jobs_per_s / _LEAST_CHANGE
+    return max(saved - priced, 0.0) / steps_per_s
 
 
 def _rates(tally: Tally) -> _Rates:

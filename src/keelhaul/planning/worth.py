@@ -20,6 +20,8 @@ _MOST_SURPRISE = 2.0
 @dataclass(slots=True)
 class _Market:
     prices: list[float] = field(default_factory=list)
+    busy_shares: list[float] = field(default_factory=list)
+    steps: int = 0
     # Summed over the steps that may use it: their time on it, and on the next weaker model.
     seconds: float = 0.0
     weaker_s: dict[str, float] = field(default_factory=lambda: defaultdict(float))
@@ -34,13 +36,16 @@ class Worth:
 
     def note_prices(self, loads: Sequence[ModelLoad]) -> None:
         for load in loads:
+            market, busy_share = self._markets[load.name], load.running / max(load.slots, 1)
             # An idle slot earns nothing.
-            self._markets[load.name].prices.append(load.price * load.running / max(load.slots, 1))
+            market.prices.append(load.price * busy_share)
+            market.busy_shares.append(busy_share)
 
     def note_step(self, options: Sequence[Option], chances: Mapping[str, float]) -> None:
         """A step with no weaker model to turn to gains all of its chance."""
         for weaker, option in zip([None, *options], options, strict=False):
             market = self._markets[option.model]
+            market.steps += 1
             market.seconds += option.predicted_s
             market.believed_gain += option.confidence
             market.true_gain += chances[option.model]
@@ -48,6 +53,11 @@ class Worth:
                 market.weaker_s[weaker.model] += weaker.predicted_s
                 market.believed_gain -= weaker.confidence
                 market.true_gain -= chances[weaker.model]
+
+    def pace(self, model: str) -> float:
+        """The steps a second that one of its slots runs."""
+        market = self._markets[model]
+        return fmean(market.busy_shares or [0.0]) * market.steps / (market.seconds or math.inf)
 
     def of_next_slots(self, servers: Mapping[str, float]) -> dict[str, float]:
         """Jobs a second, for each slot of one more server. `servers` is weakest first."""
