@@ -77,7 +77,6 @@ These no longer apply:
 - A process that is short of CPU can blame a sound bucket. In `everything-moves --seed 2335`, which shared four full cores with another run, a node with four partitions in one
   worker gave 503 to many lists and reads of older jobs for 50 s: 99 violations of P85. With the cores to itself, that seed had none, and no list took over 1.3 s.
   By reading, `BucketLink.run` counts the wait for its own turn toward its 4 s, and then treats the bucket as down for up to 8 s. That cause was not proved.
-- `keelhaul plan` gives no warning when its sample holds an outage, and then forecasts far too many late jobs.
 
 ## Not yet tried by a tester
 
