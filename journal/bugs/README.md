@@ -369,6 +369,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [C87](C87-growth-waits-for-a-dead-node.md): a growth never ended if one node of three died as it began
 - [C88](C88-late-read-then-waited-for-keys.md): a slow read went on to wait for the keys, and its caller waited over 10 s
 - [C90](C90-closed-links-stayed-in-memory.md): closed links stayed in memory
+- [C91](C91-planned-restart-waits.md): a planned restart in a bare majority can wait for an operator (open)
 
 ## Jobs and routing
 

@@ -123,3 +123,8 @@ def test_a_planted_bug_is_caught(bug, rule, monkeypatch):
 def test_every_planted_bug_still_fits_the_code(name):
     with planted(BUGS[name]):
         pass
+
+
+@pytest.mark.xfail(raises=checks.Violation, reason="C91: the node waits as if it had crashed")
+def test_a_planned_restart_needs_no_operator_just_after_narrow_links():
+    run_schedule(3, 2804, "records")
