@@ -18,6 +18,8 @@ from keelhaul.config.load import load_config
     type=click.Path(dir_okay=False, path_type=Path),
     help="The TOML file.",
 )
+# Frees the space of older jobs. It is off because a stale or mistyped file would erase them:
+# use it when you mean to keep jobs for less long. See journal/committed-settings.md.
 @click.option(
     "--shorten-retention",
     is_flag=True,

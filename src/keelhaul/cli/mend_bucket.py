@@ -8,6 +8,8 @@ from keelhaul.client import AsyncClient
 
 @click.command("mend-bucket")
 @click.argument("name")
+# Lets a cluster go on without a lost upload. It is off because its jobs are then gone for good:
+# use it only once no copy can be put back. See journal/remaking-uploads.md.
 @click.option("--give-up", is_flag=True, help="Do without the jobs that have no copy, for good.")
 @remote(patience_s=25.0)
 async def command(client: AsyncClient, as_json: bool, name: str, give_up: bool) -> None:

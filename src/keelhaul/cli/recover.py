@@ -28,6 +28,8 @@ _JOBS_SHOWN = 10
     help="Another such folder of the same cluster, or a backup. Its jobs stay as they are. "
     "Give all that there are.",
 )
+# Lets a recovery go on that would be refused. It is off because it can leave two clusters, or lose
+# jobs: use it for a rehearsal, or when no better copy exists. See journal/recover.md.
 @click.option(
     "--force",
     is_flag=True,

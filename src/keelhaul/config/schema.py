@@ -90,6 +90,8 @@ class Model(Section, frozen=True):
     servers_file: str | None = None
     servers_dns: str | None = None
     # Whether it sees only the steps that name it in `models`, and those that a trial sends to it.
+    # It is off because the router then cannot choose the model. Turn it on for one that is on
+    # trial, or must not see all text. See journal/which-models-a-step-may-use.md.
     listed_only: bool = False
     # For an adapter: the model whose servers, slots and other settings it shares.
     base: str | None = None
