@@ -32,3 +32,6 @@ read the job. With 4.6 s inward and 1 s outward a chat ended 12 s after its job,
 **Why it stays open.** By reasoning only, there are two small changes. Taking a read index from 1.5 s earlier, as a fresh replica may, saves only that much.
 Giving the read what is left of the 10 s turns the late answer of a completed job into an error. A full fix has another node send the end, which is a new mechanism.
 A later tester (a model) saw six calls end 10 to 13 s late in two runs of that plan (seed 71010), on overfull cores.
+
+With an inward lag of 7 s, a stream ended after 10.4 to 11.0 s in 6 of 24 runs, and after 9.0 s in the rest. The runs were of six commits, and the oldest, `c6a1520c`, also failed.
+The symptom is this bug's, but the cause was not traced. That case is an expected failure, with its limit unchanged.
