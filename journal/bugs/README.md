@@ -568,3 +568,4 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [T9](T9-an-interrupted-story-run-never-ended.md): an interrupted `keelhaul chaos stories` never ended
 - [T10](T10-a-planted-bug-was-caught-by-luck.md): the planted bug `no-fencing` needed luck to break its named check
 - [T11](T11-a-simulated-lone-node-started-without-its-archive.md): a simulated lone node started without its archive
+- [T12](T12-the-audit-did-not-wait-for-a-late-job.md): the audit of a story run did not wait for a job that was submitted late

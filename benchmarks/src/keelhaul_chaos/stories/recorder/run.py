@@ -16,6 +16,7 @@ from keelhaul_chaos.stories.recorder.cluster import Cluster
 from keelhaul_chaos.stories.recorder.faults import Faults, Stuck
 from keelhaul_chaos.stories.recorder.stories import BATCH_S, Story, send_job
 
+STORY_PATIENCE_S = 25
 DRAIN_PATIENCE_S = 120
 STUCK_PATIENCE_S = 25  # Once a node has failed to become ready.
 
@@ -102,10 +103,23 @@ class Run:
                 self.begin("background", seconds)
 
     async def drain(self) -> None:
-        """Lets the jobs end, and cancels open ones whose clients have given up."""
-        await asyncio.wait(self.stories, timeout=25)
-        patience_s = STUCK_PATIENCE_S if self.record.not_ready else DRAIN_PATIENCE_S
-        auditor, limit = Story(self.client, 0, 0), monotonic() + patience_s
+        """Lets the stories and their jobs end."""
+        await asyncio.wait(self.stories, timeout=STORY_PATIENCE_S)
+        limit = monotonic() + (STUCK_PATIENCE_S if self.record.not_ready else DRAIN_PATIENCE_S)
+        await self.let_jobs_end(limit)
+        await asyncio.wait(self.stories, timeout=6)
+        for story in self.stories:
+            story.cancel()
+        for result in await asyncio.gather(*self.stories, return_exceptions=True):
+            if isinstance(result, Exception):
+                raise result
+        # Stories could submit until now, and a submit that was broken off may still be under way.
+        await asyncio.sleep(1)
+        await self.let_jobs_end(limit)
+
+    async def let_jobs_end(self, limit: float) -> None:
+        """Waits until no job is unfinished, and cancels open ones whose clients have given up."""
+        auditor = Story(self.client, 0, 0)
         while monotonic() < limit:
             unfinished = [
                 job
@@ -119,12 +133,6 @@ class Run:
             if not (unfinished or self.record.not_ready):
                 break
             await asyncio.sleep(1)
-        await asyncio.wait(self.stories, timeout=6)
-        for story in self.stories:
-            story.cancel()
-        for result in await asyncio.gather(*self.stories, return_exceptions=True):
-            if isinstance(result, Exception):
-                raise result
 
     async def audit(self, readers: list[watchers.FeedReader]) -> None:
         """Reads every job at several nodes, repeats keys, and ends the feeds and reports."""
