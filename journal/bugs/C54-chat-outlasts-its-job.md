@@ -33,5 +33,7 @@ read the job. With 4.6 s inward and 1 s outward a chat ended 12 s after its job,
 Giving the read what is left of the 10 s turns the late answer of a completed job into an error. A full fix has another node send the end, which is a new mechanism.
 A later tester (a model) saw six calls end 10 to 13 s late in two runs of that plan (seed 71010), on overfull cores.
 
-With an inward lag of 7 s, a stream ended after 10.4 to 11.0 s in 6 of 24 runs, and after 9.0 s in the rest. The runs were of six commits, and the oldest, `c6a1520c`, also failed.
-The symptom is this bug's, but the cause was not traced. That case is an expected failure, with its limit unchanged.
+**A race in the fix.** With an inward lag of 7 s, a stream ended after 10.4 to 11.0 s in 6 of 24 runs, and after 9.0 s in the rest. It was first taken for
+what remains above, and marked as an expected failure. A trace showed another cause. A read times out when the replica is 6 s behind, and then asks whether
+the replica was 6 s behind at its last tick, which may be 50 ms old. If not, it was repeated. That limit is now half a second lower, and the one for sending
+waiters away is as it was. In 32 runs the slowest call then took 9.45 s. `tests/gateway/test_falling_behind.py` fails without the change.

@@ -9,9 +9,7 @@ from support.machines import machines_in
 from support.relay import Wire
 from support.waiting import within
 
-HEAVY_LAGS = [(0, 7), (4.5, 4.5), (3.2, 3.2, "to the leader")]
-# Not strict, since most runs end within the limit.
-HEARD_LATE = pytest.mark.xfail(reason="C54: a stream can take 11 s to end", raises=AssertionError)
+HEAVY_LAGS = [(0, 7), (7, 0), (4.5, 4.5), (3.2, 3.2, "to the leader")]
 
 
 def chat(seconds):
@@ -26,11 +24,7 @@ def slow_down(machines, node, inward_s, outward_s, links="all"):
 
 @pytest.mark.parametrize(
     "lags_s",
-    [
-        (3.2, 3.2),
-        *(pytest.param(each, marks=pytest.mark.heavy) for each in HEAVY_LAGS),
-        pytest.param((7, 0), marks=[pytest.mark.heavy, HEARD_LATE]),
-    ],
+    [(3.2, 3.2), *(pytest.param(each, marks=pytest.mark.heavy) for each in HEAVY_LAGS)],
     ids=str,
 )
 def test_each_ends_within_10_s_of_its_job(tmp_path, lags_s):

@@ -9,6 +9,8 @@ from keelhaul.jobs.problem import Lag
 
 # No read can succeed at a replica that is this far behind.
 _HOPELESS_S = 6.0
+# A read that times out asks between ticks, and at the last one the replica was not quite so behind.
+_TICK_SLACK_S = 0.5
 # Callers give up this much later, which is within 10 s of the first news that it may have missed.
 _GRACE_S = 3.0
 # What a peer says is recent enough if its round trips take less than this.
@@ -41,7 +43,7 @@ class FallingBehind:
             self._excused_until = now + _HOPELESS_S + max(_GRACE_S, fail_over_s)
         if behind_s < _HOPELESS_S or self._is_level_with_a_quorum():
             self._give_up_at = now + _GRACE_S
-        self.is_hopeless = behind_s >= _HOPELESS_S and now > self._excused_until
+        self.is_hopeless = behind_s >= _HOPELESS_S - _TICK_SLACK_S and now > self._excused_until
         if is_dropping and behind_s > _DROPPING_S:
             return Lag.NO_ROOM
         return Lag.HOPELESS if self.is_hopeless and now > self._give_up_at else None
