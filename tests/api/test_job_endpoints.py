@@ -45,6 +45,7 @@ async def test_null_is_the_same_as_leaving_a_field_out(api, field):
         ({"steps": [{}] * 33}, "32"),
         ({"steps": [{"max_tokens": 0}]}, "`steps[0].max_tokens`"),
         ({"steps": [{"min_model": "huge"}]}, "`steps[0].min_model` is 'huge', but the models are"),
+        ({"prefer": "fast"}, "The values are: ['balanced', 'quality', 'speed']."),
         ({"input": 5}, "`input`"),
         ({"timeout_s": -1}, "`timeout_s`"),
         ({"metadata": json.loads('{"a":' * 64 + "1" + "}" * 64)}, "64 levels"),

@@ -143,7 +143,8 @@ def explain(error: msgspec.ValidationError, shape: type) -> str:
     path = place[:200].strip(".`")
     parent = f"{path}." if path else ""
     if unknown := _UNKNOWN.fullmatch(complaint):
-        name, known = unknown[1][:80], _fields_at(shape, path)
+        name = unknown[1][:80]
+        known = [field.encode_name for field in getattr(_type_at(shape, path), "fields", ())]
         nearest = difflib.get_close_matches(name.lower(), known, n=1)
         hint = f"Did you mean `{nearest[0]}`?" if nearest else f"The fields are: {known}."
         return f"`{parent}{name}` is not a known field. {hint}"
@@ -152,18 +153,26 @@ def explain(error: msgspec.ValidationError, shape: type) -> str:
     subject = f"`{path}`" if path else "The body"
     if "matching regex" in complaint and path in ("cursor", "through"):
         return f"{subject} was cut or changed. Send it just as it came."
-    return f"{subject} is wrong. {complaint[:200]}."
+    wrong = f"{subject} is wrong. {complaint[:200]}."
+    if complaint.startswith("Invalid enum value") and (
+        values := getattr(_type_at(shape, path), "values", ())
+    ):
+        return f"{wrong} The values are: {list(values)}."
+    return wrong
 
 
-def _fields_at(shape: type, path: str) -> list[str]:
+def _type_at(shape: type, path: str) -> object:
     info: Any = msgspec.inspect.type_info(shape)
     # A field's name is the client's text, so what looks like a path may lead nowhere.
     for part in re.findall(r"\w+", path):
         inner = {field.encode_name: field.type for field in getattr(info, "fields", ())}
         info = getattr(info, "item_type", None) or inner.get(part)
-        # An optional object is a union with null.
-        info = next((kind for kind in getattr(info, "types", ()) if hasattr(kind, "fields")), info)
-    return [field.encode_name for field in getattr(info, "fields", ())]
+        # An optional object or choice is a union with null.
+        for kind in getattr(info, "types", ()):
+            if hasattr(kind, "fields") or hasattr(kind, "values"):
+                info = kind
+                break
+    return info
 
 
 def _is_too_deep(value: Any) -> bool:
