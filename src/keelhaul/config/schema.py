@@ -19,9 +19,9 @@ class Section(
 class Cluster(Section, frozen=True):
     secret: str | tuple[str, ...] | None = None
     retention_s: float = 86_400
-    # Processes on each node, 1 to 16. Default: sized to the pool and the machine.
+    # Processes on each machine, 1 to 48. Default: sized to the pool and the machine.
     workers: int | None = None
-    # 1 to 16, fixed when the cluster forms. Default: sized to the pool, or to `workers`.
+    # 1 to 48, read only when the cluster forms. Default: sized to the pool, or to `workers`.
     partitions: int | None = None
     # The id of the existing cluster. With it, nodes never form a new one, so a start with every
     # disk missing waits instead of serving an empty cluster. It is off because the id does not
@@ -206,8 +206,8 @@ class Config(Section, frozen=True):
     tenants: tuple[Tenant, ...] = ()
     trials: tuple[TrialBody, ...] = ()
     # Encrypts the API, and has peers check certificates; its cost there was not measured. It is
-    # off because it needs certificates. Turn it on unless a proxy ends TLS or the network is
-    # private. See journal/sharing-the-api.md.
+    # off because it needs certificates. An API beyond loopback needs it, or else
+    # `cluster.plaintext`. See journal/sharing-the-api.md.
     tls: Tls | None = None
     # Moves ended jobs to an S3 bucket, which leaves a node 20 to 40 bytes of each. It is off
     # because it needs a bucket, and old jobs are then only as available and durable as that. Turn

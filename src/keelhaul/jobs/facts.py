@@ -46,12 +46,6 @@ def with_facts(row: Row) -> Row:
     return row
 
 
-def is_of_format_1(row: Row) -> bool:
-    """Whether the row is that of a job which was accepted under disk format 1."""
-    first = (history := readable_history(row)) and history[0].record
-    return isinstance(first, Accepted) and not first.timeout_s
-
-
 def readable_history(row: Row) -> list[Entry]:
     """Empty for a deletion, a verdict or a lost job."""
     try:
