@@ -7,7 +7,7 @@ On independent workloads 0.5.0 missed about a tenth more jobs than 0.3.0. Four t
 ## Instruments
 
 A **real** figure comes from the router itself on the virtual clock, from a cold start, in the benchmark's tuning worlds and in worlds written
-from the brief. One run of 4,000 jobs takes 15 s, and a ratio of two has a noise of 3 to 5%, so it cannot tell levers of 1% apart.
+from the description of the workload. One run of 4,000 jobs takes 15 s, and a ratio of two has a noise of 3 to 5%, so it cannot tell levers of 1% apart.
 
 The **stand-in** was a throwaway C++ copy of the beliefs, scales, planner, prices and queues, which read the same worlds and their jobs' words.
 It ran 12,000 jobs in 0.35 s, and is not kept. It had no admission, slow servers or agreement. It put 0.5.0 without its test of
@@ -22,7 +22,7 @@ Stand-in, on top of 0.3.0, in 80 worlds.
 | change | misses | time | verdict |
 | --- | --- | --- | --- |
 | Scores read as weak where their histogram has one mode (floor 1.2, not 2) | +1.9 ± 1.0; +8 where quality is graded; +46 at worst | −2.1 | Undone |
-| A rosier prior: 0.72 + 1.0, not 0.55 + 1.3 | +1.9 ± 0.8; +5 in the brief's worlds | −2.1 | Undone |
+| A rosier prior: 0.72 + 1.0, not 0.55 + 1.3 | +1.9 ± 0.8; +5 in the described worlds | −2.1 | Undone |
 | Time valued by risk and by length | +1.3 ± 0.4 | −5.9 | Undone, since misses come first |
 | Correction for a grader's liking of length | +0.1 ± 0.3; −0.9 ± 1.0 where every grader has it | +0.7 | Deleted |
 | Sharper evidence, for the job's share of noise | +0.4 ± 0.5 | +0.7 | Deleted |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief has one rule: weigh a model's likely quality against the predicted work queued on it. In
+The router was to follow one rule: weigh a model's likely quality against the predicted work queued on it. In
 0.3.0 only the choice of server did. A model's price and wait counted steps, so a model whose requests
 were about to end looked the same as one whose requests had minutes to go. A prototype multiplied a
 model's tokens in flight by 100, and neither figure moved. It also put the cost of queueing in steady

@@ -1,6 +1,6 @@
 # B30: a stopped node with over 12,000 jobs could not be backed up
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** `backup` called a sound catalog damaged, in 0.3.0 and 0.4.0 too.
 

@@ -1,6 +1,6 @@
 # B31: a tag's erase left a damaged job
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** After a lone node had grown, the call said `done`, and the job's row stayed. This came with the fix
 of C8.

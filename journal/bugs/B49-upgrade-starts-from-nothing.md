@@ -1,6 +1,6 @@
 # B49: an upgrade that was cut short began again from nothing
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** It was only read. A day of jobs from 0.3.0 takes over an hour, so a supervisor with less patience
 would have restarted the node for ever.

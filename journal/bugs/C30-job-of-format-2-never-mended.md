@@ -1,6 +1,6 @@
 # C30: a damaged job that 0.4.0 had ended was never mended
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** 8 of 11 large jobs answered 503 on one node, though both peers served them. This came with format 3's
 new fields.

@@ -1,6 +1,6 @@
 # C31: one failed read at a start condemned a sound catalog
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** A lone node exited, saying that its disk had lost a write. This came with the fix of L14.
 

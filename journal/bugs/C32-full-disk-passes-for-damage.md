@@ -1,6 +1,6 @@
 # C32: a start on a full disk took the archive for damaged
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** A lone node exited and advised `--vouch`. One of a cluster would have set its archive aside.
 

@@ -1,6 +1,6 @@
 # C33: a passing read error filled disks that were over half full
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** Three nodes set their archives aside, copied them back until no room was left, and answered 503 for
 good. This came with the fix of L5.

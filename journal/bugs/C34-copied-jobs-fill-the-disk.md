@@ -1,6 +1,6 @@
 # C34: copied jobs filled disks that still held their old archives
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** A read error passed on one node first. The others copied from it until their disks were full, and
 could then not recover.

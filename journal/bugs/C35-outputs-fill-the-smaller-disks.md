@@ -1,6 +1,6 @@
 # C35: one larger disk let outputs fill the others
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** The node with room took the lead and went on, until the other two could not write.
 

@@ -1,6 +1,6 @@
 # C36: with one node dead, jobs filled the other follower's disk
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** Jobs were accepted until it had no byte left, and the cluster stayed down.
 

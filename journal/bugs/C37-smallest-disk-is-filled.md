@@ -1,6 +1,6 @@
 # C37: the smallest disk was filled to its last byte
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** With disks of 50, 200 and 200 MiB, plain load filled the first. Another node then crashed, and could
 not recover.

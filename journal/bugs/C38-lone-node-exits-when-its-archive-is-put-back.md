@@ -1,6 +1,6 @@
 # C38: a lone node exited when its archive was put back
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** It advised a restore, though every job was on its disk. This came with the fix of L32.
 

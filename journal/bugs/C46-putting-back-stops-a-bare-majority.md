@@ -1,6 +1,6 @@
 # C46: putting an archive back could stop a bare majority
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** It was only read, and then shown in one process.
 

@@ -1,6 +1,6 @@
 # L30: `--vouch` gave up readable jobs for lack of room
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** A lone node on a half-full disk lost 20 of 400 jobs, with only `progress` damaged. This came with the
 fix of L14.

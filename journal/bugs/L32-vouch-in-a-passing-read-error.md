@@ -1,6 +1,6 @@
 # L32: a lone node's `--vouch` during a passing read error gave up its jobs
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** They answered 404 after the error had passed, though the old archive was intact.
 

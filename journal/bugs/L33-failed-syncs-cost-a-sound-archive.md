@@ -1,6 +1,6 @@
 # L33: after failed syncs, `--vouch` gave up a sound archive
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** A lone node was vouched for twice while every sync failed, and once after. 70 of 100 jobs gave 404.
 

@@ -1,6 +1,6 @@
 # L37: one damaged archive hid the jobs of another from `--vouch`
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** It was only read. In a test, a lone node with two archives set aside gave up a job that only the
 smaller one had.

@@ -1,6 +1,6 @@
 # L38: one bit in the root page of `rows` cost a lone node every archived job
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** After `--vouch`, 180 of 180 jobs gave 404, though every leaf and every `.rows` file was whole. The
 first page did the same.

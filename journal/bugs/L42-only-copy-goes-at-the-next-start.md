@@ -1,6 +1,6 @@
 # L42: a vouched node's damaged files went at its next start
 
-**Found by** the second independent tester of this round's fixes to storage and consensus (a model).
+**Found by** the second independent tester of 0.5.0's fixes to storage and consensus (a model).
 
 **How it showed.** It was only read. The docs say that they stay for `retention_s`.
 

@@ -1,6 +1,6 @@
 # L43: `backup` exited 0 without the jobs that no node could read
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** It counted them as archived jobs, while the node that had the damaged rows refused.
 

@@ -1,6 +1,6 @@
 # S46: a backup in an earlier format kept a deleted job's text
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** It was only read, and then shown with a deletion that was stored while a backup held up erasing.
 

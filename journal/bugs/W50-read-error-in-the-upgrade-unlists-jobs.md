@@ -1,6 +1,6 @@
 # W50: a read error during the upgrade left jobs out of lists and reports for good
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** One node of three listed 0 of 30 jobs by workflow. This came with the fix of W13.
 

@@ -1,6 +1,6 @@
 # W82: reports left out a job that had been lost for a while, and its feedback
 
-**Found by** the independent tester of this round's fixes to storage (a model).
+**Found by** the independent tester of 0.5.0's fixes to storage (a model).
 
 **How it showed.** A node that had stored a job as lost did not count it once it had a good copy. Feedback meanwhile got
 204, and no node counted it.

@@ -1,6 +1,6 @@
 """The worlds that are run only to report. Whoever tunes a router should not read on.
 
-They were drawn from the brief, without a look at the router, and are frozen.
+They were written without a look at the router, and are frozen.
 """
 
 import math
