@@ -370,6 +370,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [C88](C88-late-read-then-waited-for-keys.md): a slow read went on to wait for the keys, and its caller waited over 10 s
 - [C90](C90-closed-links-stayed-in-memory.md): closed links stayed in memory
 - [C91](C91-planned-restart-waits.md): a planned restart in a bare majority can wait for an operator (open)
+- [C92](C92-a-hand-over-forgot-a-quotas-tokens.md): a hand-over forgot a quota's latest tokens, and one short stall could cause it
 
 ## Jobs and routing
 

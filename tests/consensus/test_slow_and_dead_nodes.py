@@ -155,6 +155,18 @@ def test_stolen_time_is_a_share_of_all_cores_and_is_forgotten_in_minutes(monkeyp
     assert shares[60] > 0.15 > shares[180]
 
 
+def test_one_stolen_second_is_too_little_to_move_a_leader(monkeypatch):
+    times = SimpleNamespace(steal=5000.0)
+    monkeypatch.setattr("psutil.cpu_times", lambda: times)
+    monkeypatch.setattr("os.cpu_count", lambda: 8)
+    stolen = StolenTime(0.0)
+    for second in range(12):
+        times.steal += 8.0 if second == 2 else 0.0
+        stolen.observe(second)
+        assert stolen.share < 0.15
+    assert stolen.share > 0.1
+
+
 def test_an_entry_that_takes_seconds_to_arrive_deposes_no_leader():
     cluster = Script(5, shards=1)
     for link in cluster.links_from(cluster.pick(0), cluster.nodes):

@@ -1,5 +1,8 @@
 """`tokens_per_minute`."""
 
+import random
+from collections import Counter
+
 import pytest
 from support.machines import job, machines_in
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
@@ -7,7 +10,7 @@ from support.waiting import within
 
 from keelhaul.client import Busy, Client, Step
 from keelhaul.config.schema import Cluster, Tenant
-from keelhaul.telemetry.token_window import TokenWindow
+from keelhaul.telemetry.token_window import Reported, TokenWindow
 
 # About 1,000 tokens, of a quota of 3,500.
 TEXT = " ".join(f"{number:07}" for number in range(500))
@@ -85,3 +88,27 @@ def test_copies_follow_the_last_minute_from_one_leader_to_the_next():
     assert copy.wait_s(1031.0, "acme", 125) == 0, "other copies may still lack that batch"
     assert [copy.wait_s(1032.0, "acme", quota) for quota in (126, 125)] == [0, 28]
     assert copy.wait_s(1090.0, "acme", 1) == 0
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("least_gap_s", [0, 1.25])
+def test_no_token_is_forgotten_however_the_lead_moves(seed, least_gap_s):
+    rng = random.Random(seed)
+    processes = [(Counter(), Reported(), TokenWindow()) for _ in range(4)]
+    leader, moved_at = TokenWindow().fork(0.0, 1), 0.0
+    for quarter in range(160):
+        now, (used, reported, copy) = quarter / 4, processes[quarter % 4]
+        if now < 30:
+            used["acme"] += rng.choice([0, rng.randrange(1000)])
+            if rng.random() < 0.2 and now - moved_at >= least_gap_s:
+                leader, moved_at = rng.choice(processes)[2].fork(now, 2 + quarter), now
+        report = used - reported.totals
+        leader.add(now, report)
+        news = leader.news(now, copy.position)
+        reported.note(now, report, news)
+        copy.take(now, news)
+    total = sum(used["acme"] for used, _, _ in processes)
+    for _, _, copy in processes:
+        assert copy.wait_s(40.0, "acme", total) > 0
+        # Some may count twice if the lead moves again before every process has heard of it.
+        assert copy.wait_s(40.0, "acme", total + 1) == 0 or not least_gap_s

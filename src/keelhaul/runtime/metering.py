@@ -12,7 +12,7 @@ from keelhaul.config.schema import Config
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Problem
 from keelhaul.peers.requests import ReportUsage
-from keelhaul.telemetry.token_window import TokenWindow, UsageNews
+from keelhaul.telemetry.token_window import Reported, TokenWindow, UsageNews
 
 _REPORT_S, _PATIENCE_S = 1.0, 5.0
 
@@ -50,16 +50,16 @@ class Metering:
         ask_leader: Callable[[ReportUsage], Awaitable[UsageNews]],
     ) -> None:
         """`count` gives all that these tenants have used here, with what is still streaming."""
-        reported = Counter[str]()
+        reported = Reported()
         while True:
             await next_tick(_REPORT_S)
             if not self._quotas:
                 continue
             # An estimate that proved too high is made up for by later reports.
-            used = count(self._quotas) - reported
+            used = count(self._quotas) - reported.totals
             # A report with no answer is sent again, so it may count twice but is never lost.
             with suppress(Problem, TimeoutError):
                 async with asyncio.timeout(_PATIENCE_S):
                     news = await ask_leader(ReportUsage(dict(used), self._window.position))
-                reported += used
+                reported.note(time.monotonic(), used, news)
                 self._window.take(time.monotonic(), news)

@@ -5,6 +5,7 @@ Both run their timers late. Only the first gains from handing its shards to anot
 
 import math
 import os
+from collections import deque
 from contextlib import suppress
 
 import psutil
@@ -20,6 +21,8 @@ _MOST_WEIGHT_S, _MOST_WEIGHT_IN_A_ROW_S = 0.5, 1.5
 # A node may look sound as soon as it no longer leads, so its worst is forgotten slowly.
 _REMEMBERED_S = 120.0
 _STEAL_READ_S = 3.0
+# Stolen time is averaged over this many readings, so that one short stall moves no leader.
+_STEAL_READINGS = 3
 
 
 class Starvation:
@@ -54,6 +57,7 @@ class StolenTime:
         # The share of all cores' time, at its recent worst.
         self.share = 0.0
         self._read_at, self._stolen_s = now - _STEAL_READ_S, math.inf
+        self._readings = deque[float](maxlen=_STEAL_READINGS)
 
     def observe(self, now: float) -> None:
         if (gap_s := now - self._read_at) < _STEAL_READ_S:
@@ -61,6 +65,7 @@ class StolenTime:
         # The process may have no descriptor to spare.
         with suppress(OSError):
             stolen_s = psutil.cpu_times().steal / (os.cpu_count() or 1)
+            self._readings.append(max(stolen_s - self._stolen_s, 0.0) / gap_s)
             remembered = self.share * math.exp(-gap_s / _REMEMBERED_S)
-            self.share = max((stolen_s - self._stolen_s) / gap_s, remembered)
+            self.share = max(sum(self._readings) / _STEAL_READINGS, remembered)
             self._read_at, self._stolen_s = now, stolen_s

@@ -1,8 +1,8 @@
 """The tokens that each tenant with a quota has used in the last minute, over the whole cluster.
 
 The first partition's leader adds up what every process reports, and each process keeps a copy.
-Nothing is stored: the next leader goes on from its own copy. Ages pass between machines, and never
-times, so no two clocks are compared.
+Nothing is stored: the next leader goes on from its own copy, and each process reports again what
+that copy lacked. Ages pass between machines, and never times, so no two clocks are compared.
 """
 
 from collections import Counter, deque
@@ -15,6 +15,10 @@ WINDOW_S = 60.0
 _BATCH_S = 0.5
 # Every copy has a batch of this age. A refusal for a newer one could be undone by a fail-over.
 _SPREAD_S = 1.5
+# A report is kept for this long, in case the next leader's copy lacks it.
+_KEPT_S = 10.0
+# After more fail-overs than this between two reports of a process, its last few count twice.
+_MOST_INHERITED = 8
 
 ByTenant = dict[str, int]
 # Names a leader's window, and counts the batches that it has had.
@@ -25,11 +29,16 @@ class UsageNews(msgspec.Struct, frozen=True, array_like=True):
     position: Position
     # With their ages: those that the asker lacks, or all if it has another leader's window.
     batches: list[tuple[float, ByTenant]]
+    # How far this window has those of earlier leaders, oldest first.
+    inherited: list[Position]
+    # Whether the latest reports are still to come, in the next batch.
+    is_gathering: bool
 
 
 class TokenWindow:
     def __init__(self) -> None:
         self.position: Position = 0, 0
+        self._inherited: list[Position] = []
         self._batches: deque[tuple[float, ByTenant]] = deque()
         self._totals = Counter[str]()
         self._gathered = Counter[str]()
@@ -54,13 +63,14 @@ class TokenWindow:
             self._totals.clear()
         for age_s, batch in news.batches:
             self._append(now - age_s, batch)
-        self.position = news.position
+        self.position, self._inherited = news.position, news.inherited
         self._expire(now)
 
     def fork(self, now: float, name: int) -> "TokenWindow":
         """For a new leader to add to."""
         window = TokenWindow()
-        window.take(now, UsageNews((name, 0), self.news(now, (name, 0)).batches))
+        inherited = [*self._inherited, self.position][-_MOST_INHERITED:]
+        window.take(now, UsageNews((name, 0), self.news(now, (name, 0)).batches, inherited, False))
         return window
 
     def add(self, now: float, used: ByTenant) -> None:
@@ -74,7 +84,7 @@ class TokenWindow:
         self._expire(now)
         lacking = self.position[1] - known[1] if known[0] == self.position[0] else None
         newest = [(now - at, batch) for at, batch in islice(reversed(self._batches), lacking)]
-        return UsageNews(self.position, newest[::-1])
+        return UsageNews(self.position, newest[::-1], self._inherited, bool(self._gathered))
 
     def _append(self, at: float, batch: ByTenant) -> None:
         self._batches.append((at, batch))
@@ -83,3 +93,24 @@ class TokenWindow:
     def _expire(self, now: float) -> None:
         while self._batches and now - self._batches[0][0] >= WINDOW_S:
             self._totals -= Counter(self._batches.popleft()[1])
+
+
+class Reported:
+    """What one process has reported, less what a fail-over has lost."""
+
+    def __init__(self) -> None:
+        self.totals = Counter[str]()
+        # When each was made, and the batch that has it.
+        self._recent: list[tuple[float, Position, Counter[str]]] = []
+
+    def note(self, now: float, used: Counter[str], news: UsageNews) -> None:
+        """`news` answers the report of `used`."""
+        name, batches = news.position
+        self.totals += used
+        reports, self._recent = self._recent, [(now, (name, batches + news.is_gathering), used)]
+        inherited = dict(news.inherited)
+        for at, (window, batch), tokens in reports:
+            if window != name and inherited.get(window, 0) < batch:
+                self.totals -= tokens
+            elif now - at < _KEPT_S:
+                self._recent.append((at, (window, batch), tokens))
