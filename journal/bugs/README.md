@@ -449,7 +449,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [J57](J57-open-jobs-stuck-at-a-limit.md): growing open jobs all got stuck at a limit
 - [J58](J58-background-reserves-on-hung-server.md): background steps held predicted tokens on a hung server for over 7 s
 - [J60](J60-misjudged-health.md): servers' health was misjudged
-- [J61](J61-a-job-that-kills-engines-at-once.md): a job that kills engines before any output reached every server (partly fixed)
+- [J61](J61-a-job-that-kills-engines-at-once.md): a job that kills engines before any output reached every server
 - [J65](J65-one-reload-rejects-jobs.md): one node's reload failed jobs that the others could run
 - [J66](J66-refused-interval-fails-every-job.md): a server that refused `stream_interval` in an unusual way failed every job
 - [J69](J69-weights-skewed-after-a-start.md): weights were skewed after a start

@@ -10,7 +10,9 @@ from support.scripted_server import (
     HANG,
     ScriptedServer,
     answering,
+    delta,
     event,
+    finish,
     reply,
     streamed,
 )
@@ -20,6 +22,8 @@ from keelhaul.local.cluster import LocalCluster
 from keelhaul.local.layout import lay_out, write_config
 
 ANSWER = [0.2, *answering("An answer.")]
+CONTROL = "This is a health check.\n\nSay OK."
+CUT_SHORT = streamed(delta("OK"), finish("length"), DONE)
 BAD_SCHEMA = streamed(event({"error": {"type": "BadRequestError", "code": 400}}), DONE)
 
 
@@ -142,3 +146,21 @@ async def test_a_job_that_crashes_servers_is_stopped_and_its_neighbours_complete
         assert "crashed" in poison["error"]["message"], await caller.states()
         assert await neighbours == {None: 40}
         assert sum(mock.crashed for mock in mocks) == 4
+
+
+async def test_a_job_that_kills_engines_behind_their_front_ends_costs_an_idle_pool_four(tmp_path):
+    def script(mock, prompt):
+        mock.crashed |= "poison" in prompt
+        if mock.crashed:
+            return reply(500)
+        return CUT_SHORT if prompt == CONTROL else ANSWER
+
+    async with cluster_on(tmp_path, *[script] * 10) as (caller, mocks):
+        poison = await caller.run("poison", timeout_s=50)
+        assert poison["error"]["code"] == "attempts_exhausted"
+        assert sum(mock.crashed for mock in mocks) == 4
+        bodies = [each.body for mock in mocks for each in mock.requests if each.method == "POST"]
+        controls = [body for body in bodies if "poison" not in str(body)]
+        assert controls and all(body["max_tokens"] == 1 for body in controls)
+        assert all(body["messages"] == [{"role": "user", "content": CONTROL}] for body in controls)
+        assert await caller.ends(10) == {None: 10}

@@ -85,6 +85,8 @@ class ModelClient:
         prompt = Prompt.of(attempt)
         if attempt.graded is not None:
             prompt = grading_prompt(prompt, attempt.graded)
+        elif attempt.is_control:
+            prompt = prompt.as_control()
         begin = functools.partial(self._begin, attempt, prompt, model)
         if self._configured is not None:
             self._listings.when_known(attempt.server, model, begin)
@@ -181,7 +183,8 @@ class ModelClient:
         has_format |= bool(outcome.tool_calls and strict_schemas(step.tools or ()))
         is_ollama = stream.fingerprint == OLLAMA_FINGERPRINT
         may_be_cut = is_ollama or llama_cpp.may_be_cut(stream, outcome)
-        if has_format or may_be_cut or (model.quality == "url" and attempt.graded is None):
+        is_of_step = attempt.graded is None and not attempt.is_control
+        if has_format or may_be_cut or (model.quality == "url" and is_of_step):
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
             self._report(stream, outcome)

@@ -18,6 +18,7 @@ from keelhaul.jobs.sampling import STANDARD_OPTIONS
 from keelhaul.jobs.tool_choice import ToolChoice, name_of
 from keelhaul.routing.interface import Attempt
 
+CONTROL_INPUT = "This is a health check."
 _SYSTEM_ROLES = ("system", "developer")
 _GAP = "\n\n"
 # This is one token in every vocabulary, however often it is repeated.
@@ -47,6 +48,13 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
     @classmethod
     def of(cls, attempt: Attempt) -> "Prompt":
         return cls(attempt.task.id, attempt.task.inputs, attempt.max_tokens)
+
+    def as_control(self) -> "Prompt":
+        """One that keeps nothing of the job's which could harm a server."""
+        step = StepRequest("Say OK.", max_tokens=self.max_tokens)
+        request = JobRequest(CONTROL_INPUT, (step,), tenant=self.request.tenant)
+        inputs = Inputs(request, self.inputs.id, step, (), (), {})
+        return Prompt(self.job_id, inputs, self.max_tokens)
 
     @property
     def request(self) -> JobRequest:

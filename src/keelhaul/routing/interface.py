@@ -133,6 +133,8 @@ class Attempt:
     stalled: bool = field(default=False, kw_only=True)
     # For a judge's request: the output of that step which it is asked about.
     graded: "Completion | None" = field(default=None, kw_only=True, repr=False)
+    # Whether it has a fixed prompt in place of the step's, and only shows that its server works.
+    is_control: bool = field(default=False, kw_only=True)
     # Set by the driver if the attempt has a span of its own.
     traceparent: str | None = field(default=None, kw_only=True)
 

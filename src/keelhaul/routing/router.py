@@ -210,6 +210,9 @@ class PolicyRouter:
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
         if not isinstance(attempt, Run) or not attempt.live:
             return
+        if attempt.is_control:
+            self._end_control(now, attempt, has_worked=True)
+            return
         if attempt.task.streaming not in (None, attempt) and attempt.step.original is None:
             # It was sent while the other was silent, and that one's text has gone out since.
             requests.release(self.state, now, attempt)
@@ -253,6 +256,10 @@ class PolicyRouter:
 
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
         if isinstance(attempt, Run) and attempt.live:
+            if attempt.is_control:
+                # One token is seldom an answer, as when it begins a model's reasoning.
+                self._end_control(now, attempt, has_worked=failure.fault is Fault.UNUSABLE)
+                return
             is_crowded_out = failure.cache_was_full or failure.fault is Fault.OVERLOADED
             if is_crowded_out and not attempt.task.is_background:
                 self._dispatcher.room.clear(now, attempt.host)
@@ -269,6 +276,13 @@ class PolicyRouter:
             self._retries.failed(now, attempt, failure)
             self._dispatcher.fill(now, attempt.choice.model)
 
+    def _end_control(self, now: float, run: Run, *, has_worked: bool) -> None:
+        requests.release(self.state, now, run)
+        self._dispatcher.sides.note_end(run)
+        if has_worked:
+            run.host.controlled_at = now
+        self._dispatcher.refill(now, run.choice.model)
+
     def probed(self, now: float, server: str, alive: bool) -> None:
         if (known := self.state.servers.get(server) or self.state.leaving.get(server)) is not None:
             self._watch.probed(now, known, alive)
@@ -279,6 +293,7 @@ class PolicyRouter:
 
     def tick(self, now: float) -> None:
         self._watch.tick(now)
+        self._retries.tick(now)
         self.state.predictor.tick(now)
         self.state.backlog.gauge()
         self.policy.tick(now)

@@ -83,7 +83,7 @@ def test_a_job_that_leaves_servers_to_die_a_moment_later_reaches_only_four():
     poison, doomed = pool.submit(text="poison"), {}
     for _ in range(100):
         for url, server in pool.servers.items():
-            for attempt in list(server.streams):
+            for attempt in [each for each in server.streams if not each.is_control]:
                 doomed.setdefault(url, pool.now + 2)
                 pool.break_off(attempt)
             server.dead = doomed.get(url, pool.now) < pool.now

@@ -26,7 +26,10 @@ def poisoned(pool, seconds, jobs_per_s, fuse_s, ruin):
     poison, ruined = pool.submit(text="poison"), {}
     for _ in range(round(seconds / TICK_S)):
         for url, server in pool.servers.items():
-            if any(a.task is poison and s.worked_s >= fuse_s for a, s in server.streams.items()):
+            streams = [
+                s for a, s in server.streams.items() if a.task is poison and not a.is_control
+            ]
+            if any(stream.worked_s >= fuse_s for stream in streams):
                 ruined.setdefault(url, pool.now)
             if url in ruined:
                 ruin(server, pool.now - ruined[url])
@@ -78,11 +81,58 @@ def test_a_job_that_kills_engines_at_once_behind_lasting_front_ends_costs_four_s
     assert len(ruined) <= 4 and set(pool.failures) <= {poison}
 
 
-@pytest.mark.xfail(strict=True, reason="J61: it looks like a lone job among broken servers")
-def test_such_a_job_costs_four_servers_of_an_idle_pool():
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fuse_s", [0.0, 0.5, 9.0])
+@pytest.mark.parametrize("jobs_per_s", [0, 1])
+def test_such_a_job_costs_four_servers_of_an_idle_pool(jobs_per_s, fuse_s, seed):
+    def ruin(server, _):
+        fail_all(pool, server, ENGINE_DEAD)
+
+    pool = one_model(12, seed=seed)
+    pool.length = lambda attempt: 2000 if attempt.task.request.input == "poison" else 100
+    poison, ruined = poisoned(pool, 120, jobs_per_s, fuse_s, ruin)
+    assert (len(ruined), pool.failures) == (4, {poison: "attempts_exhausted"})
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_lone_job_finds_one_of_two_sound_servers_among_eight(seed):
+    pool = one_model(8, seed=seed)
+    for server in list(pool.servers.values())[2:]:
+        server.fault = ENGINE_DEAD
+    task = pool.submit()
+    pool.run(15)
+    assert task in pool.completed and pool.is_idle()
+
+
+def test_control_requests_that_no_server_answers_are_held_against_nobody():
+    pool, failed = one_model(12), set()
+
+    def fault(attempt):
+        if not attempt.is_control and len(failed) < 4:
+            failed.add(attempt.server)
+        return ENGINE_DEAD if attempt.is_control or attempt.server in failed else None
+
+    pool.fault = fault
+    task = pool.submit()
+    pool.run(20)
+    assert task in pool.completed
+    assert sum(attempt.is_control for attempt in pool.sent) == 7
+
+
+def test_a_job_that_ends_while_it_waits_leaves_no_control_request_open():
     pool = one_model(12)
-    _, ruined = poisoned(pool, 60, 0, 0.0, lambda server, _: fail_all(pool, server, ENGINE_DEAD))
-    assert len(ruined) <= 4
+    pool.fault = lambda attempt: None if attempt.is_control else ENGINE_DEAD
+    for server in pool.servers.values():
+        server.stuck = True
+    task = pool.submit()
+    pool.run(2)
+    assert not pool.is_idle()
+    pool.router.drop(pool.now, task)
+    pool.perform()
+    sent = len(pool.sent)
+    assert pool.is_idle()
+    pool.run(10)
+    assert len(pool.sent) == sent
 
 
 @pytest.mark.parametrize("seed", range(6))

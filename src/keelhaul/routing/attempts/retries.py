@@ -4,6 +4,7 @@ import itertools
 import math
 
 from keelhaul.routing.attempts import memo, record, requests
+from keelhaul.routing.attempts.controls import Controls
 from keelhaul.routing.attempts.dispatch import TOO_LONG, Dispatcher
 from keelhaul.routing.interface import Failure, Fault, SpendRetry
 from keelhaul.routing.pool.crashes import (
@@ -48,6 +49,12 @@ class Retries:
     def __init__(self, state: RouterState, dispatcher: Dispatcher) -> None:
         self._state = state
         self._dispatcher = dispatcher
+        self._controls = Controls(state, dispatcher.sides)
+
+    def tick(self, now: float) -> None:
+        for step in self._controls.concluded(now):
+            self._dispatcher.withdraw(step)
+            self._retry(now, step)
 
     def failed(self, now: float, run: Run, failure: Failure) -> None:
         """Decides what follows a failed request, which the caller has already released."""
@@ -105,6 +112,10 @@ class Retries:
             )
             if not self._spend(now, step, _code(failure), gave_up, refunded):
                 return
+        is_alone = step.ticket is None and not (step.runs or step.drafts)
+        if is_alone and self._controls.begin(now, run):
+            self._dispatcher.postpone(step, now + CRASH_WINDOW_S)
+            return
         # Resting slots already space out the tries at a full server.
         longest_s = blame.FULL_S if blame.is_crowded_out(run, failure) else LONGEST_BACKOFF_S
         self._retry(now, step, longest_s)
@@ -190,7 +201,7 @@ class Retries:
             for server in itertools.islice(others, PROBED_FOR_SUSPECT):
                 if server.probed_at is None and server.alive_at < step.history.needs_life_after:
                     blame.probe(self._state, now, server)
-        return now + VERDICT_S if pending else now
+        return max(pending) + VERDICT_S if pending else now
 
     def _prefer_working_servers(self, now: float, step: Step) -> None:
         """Only one that is at work can tell a step that breaks servers from an outage."""
@@ -226,6 +237,7 @@ def _note(now: float, run: Run, failure: Failure) -> str:
 def _note_setback(now: float, run: Run, *, is_considered: bool) -> None:
     history = run.step.history
     history.setbacks += 1
+    history.needs_output_until = -math.inf
     history.first_setback_at = min(history.first_setback_at, now)
     if is_considered:
         history.judged_by.add(run.host)

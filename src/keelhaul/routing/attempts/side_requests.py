@@ -11,7 +11,7 @@ from keelhaul.routing.attempts import requests
 from keelhaul.routing.background.room import Room
 from keelhaul.routing.interface import Completion, Task
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import AGREEMENT, CANARY, JUDGE, Choice, Draft, Run, Step
+from keelhaul.routing.pool.work import AGREEMENT, CANARY, CONTROL, JUDGE, Choice, Draft, Run, Step
 from keelhaul.routing.server_choice import placement
 from keelhaul.routing.state import RouterState
 
@@ -19,6 +19,7 @@ from keelhaul.routing.state import RouterState
 # the time that the real attempt took.
 PATIENCE = 1.6
 GRACE = 0.25
+_KEEPING_SLOTS = (CANARY, CONTROL, JUDGE)
 
 
 class SideRequests:
@@ -60,6 +61,14 @@ class SideRequests:
         self._send(now, stand_in, choice, server)
         (run,) = stand_in.runs
         run.model, run.config, run.graded = choice.model.name, choice.model.config, output
+        return run
+
+    def control(self, now: float, step: Step, choice: Choice, server: Server) -> Run:
+        stand_in = _stand_in(step, CONTROL)
+        stand_in.prompt_chars, stand_in.job.prefix = 0, None
+        self._send(now, stand_in, choice, server)
+        (run,) = stand_in.runs
+        run.is_control = True
         return run
 
     def _send(self, now: float, stand_in: Step, choice: Choice, server: Server) -> None:
@@ -111,7 +120,7 @@ class SideRequests:
                 steps -= self._room.make_way(now, model)
             if steps and model.sides:
                 steps -= sum([server.closing for server in model.servers])
-                usable = [r for r in reversed(model.sides) if r.reason not in (CANARY, JUDGE)]
+                usable = [r for r in reversed(model.sides) if r.reason not in _KEEPING_SLOTS]
                 for run in usable[: max(steps, 0)]:
                     self.close(now, run)
 

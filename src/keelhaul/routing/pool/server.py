@@ -61,6 +61,8 @@ class Server:
     # When it last answered a probe or sent output, and when it last sent output.
     alive_at: float = -math.inf
     heard_at: float = -math.inf
+    # When it was last shown to work by a control request.
+    controlled_at: float = -math.inf
     # Since when some request has been waiting for it to send anything at all.
     awaited_at: float = math.inf
     down_at: float | None = None
@@ -165,8 +167,8 @@ class Server:
         lost_at = max((loss.at for loss in step.history.lost_on.values()), default=math.inf)
         answered = [run.started_at for run in self.runs if run.last_heard_at is not None]
         answered += [loss.at - loss.age_s for loss in self.lost.values() if loss.streamed_chars]
-        is_at_work = now - self.last_output_at() < SILENCE_S
-        return is_at_work and max([self.breaker.worked_at, *answered]) > lost_at
+        is_at_work = now - max(self.last_output_at(), self.controlled_at) < SILENCE_S
+        return is_at_work and max(self.breaker.worked_at, self.controlled_at, *answered) > lost_at
 
     def last_output_at(self) -> float:
         return max([self.heard_at, *[run.last_heard_at or -math.inf for run in self.runs]])

@@ -63,6 +63,8 @@ class StepHistory(msgspec.Struct, eq=False):
     needs_life_after: float = -math.inf
     # Until this time, an answer to a probe does not count as life.
     needs_output_until: float = -math.inf
+    # Control requests have looked into its losses up to this time.
+    examined_until: float = -math.inf
     # The losses that an earlier executor saw, on servers that this one cannot watch.
     lost_elsewhere: list[Loss] = []
 

@@ -43,6 +43,8 @@ AGREEMENT = "agreement"
 CANARY = "trial"
 # The reason for a request that grades another's output.
 JUDGE = "judge"
+# The reason for a request that only shows whether its server works.
+CONTROL = "control"
 
 
 @dataclass(slots=True, eq=False)

@@ -101,7 +101,7 @@ def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
     losses = {s: loss for s, loss in server.lost.items() if loss.explains(probed_at)}
     server.lost.clear()
     for run in server.runs:
-        if not run.has_crashed:
+        if not (run.has_crashed or run.is_control):
             run.has_crashed = True
             losses[run.step.original or run.step] = _loss(run, run.last_heard_at or run.started_at)
     suspects = [step for step in losses if step.job.step is step]

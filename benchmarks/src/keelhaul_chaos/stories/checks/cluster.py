@@ -81,7 +81,7 @@ def logs(h: History) -> Iterator[str]:
 @covers("P27")
 def reservations(h: History) -> Iterator[str]:
     spans = defaultdict(list)
-    for request in h.record.requests + h.record.gradings:
+    for request in h.record.requests + h.record.gradings + h.record.controls:
         spans[request.server].append((request.start, request.last_sent))
     for call in (call for call in h.calls["pool"] if call.ok):
         for server in (each for each in call.reply["servers"] if each["reserved_tokens"]):
@@ -147,7 +147,7 @@ def slots(h: History) -> Iterator[str]:
     """A closed request may take a moment to be seen as closed, so each is shortened a little."""
     edges = [
         edge
-        for r in h.record.requests
+        for r in h.record.requests + h.record.controls
         if r.end - r.start > 0.5
         for edge in ((r.start, 1, r.server), (r.end - 0.5, -1, r.server))
     ]

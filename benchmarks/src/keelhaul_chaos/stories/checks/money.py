@@ -25,7 +25,8 @@ def bill(request: Request) -> int:
 
 
 def bills(h: History) -> list[tuple[Request, int]]:
-    paid = [r for r in h.record.requests + h.record.gradings if h.plan.paid and r.model == PAID]
+    sent = h.record.requests + h.record.gradings + h.record.controls
+    paid = [r for r in sent if h.plan.paid and r.model == PAID]
     return [(request, bill(request)) for request in sorted(paid, key=lambda each: each.start)]
 
 

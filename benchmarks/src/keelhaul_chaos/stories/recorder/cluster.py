@@ -311,7 +311,7 @@ class Cluster:
             sidecar.close()
         self.lock.close()
         requests = self.folder / "requests.json"
-        self.record.requests, self.record.gradings = msgspec.json.decode(
+        self.record.requests, self.record.gradings, self.record.controls = msgspec.json.decode(
             requests.read_bytes(), type=list[list[Request]]
         )
         requests.unlink()

@@ -21,6 +21,7 @@ from keelhaul_chaos.stories.record import PROMPT_TOKENS, SECRET_WORD, Json, Requ
 PORT = 9000
 CHUNK_GAP_S = 0.1
 DIRECTIVE = re.compile(r"\[\[(J\d+|-) s(\d+) (\d+) (\w+)\]\]")
+CONTROL_MESSAGES = [{"role": "user", "content": "This is a health check.\n\nSay OK."}]
 MISHAPS = (
     "error_500", "error_503", "error_429", "reset", "no_finish", "blank", "filtered", "stall",
     "loop", "only_reasoning", "evicted",
@@ -42,6 +43,7 @@ class Pool:
         self.settings = settings
         self.requests: list[Request] = []
         self.gradings: list[Request] = []
+        self.controls: list[Request] = []
         self.servers = {host: Server(self, host, name) for host, name in settings["hosts"].items()}
 
 
@@ -154,7 +156,10 @@ class Connection(asyncio.Protocol):
         )  # fmt: skip
         if "Is the reply correct?" in str(body["messages"][-1].get("content")):
             say = "grade"
-        (pool.gradings if say == "grade" else pool.requests).append(request)
+        if body["messages"] == CONTROL_MESSAGES and body["max_tokens"] == 1:
+            pool.controls.append(request)
+        else:
+            (pool.gradings if say == "grade" else pool.requests).append(request)
         rng = random.Random(f"{pool.settings['seed']}/{request.n + len(pool.gradings)}")
         if "response_format" in body:
             say = "price" if "price" in json.dumps(body["response_format"]) else "json"
@@ -319,7 +324,7 @@ async def main() -> None:
             await getattr(pool.servers[host], action)()
         print("done", flush=True)
     with open(settings["out"], "wb") as file:
-        file.write(msgspec.json.encode([pool.requests, pool.gradings]))
+        file.write(msgspec.json.encode([pool.requests, pool.gradings, pool.controls]))
 
 
 if __name__ == "__main__":
