@@ -32,6 +32,29 @@ def test_each_node_of_a_bare_majority_restarts_in_turn(size):
         cluster.commit(0)
 
 
+@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize("after_s", [-0.7, -0.3, 0.0])
+def test_a_witness_that_stalls_for_a_moment_is_waited_for(size, after_s):
+    cluster = bare_majority(size)
+    replica, (link,) = cluster.replica(1), cluster.links_from(cluster.pick(1), cluster.pick(0))
+    cluster.timeline.after(0.7 + after_s, cluster.network.stall, link)
+    cluster.timeline.after(0.7 + after_s + 1.5, cluster.network.release, link)
+    cluster.wait(0.7)
+    replica.stop()
+    assert cluster.within(3, lambda: replica.has_stopped)
+    cluster.kill(cluster.nodes[1])
+    assert comes_up(cluster, 1)
+
+
+def test_a_stop_waits_only_briefly_for_silent_peers_and_not_for_those_that_have_exited():
+    for fault, limit_s in (Script.cut_power, 3.0), (Script.kill, 0.1):
+        cluster = Script(3, shards=1)
+        for node in cluster.pick(0, 2):
+            fault(cluster, node)
+        (replica := cluster.replica(1)).stop()
+        assert cluster.within(limit_s, lambda replica=replica: replica.has_stopped)
+
+
 def test_a_copy_made_at_the_stop_is_not_trusted_once_the_node_has_run_again():
     cluster = bare_majority()
     cluster.stop(1)

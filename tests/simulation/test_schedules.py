@@ -125,6 +125,5 @@ def test_every_planted_bug_still_fits_the_code(name):
         pass
 
 
-@pytest.mark.xfail(raises=checks.Violation, reason="C91: the node waits as if it had crashed")
-def test_a_planned_restart_needs_no_operator_just_after_narrow_links():
+def test_a_planned_restart_needs_no_operator_though_its_witness_seemed_dead():
     run_schedule(3, 2804, "records")
