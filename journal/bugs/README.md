@@ -369,7 +369,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [C87](C87-growth-waits-for-a-dead-node.md): a growth never ended if one node of three died as it began
 - [C88](C88-late-read-then-waited-for-keys.md): a slow read went on to wait for the keys, and its caller waited over 10 s
 - [C90](C90-closed-links-stayed-in-memory.md): closed links stayed in memory
-- [C91](C91-planned-restart-waits.md): a planned restart in a bare majority can wait for an operator (open)
+- [C91](C91-planned-restart-waits.md): a planned stop named no witness if its only peer was late
 - [C92](C92-a-hand-over-forgot-a-quotas-tokens.md): a hand-over forgot a quota's latest tokens, and one short stall could cause it
 
 ## Jobs and routing
@@ -552,7 +552,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B94](B94-new-job-needs-the-bucket.md): in an outage of the bucket, a follower answered 503 for a new job
 - [B95](B95-chat-waits-for-a-missing-key.md): a chat waited in silence for a model whose key no machine had
 - [B96](B96-busy-tenants-were-never-held.md): several equally busy tenants were never held back
-- [B98](B98-new-name-and-model-start-a-new-budget.md): a paid model with a new `name` and a new `model` starts its day's budget again (open)
+- [B98](B98-new-name-and-model-start-a-new-budget.md): a paid model with a new `name` and a new `model` started its day's budget again
 
 ## Tests
 

@@ -137,6 +137,18 @@ def test_what_callers_and_operators_see_as_the_money_runs_out(tmp_path):
         assert m.call("n1", f"/v1/jobs/{waiting}?wait=60", timeout_s=75)[1]["status"] == "completed"
 
 
+def test_no_change_of_a_models_name_and_id_starts_its_budget_again(tmp_path):
+    till = Till()
+    with machines_in(tmp_path, 1, answer=till, models=pool(0.02)) as m:
+        run(m, "n1")
+        with pytest.raises(AssertionError, match=r"takes the place of paid.*Nothing was applied"):
+            apply(m, name="newer", model="id-2")
+        apply(m, model="id-2")
+        apply(m, name="newer", model="id-2")
+        assert within(10, lambda: spent(m, "n1").get("newer") == pytest.approx(till.total))
+        assert is_refused(m, "n1", model="newer") and len(till.bills) == 1
+
+
 def test_a_recovery_suspends_paid_models_until_apply(tmp_path):
     till = Till()
     with machines_in(tmp_path, 1, answer=till, models=pool(1.0)) as m:

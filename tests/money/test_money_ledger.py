@@ -131,6 +131,18 @@ def test_neither_a_new_name_nor_a_new_id_brings_new_money(change):
     assert not books.grants(Purse(2), 2000) and books.grants(Purse(3), 1000)
 
 
+def test_spending_under_an_earlier_id_follows_a_later_rename():
+    books = Books()
+    books.spend(Purse(1), 9000)
+    for name in "paid", "renamed", "renamed again":
+        books.models = [replace(PAID, id=2, name=name)]
+        books.take(Purse(2).report())
+    assert not books.grants(Purse(3), 2000) and books.grants(Purse(4), 1000)
+    books.clock_s = 2 * DAY_S
+    books.take(Purse(5).report())
+    assert not books.body
+
+
 def test_a_report_with_no_news_needs_no_commit():
     books, purse = Books(), Purse(1)
     books.grants(purse, 1000)

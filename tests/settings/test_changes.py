@@ -261,8 +261,8 @@ def test_a_reload_takes_a_new_budget_or_any_lower_one_and_funds_no_removed_model
 
 @pytest.mark.parametrize("name", ["large", "its old name"])
 def test_only_apply_makes_a_paid_model_free(name):
-    paid = file(models=(model("large", cost=Cost(3.0, 15.0), budget_per_day=5.0),))
-    older = file(models=(replace(model("large", slots=3), name=name),))
+    paid = file(models=(model("large", model="id", cost=Cost(3.0, 15.0), budget_per_day=5.0),))
+    older = file(models=(replace(model("large", model="id", slots=3), name=name),))
     reloaded = reload(first(paid), paid, older)
     (kept,) = reloaded.settings.entries.models
     assert (kept.slots, kept.cost, kept.budget_per_day) == (3, Cost(3.0, 15.0), 5.0)
@@ -270,12 +270,36 @@ def test_only_apply_makes_a_paid_model_free(name):
     assert apply(first(paid), older).entries.models[0].cost is None
 
 
-@pytest.mark.xfail(strict=True, reason="B98: it gets a new id, and spending is counted by id")
-def test_a_paid_model_keeps_its_spending_when_its_name_and_model_change_at_once():
+@pytest.mark.parametrize(
+    "change", [{"model": "id-2"}, {"model": None}, {"model": "id-2", "servers": ("http://b/v1",)}]
+)
+def test_no_paid_model_takes_the_place_of_another_in_one_change(change):
     small, paid = priced(5.0).models
-    before = first(priced(5.0))
-    after = apply(before, file(models=(small, replace(paid, name="newer", model="id-2"))))
-    assert after.entries.models[1].id == before.entries.models[1].id
+    before, newer = first(priced(5.0)), file(models=(small, replace(paid, name="newer", **change)))
+    with pytest.raises(ConfigError, match="newer takes the place of large"):
+        apply(before, newer)
+    reloaded = reload(before, priced(5.0), newer)
+    assert reloaded.settings is before and "newer takes the place of large" in reloaded.left_out[0]
+
+
+def test_an_older_file_with_a_paid_model_under_another_id_and_no_cost_brings_no_new_money():
+    paid, older = priced(5.0), file(models=(model("small"), replace(model("large"), name="old")))
+    reloaded = reload(before := first(paid), paid, older)
+    assert reloaded.settings is before and reloaded.left_out
+
+
+@pytest.mark.parametrize("is_reloaded", [False, True])
+@pytest.mark.parametrize("keeps_spending", [False, True])
+def test_a_paid_model_is_replaced_in_two_changes(keeps_spending, is_reloaded):
+    small, paid = (last := priced(5.0)).models
+    newer, settings = replace(paid, name="newer", model="id-2"), first(last)
+    old_id = settings.entries.models[1].id
+    for models in (replace(paid, model="id-2"),) if keeps_spending else (), (newer,):
+        read = file(models=(small, *models))
+        settings = reload(settings, last, read).settings if is_reloaded else apply(settings, read)
+        last = read
+    _, kept = settings.entries.models
+    assert (kept.name, kept.budget_per_day, kept.id == old_id) == ("newer", 5.0, keeps_spending)
 
 
 @pytest.mark.parametrize("tenants", [(), (Tenant("acme", weight=2.0),)])

@@ -84,14 +84,18 @@ class Ledger:
         self._period = int(clock_s // _PERIOD_S)
         self._paid = {model.id: model for model in models if model.cost is not None}
         self._is_suspended = is_suspended
+        self._follow_renames()
         for number, account in list(self._accounts.items()):
             spent, loans, now = account.spent.items(), account.loans.items(), self._period
             account.spent = {then: each for then, each in spent if now - then <= _SPENDING_COUNTS}
             account.loans = {key: each for key, each in loans if now - each.period <= _LOAN_COUNTS}
             if not (account.spent or account.loans):
                 del self._accounts[number]
-            elif number in self._paid:
-                account.name = self._paid[number].name
+        # A model that has spent only under an earlier id needs an account too, to note its name.
+        names = {each.name for number, each in self._accounts.items() if number not in self._paid}
+        for number, model in self._paid.items():
+            if model.name in names:
+                self._accounts.setdefault(number, _Account(model.name))
 
     def pack(self) -> bytes:
         return msgspec.msgpack.encode(self._accounts) if self._accounts else b""
@@ -104,6 +108,14 @@ class Ledger:
     def balances(self, in_touch: Collection[int]) -> dict[str, Balance]:
         """By name. `in_touch` has the holders that have reported lately."""
         return {model.name: self._balance(model, in_touch) for model in self._paid.values()}
+
+    def _follow_renames(self) -> None:
+        """What a model has spent under an earlier id is found by name, so that is renamed too."""
+        accounts, paid = self._accounts.items(), self._paid
+        renamed = {each.name: paid[number].name for number, each in accounts if number in paid}
+        for number, account in accounts:
+            old = account.name
+            account.name = paid[number].name if number in paid else renamed.get(old, old)
 
     def _take(self, report: Report, number: int, statement: Statement) -> list[bool]:
         account = self._accounts.setdefault(number, _Account(statement.name))

@@ -14,7 +14,11 @@ from keelhaul.settings.keys import has_operator, sorted_keys
 from keelhaul.settings.model_identity import with_model_ids
 from keelhaul.settings.schema import NAMED_SECTIONS, Entries, HashedKey, Settings, is_same
 from keelhaul.settings.secrets import normalized
-from keelhaul.settings.spending import with_former_amounts, without_stale_amounts
+from keelhaul.settings.spending import (
+    check_paid_models_are_known,
+    with_former_amounts,
+    without_stale_amounts,
+)
 
 # Raises ConfigError if entries break a rule that a file must keep.
 Check = Callable[[Entries], None]
@@ -44,6 +48,7 @@ def applied(settings: Settings, entries: Entries, *, shorten_retention: bool) ->
         )
     if _locks_out(settings.entries.keys, entries.keys):
         raise ConfigError("keys: the last operator's key cannot be removed")
+    check_paid_models_are_known(settings, entries.models)
     changed = with_suspension(_changed(settings, entries), suspended=False)
     if changed.is_spending_suspended:
         return replace(changed, version=settings.version + 1, is_spending_suspended=False)
@@ -68,6 +73,7 @@ def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> 
     try:
         if differences(whole := replace(entries, **merged), settings.entries):
             check(whole)
+            check_paid_models_are_known(settings, whole.models)
         entries = whole
     except ConfigError as error:
         # A key's removal must not wait for the rest, which the next reload tries again.

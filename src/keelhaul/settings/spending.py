@@ -1,9 +1,10 @@
-"""Keeps the reload of one node's older file from letting the cluster spend more."""
+"""Keeps an older file, or a change that is in doubt, from letting the cluster spend more."""
 
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Cost, Model
 from keelhaul.settings.model_identity import with_model_ids
 from keelhaul.settings.schema import Settings
@@ -21,14 +22,26 @@ def with_former_amounts(before: Settings, after: Settings) -> Settings:
     return replace(after, former_amounts=tuple(former[-_FORMER_AMOUNTS:]))
 
 
+def check_paid_models_are_known(settings: Settings, wanted: tuple[Model, ...]) -> None:
+    """Spending follows a model's id or its name, so a paid model must not lose both at once."""
+    before, after = settings.entries.models, _with_ids(settings, wanted)
+    gone = _paid_only_in(before, after)
+    new = [name for name in _paid_only_in(after, before) if name not in gone]
+    if new and gone:
+        raise ConfigError(
+            f"models: the paid model {new[0]} takes the place of {gone[0]}, so the day's spending "
+            "would start again. Make two changes: to keep the spending, `model` and then `name`; "
+            f"for a separate budget, remove {gone[0]} and then add {new[0]}"
+        )
+
+
 def without_stale_amounts(
     settings: Settings, last: Sequence[Model], wanted: tuple[Model, ...], left_out: list[str]
 ) -> tuple[Model, ...]:
     """A higher budget or a lower price must be new to both the cluster and the `last` file."""
     present = settings.entries.models
-    proposed = replace(settings, entries=replace(settings.entries, models=wanted))
     models = []
-    for model in with_model_ids(settings, proposed).entries.models:
+    for model in _with_ids(settings, wanted):
         paid, amounts = _paid_as(model, present), _amounts(model)
         if paid and not amounts:
             left_out.append(f"the removal of {paid.name}'s cost, which needs `keelhaul apply`")
@@ -46,6 +59,16 @@ def without_stale_amounts(
                 amounts[field] = held
         models.append(_with_amounts(model, amounts) if amounts else model)
     return tuple(models)
+
+
+def _with_ids(settings: Settings, wanted: tuple[Model, ...]) -> tuple[Model, ...]:
+    proposed = replace(settings, entries=replace(settings.entries, models=wanted))
+    return with_model_ids(settings, proposed).entries.models
+
+
+def _paid_only_in(models: Sequence[Model], others: Sequence[Model]) -> list[str]:
+    ids = {other.id for other in others}
+    return [model.name for model in models if model.cost and model.id not in ids]
 
 
 def _paid_as(model: Model, others: Sequence[Model]) -> Model | None:
