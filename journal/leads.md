@@ -74,9 +74,7 @@ These no longer apply:
 
 ## The bucket, budgets and plans
 
-- A process that is short of CPU can blame a sound bucket. In `everything-moves --seed 2335`, which shared four full cores with another run, a node with four partitions in one
-  worker gave 503 to many lists and reads of older jobs for 50 s: 99 violations of P85. With the cores to itself, that seed had none, and no list took over 1.3 s.
-  By reading, `BucketLink.run` counts the wait for its own turn toward its 4 s, and then treats the bucket as down for up to 8 s. That cause was not proved.
+- A process that was short of CPU blamed a sound bucket. That is proved and fixed as [B99](bugs/B99-busy-node-blames-the-bucket.md).
 
 ## Not yet tried by a tester
 

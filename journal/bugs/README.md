@@ -553,6 +553,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B95](B95-chat-waits-for-a-missing-key.md): a chat waited in silence for a model whose key no machine had
 - [B96](B96-busy-tenants-were-never-held.md): several equally busy tenants were never held back
 - [B98](B98-new-name-and-model-start-a-new-budget.md): a paid model with a new `name` and a new `model` started its day's budget again
+- [B99](B99-busy-node-blames-the-bucket.md): a node that was short of CPU blamed a sound bucket
 
 ## Tests
 

@@ -9,6 +9,7 @@ from typing import TypeVar
 from keelhaul.config.schema import ArchiveSettings
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.cpu_queue import charge_caller
+from keelhaul.jobs.problem import unavailable
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket.client import Bucket
 from keelhaul.storage.bucket.turns import metered, on_idle_thread
@@ -20,6 +21,7 @@ READ_S = 4.0
 _READS_AT_ONCE = 32
 # A failure is logged again after this long without one.
 _QUIET_S = 30.0
+_TOO_BUSY = "This node could not read older jobs in time. It may be short of CPU."
 
 _T = TypeVar("_T")
 
@@ -32,7 +34,8 @@ class BucketLink:
         self._bucket: Bucket | None = None
         self._replica = replica
         self._turns = asyncio.Semaphore(_READS_AT_ONCE)
-        self._reads, self._down_until = 0, 0.0
+        # After a failure only one read goes at a time, whether or not the bucket is to blame.
+        self._reads, self._shedding_until, self._is_to_blame = 0, 0.0, False
 
     def configure(self, settings: ArchiveSettings | None) -> None:
         if settings != self.settings:
@@ -54,18 +57,22 @@ class BucketLink:
         return await asyncio.wrap_future(on_idle_thread(run))
 
     async def run(self, call: Callable[[], _T]) -> _T:
-        """For a client's read. It holds room that others need, so in an outage only one waits."""
+        """For a client's read. In an outage or an overload only one waits, as it holds room."""
         now = asyncio.get_running_loop().time
-        if self._reads and now() < self._down_until:
-            raise BucketError(self.read_failure[0])
+        if self._reads and now() < self._shedding_until:
+            raise BucketError(self.read_failure[0]) if self._is_to_blame else unavailable(_TOO_BUSY)
         self._reads += 1
         costs_s: list[float] = []
         try:
             async with asyncio.timeout(READ_S), self._turns:
                 result = await self.call(lambda _: metered(call, costs_s))
-            self._down_until = 0.0
+            self._shedding_until = 0.0
             return result
         except TimeoutError:
+            # The time may all have gone in waiting for this process's turns.
+            if not (self._bucket and self._bucket.has_been_slow(READ_S)):
+                self._shedding_until, self._is_to_blame = now() + 2 * READ_S, False
+                raise unavailable(_TOO_BUSY) from None
             failure = BucketError("it does not answer in time")
         except BucketError as error:
             failure = error
@@ -73,7 +80,7 @@ class BucketLink:
             self._reads -= 1
             charge_caller(sum(costs_s))
         if not isinstance(failure, Missing | Changed):
-            self._down_until = now() + 2 * READ_S
+            self._shedding_until, self._is_to_blame = now() + 2 * READ_S, True
         if now() - self.read_failure[1] > _QUIET_S:
             _log.warning("cannot read the bucket", extra={"cause": str(failure)})
         self.read_failure = str(failure), now()

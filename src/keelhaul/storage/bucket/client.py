@@ -1,7 +1,9 @@
 """The few requests that are made of a bucket. Each blocks, and any thread may make it."""
 
+import math
 import re
 import secrets
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -13,6 +15,7 @@ from keelhaul.storage.bucket.turns import waiting
 from keelhaul.storage.errors import BucketError, Changed, Missing
 
 _CAUSE_CHARS = 200
+_SLOW_S = 0.5
 
 
 class Bucket:
@@ -20,6 +23,9 @@ class Bucket:
         """`connect` gives one of obstore's stores. No error shows the `credentials`."""
         self._connect = connect
         self._credentials = credentials
+        # When each open read began, and when a slow one last ended.
+        self._asked_at: dict[object, float] = {}
+        self._slow_at = -math.inf
 
     @classmethod
     def of(cls, settings: ArchiveSettings) -> "Bucket":
@@ -31,7 +37,7 @@ class Bucket:
 
     def get(self, name: str) -> tuple[bytes, str]:
         """Its content and its version."""
-        with self._errors(name):
+        with self._errors(name), self._timed():
             found = self._store.get(name)
             version = found.meta["e_tag"]
             return bytes(found.bytes()), version
@@ -39,8 +45,14 @@ class Bucket:
     def ranges(self, name: str, extents: Sequence[tuple[int, int]]) -> list[bytes]:
         """Takes offsets and lengths. Those that are close together cost one request."""
         starts, lengths = zip(*extents, strict=True)
-        with self._errors(name):
+        with self._errors(name), self._timed():
             return list(map(bytes, self._store.get_ranges(name, starts=starts, lengths=lengths)))
+
+    def has_been_slow(self, within_s: float) -> bool:
+        """Whether it has lately kept a read waiting."""
+        now = time.monotonic()
+        oldest = min(self._asked_at.copy().values(), default=now)
+        return now - oldest > _SLOW_S or now - self._slow_at < within_s
 
     def create(self, name: str, content: bytes) -> None:
         """Never replaces an object, so a try that lands late undoes nothing. Reads it back."""
@@ -59,7 +71,7 @@ class Bucket:
         return (name for name, _ in self.sizes(folder))
 
     def sizes(self, folder: str) -> Iterator[tuple[str, int]]:
-        with self._errors(folder):
+        with self._errors(folder), self._timed():
             for page in self._store.list(folder, chunk_size=1000):
                 yield from [(each["path"], each["size"]) for each in page]
 
@@ -90,6 +102,16 @@ class Bucket:
     def _put(self, name: str, content: bytes, condition: object) -> None:
         with self._errors(name):
             self._store.put(name, content, mode=condition, use_multipart=False)
+
+    @contextmanager
+    def _timed(self) -> Iterator[None]:
+        self._asked_at[request := object()] = began = time.monotonic()
+        try:
+            yield
+        finally:
+            if (now := time.monotonic()) - began > _SLOW_S:
+                self._slow_at = now
+            del self._asked_at[request]
 
     @contextmanager
     def _errors(self, name: str) -> Iterator[None]:
