@@ -1,15 +1,18 @@
 """A live stream stays valid when its answer or its reader is slow, and ends with its reader."""
 
 import asyncio
+import gc
 import json
 import socket
 from types import SimpleNamespace
 
 import pytest
+from aiohttp import web
 from msgspec.structs import replace
 from support.scripted_api import until
 
 from keelhaul.api import limits
+from keelhaul.api.chat_stream import ChatStream
 from keelhaul.jobs.problem import outcome_unknown, unavailable
 from keelhaul.jobs.view import Draft
 
@@ -106,3 +109,35 @@ async def test_a_stream_with_no_room_for_its_answer_names_its_job(api):
     writer.close()
     replies.add(None, -2 * replies.limit)
     assert last.get("code") == "outcome_unknown" and "/v1/jobs/job_0000" in last["message"]
+
+
+@pytest.mark.parametrize("is_completed", [False, True])
+async def test_a_chat_whose_write_fails_is_freed_without_a_collection(
+    api, drafts, monkeypatch, is_completed
+):
+    def count_streams():
+        return sum(type(each) is ChatStream for each in gc.get_objects())
+
+    async def fail(*_):
+        await reset.wait()
+        raise ConnectionResetError
+
+    gc.collect()
+    reset, before = asyncio.Event(), count_streams()
+    monkeypatch.setattr(web.StreamResponse, "write", fail)
+    gc.disable()
+    try:
+        drafts.put_nowait(Draft(0, 1, 0, "Because"))
+        reader, writer = await api.connect(HEAD + BODY)
+        await reader.readuntil(b"\r\n\r\n")
+        assert count_streams() == before + 1
+        if is_completed:
+            # The last write then queues behind the one that fails.
+            complete(api, "Because.")
+            await until(lambda: not api.server.shared.waiting)
+        writer.close()
+        await writer.wait_closed()
+        reset.set()
+        await until(lambda: count_streams() == before)
+    finally:
+        gc.enable()

@@ -91,3 +91,11 @@ async def test_measured_work_can_time_out():
     with pytest.raises(TimeoutError):
         async with asyncio.timeout(0.01):
             await CpuQueue().measure(asyncio.sleep(60), lambda: "a")
+
+
+async def test_only_so_many_tenants_keep_an_account(monkeypatch):
+    monkeypatch.setattr(cpu_queue, "_MOST_ACCOUNTS", 10)
+    cpu = CpuQueue()
+    for tenant in range(30):
+        await cpu.measure(spend(0), lambda tenant=tenant: tenant)
+    assert list(cpu._accounts) == list(range(20, 30))

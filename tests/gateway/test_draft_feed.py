@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import gc
 import random
+import weakref
 
 import pytest
 from support.scripted_partition import ScriptedPartition
@@ -169,3 +171,21 @@ def test_watchers_that_have_left_do_not_pile_up():
     for second in range(1000):
         subscriptions.renew(second, Subscriber(HERE, second))
     assert len(subscriptions.current()) == WATCHED_S + 1
+
+
+async def test_a_subscription_that_is_cut_short_is_freed_without_a_collection():
+    async def never_answer(_):
+        asking.append(weakref.ref(asyncio.current_task()))
+        async with asyncio.timeout(60) as limit:
+            await asyncio.sleep(limit.when())
+
+    asking, job = [], Read(b"key", "job", "tenant")
+    feed = DraftFeed(never_answer, lambda: (HERE, 1), CpuQueue())
+    gc.disable()
+    try:
+        with contextlib.closing(feed.watch(job)):
+            await until(lambda: asking)
+        with contextlib.closing(feed.watch(job)):
+            await until(lambda: asking[0]() is None)
+    finally:
+        gc.enable()

@@ -56,6 +56,10 @@ class ChatStream:
             await call.connection.flush()
             call.connection.reset_at_close(resets=False)
 
+    def close(self) -> None:
+        """A failed write's traceback holds this stream, and that cycle would keep the request."""
+        self._writing = None
+
     def _write_in_turn(self, events: bytes) -> asyncio.Task[None]:
         self._idle = None
         self._writing = asyncio.create_task(self._write_after(self._writing, events))
@@ -64,7 +68,10 @@ class ChatStream:
 
     async def _write_after(self, earlier: asyncio.Task[None] | None, events: bytes) -> None:
         if earlier is not None:
-            await earlier
+            try:
+                await earlier
+            finally:
+                del earlier  # Its error's traceback would hold it through this frame.
         else:
             if self._ends_by_closing:
                 self._call.connection.reset_at_close(resets=True)

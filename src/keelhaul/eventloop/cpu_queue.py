@@ -45,6 +45,8 @@ _MOST_DEBT_S = 2 * _BURST_S
 _OVERHEAD_S = 0.0001
 _POLL_S = 0.002
 _SMOOTHING = 0.1
+# An operator's key may read for any tenant that it names.
+_MOST_ACCOUNTS = 20_000
 # What other threads have spent for requests, in all.
 _elsewhere_s = 0.0
 
@@ -79,7 +81,6 @@ class CpuQueue:
     def __init__(self, late_s: Callable[[], float] = float) -> None:
         """`late_s` gives the process's load signal."""
         self._late_s = late_s
-        # Only keys' tenants are charged, so there are no more than the settings have named.
         self._accounts: dict[Payer, _Account] = {}
         # Each line is either in the heap, or held back for its payer's debt.
         self._lines: dict[Payer, _Line] = {}
@@ -157,6 +158,8 @@ class CpuQueue:
 
     def _charge(self, payer: Payer, cpu_s: float) -> None:
         if (account := self._settled(payer)) is None:
+            if len(self._accounts) >= _MOST_ACCOUNTS:
+                del self._accounts[next(iter(self._accounts))]
             account = self._accounts[payer] = _Account()
         self._add_debt(account, cpu_s)
         account.spent_s += cpu_s

@@ -5,6 +5,7 @@ import itertools
 import secrets
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.room import NO_LIMIT
@@ -126,6 +127,7 @@ class DraftFeed:
     def watch(self, job: Read, *, awaits: bool = False) -> Watcher:
         if not self._watchers:
             self._renewing = self._loop.create_task(self._keep_subscribed())
+            self._renewing.add_done_callback(_drop_cancellation)
         watcher = Watcher(self, next(self._numbers), job, awaits)
         self._watchers[watcher.number] = watcher
         self.renew(watcher)
@@ -174,3 +176,10 @@ class DraftFeed:
 
     def _renew_all(self) -> None:
         self._renewals = OrderedDict.fromkeys(self._renewals, 0.0)
+
+
+def _drop_cancellation(task: asyncio.Task[None]) -> None:
+    """A task keeps its error until asked, and the traceback leads back to it by a time limit."""
+    if task.cancelled():
+        with suppress(asyncio.CancelledError):
+            task.result()

@@ -119,6 +119,7 @@ class RouterState:
             server.model.recount(server)
             if not server.runs:
                 server.lost.clear()
+                server.model.prefixes.forget(server)
         self.leaving = {url: server for url, server in old_servers.items() if server.runs}
 
 

@@ -12,6 +12,7 @@ from keelhaul.jobs.messages import Message
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Task
+from keelhaul.routing.pool import prefixes
 
 CHARS_PER_S = 20_000
 
@@ -197,6 +198,22 @@ def test_one_hot_prefix_spreads_rather_than_queue_on_its_first_server():
     pool.run(3)
     assert len(pool.completed) == 300
     assert max(pool.ended_at[task] - task.accepted_at for task in pool.completed[150:]) < 2.5
+
+
+def test_a_hot_prefix_does_not_keep_the_servers_that_have_gone(monkeypatch):
+    monkeypatch.setattr(prefixes, "GONE_A_SWEEP", 4)
+    pool = CachingPool(one_model(2))
+    for url in list(pool.servers) * 10:
+        pool.router.hold(pool.now, pool.models, {url: 4})
+        pool.submit(text=text("hot"))
+        pool.run(5)
+    assert len(pool.completed) == 20
+    state = pool.router.state
+    index = state.models[0].prefixes._holders
+    assert index
+    for holders in index.values():
+        assert state.servers[url] in holders
+        assert len(holders) <= 4
 
 
 def test_a_step_waits_only_briefly_for_a_warm_server_that_stays_full():

@@ -28,6 +28,8 @@ LENGTHS = [int(SHORTEST_PREFIX_CHARS * 1.25**n) for n in range(32)]
 LONGEST_PROMPT_CHARS = 8 << 20
 INDEXED_PREFIXES = 30_000
 LATEST_HOLDERS = 2
+# A sweep reads the whole index, so it waits until this many servers have gone.
+GONE_A_SWEEP = 200
 
 # The servers that read a prefix, latest last, each with its `chars_read` at the time.
 Holders = dict["Server", float]
@@ -38,6 +40,7 @@ class PrefixIndex:
 
     def __init__(self) -> None:
         self._holders: OrderedDict[int, Holders] = OrderedDict()
+        self._gone: set[Server] = set()
 
     def add(self, keys: list[int], server: Server) -> None:
         index = self._holders
@@ -51,6 +54,16 @@ class PrefixIndex:
                 holders[server] = server.chars_read
         while len(index) > INDEXED_PREFIXES:
             index.popitem(last=False)
+
+    def forget(self, server: Server) -> None:
+        """A prefix in steady use is never evicted, so it would keep every server that it met."""
+        gone = self._gone
+        gone.add(server)
+        if len(gone) >= GONE_A_SWEEP:
+            for holders in self._holders.values():
+                for each in gone.intersection(holders):
+                    del holders[each]
+            gone.clear()
 
     def find(self, keys: list[int]) -> list[tuple[int, Holders]]:
         """The known prefixes, by length, without those that a longer one has all the holders of."""
