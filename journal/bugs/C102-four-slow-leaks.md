@@ -1,0 +1,19 @@
+# C102: four slow leaks
+
+**Found by** counting each container's entries and the unreachable objects in running nodes, under a steady load and under one
+in which every job had a new tenant, session, tag and connection, and many callers hung up. None gave a wrong answer.
+
+| what stayed | why | fix |
+| --- | --- | --- |
+| Servers that a router no longer held | A prefix in steady use is never evicted, and named every server that had read it. A router makes a new object whenever it regains a server. One that held no servers still had 21. | The index is swept after each 200 that go. |
+| A CPU account for each tenant that an operator's read named | The code assumed that only keys' tenants are charged. | At most 20,000, and the oldest goes first. |
+| The request of a chat whose caller left during a write | The stream held the failed task, whose traceback held the stream. There were 36 in three nodes after nine minutes. | The stream drops the task when it ends. |
+| A subscription to live text that was cancelled on its way | In Python 3.11 a task keeps its cancellation until it is asked, and the traceback led back to the task by a time limit. | It is asked. |
+
+The last two were cycles, so [a full scan](../garbage-collection.md) would have freed them after 256 MiB of growth. The first two had no bound.
+
+**Not fixed.** Each schema checker's process that ends leaves asyncio's pipe objects in a cycle, until that scan.
+`backends/batching.py` keeps one number for each server address that it has ever used.
+
+**Tests.** `test_a_hot_prefix_does_not_keep_the_servers_that_have_gone`, `test_only_so_many_tenants_keep_an_account`,
+`test_a_chat_whose_write_fails_is_freed_without_a_collection` and `test_a_subscription_that_is_cut_short_is_freed_without_a_collection`. Each failed before its fix.
