@@ -21,3 +21,6 @@ No rule of recovery changed. `spec/restarts.pml` already lets a stop name any se
 | Wait for a quorum until the driver's limit | The last nodes of a cluster that is shut down would each wait 3 s for nothing. |
 
 **Tests.** `test_a_witness_that_stalls_for_a_moment_is_waited_for` scripts the stall, and its six cases failed before the fix. The schedule is kept as a test too.
+On real nodes, `test_beside_a_peer_that_stalls_as_the_stop_ends` pauses the peer for 1.5 s. It failed in 3 runs of 3 before the fix, and passed in 6 of 6 after it.
+
+**Limit.** A peer that stays silent for over 2.5 s is no witness, and a bare majority then waits as after a crash.

@@ -64,3 +64,16 @@ def test_beside_a_far_peer(tmp_path, step_s):
         m.mend()
         m.start(leader)
         assert within(20, lambda: m.is_ready(leader, peer))
+
+
+def test_beside_a_peer_that_stalls_as_the_stop_ends(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        m.kill("n3")
+        m.completed("n2", 1)
+        m.pause("n1")
+        # An idle node's last write comes a second after the signal.
+        (waking := threading.Timer(1.5, m.resume, ["n1"])).start()
+        assert m.stop("n2") == [0]
+        waking.join()
+        m.start("n2")
+        assert within(20, lambda: m.is_ready("n1", "n2"))
