@@ -23,7 +23,9 @@ The rest were later run with 12 workers on 2 cores, on a machine that was busy b
 - Three of `test_intake.py` still had a request's real deadline. It is now out of their way.
 - Three of `test_field_failures.py`, and two of `test_routing_gain.py`, lacked the CPU. The clients themselves lagged by 8 to 15 s, or the test timed out.
 - Three of `test_reconfiguring.py` met nodes that took over 20 s to start. One showed a misleading message, which is B47.
-- `test_blame_on_a_cluster.py` saw a server as `failing`. By reading, its one good client had left that server unused for 30 s.
+- `test_blame_on_a_cluster.py` saw a server as `failing`. Its one good client had probably left that server unused for 30 s, after which nothing vouches for it.
+  That was later forced, one run each: after a gap of 31 s a server showed as `failing` in 3 of 60 looks, and after one of 20 s in none. Each good job still completed in one attempt.
+  So the breaker did as it is meant to. On four cores the test's longest gap is 1.3 s.
 
 No limit was changed for those, and they would still fail at six workers a core. `make test`, which uses one worker a core, passed
 on the same 2 cores in 52 minutes.

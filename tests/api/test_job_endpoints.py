@@ -20,6 +20,19 @@ async def test_a_job_is_submitted_read_cancelled_labelled_and_deleted(api):
     assert_problem(await api.ask("GET", path), 404, "not_found")
 
 
+async def test_a_read_gets_304_only_while_the_job_is_as_its_etag_says(api):
+    path = f"/v1/jobs/{await api.submit()}"
+    known = {"If-None-Match": (await api.ask("GET", path)).headers["ETag"]}
+    assert (await api.ask("GET", path, headers=known)).status == 304
+    assert (await api.ask("GET", path + "?wait=0.01", headers=known)).status == 200
+    await api.ask("POST", path + "/cancel")
+    changed = await api.ask("GET", path, headers=known)
+    assert (changed.status, changed.data["status"]) == (200, "failed")
+    await api.ask("DELETE", path)
+    known = {"If-None-Match": changed.headers["ETag"]}
+    assert_problem(await api.ask("GET", path, headers=known), 404, "not_found")
+
+
 async def test_a_repeat_with_its_key_gets_200(api):
     headers = {"Idempotency-Key": "k"}
     job_id = await api.submit(headers=headers)

@@ -162,6 +162,12 @@ def give_another_output(h):
     kept_job(h).final["output"] = "something else"
 
 
+@spoils("session_deadlines")
+def ignore_a_sessions_deadline(h):
+    job = kept_job(h, lambda job: job.submission.session and "deadline_s" not in job.body)
+    job.submission.session_deadline_s = 5
+
+
 @spoils("waits")
 def wake_early(h):
     job = kept_job(h)

@@ -138,6 +138,30 @@ def timeouts(h: History) -> Iterator[str]:
             yield f"{job} was unfinished {late_s:.1f} s after its time-out"
 
 
+@covers("P76")
+def session_deadlines(h: History) -> Iterator[str]:
+    """A fail-over may begin a session again, so any of its calls' deadlines may be the one."""
+    sessions = defaultdict(list)
+    for mark, calls in h.sends.items():
+        sent = h.record.submissions[mark]
+        sessions[sent.tenant, sent.session].append((calls[0].start, sent.session_deadline_s))
+    for job in (job for job in h.jobs if job.latest and job.submission.session):
+        sent, shown = job.submission, job.latest["deadline_s"]
+        if "deadline_s" in job.body:
+            least = most = job.body["deadline_s"]
+        elif sent.session_deadline_s:
+            session = sessions[sent.tenant, sent.session]
+            given = [deadline_s for _, deadline_s in session if deadline_s]
+            least, most = (
+                min(given) - (job.known_at - min(start for start, _ in session)),
+                max(given),
+            )
+        else:
+            continue
+        if shown is None or not least - 0.001 <= shown <= most:
+            yield f"{job} has {shown} s left of its session, not {least:.3f} to {most}"
+
+
 @covers("P50")
 def deletions(h: History) -> Iterator[str]:
     for job in h.jobs:

@@ -20,6 +20,7 @@ STORIES = {
 RIVALS = {"acme": 10, "birch": 10, "cedar": 0.5}  # Shares of the load in `compete`.
 SHARED_KEYS = {"nightly": 10, "hourly": 3, "weekly": 1}
 SESSIONS = {"lesson 1": 8, "lesson/2": 3, "lesson": 1}  # Every tenant uses the same ids.
+SESSION_STORIES = 16  # In a plan with many sessions, so many stories in a row share an id.
 BATCH_S = 6
 TRIES = 12
 
@@ -29,8 +30,12 @@ def batch_tag(seconds: float) -> str:
 
 
 def headers_of(submission: Submission) -> Json:
-    headers = {"Idempotency-Key": submission.key, "Keelhaul-Session": submission.session}
-    return {name: value for name, value in headers.items() if value}
+    headers = {
+        "Idempotency-Key": submission.key,
+        "Keelhaul-Session": submission.session,
+        "Keelhaul-Deadline": submission.session_deadline_s,
+    }
+    return {name: str(value) for name, value in headers.items() if value}
 
 
 async def send_job(
@@ -71,7 +76,11 @@ class Story:
 
     def register(self, job: Json, key: str | None, mark: str | None = None) -> Submission:
         submission = Submission(mark or job["metadata"]["mark"], self.tenant, key, job, bool(mark))
-        if self.plan.story == "run" and not self.plan.overload and self.chance(0.25):
+        if self.plan.sessions:
+            if self.chance(0.6):
+                submission.session = f"lesson {self.n // SESSION_STORIES}"
+                submission.session_deadline_s = self.rng.choice([None, 5, 20, 60])
+        elif self.plan.story == "run" and not self.plan.overload and self.chance(0.25):
             submission.session = pick(self.rng, SESSIONS)
         self.client.record.submissions[submission.mark] = submission
         return submission

@@ -66,6 +66,8 @@ class Injector:
         nodes = self.cluster.nodes
         room = (len(nodes) - 1) // 2
         count = min(most or room, self.rng.choice([1, max(1, room)]))
+        if self.plan.wide_faults:
+            count = most or room
         order, aim = self.rng.sample(nodes, len(nodes)), self.rng.random() < 0.6
         if aim and (free := [node for node in order if node not in self.taken]):
             call = await self.client.call("status", free[0], None, "GET /v1/status", hang_up_s=2)
