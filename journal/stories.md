@@ -50,3 +50,16 @@ from the record, if a later job of its key was seen.
 
 **Crowded cores make a run useless for promises of time.** With three to five runs on three cores, the recorder itself stalled for up to 81 s of a run, and nodes gave `busy` and 504.
 The checks of safety still mean something there. Allow about three cores a plan.
+
+## Promises that had no check under faults
+
+A last reading of the manual against the checks found three gaps.
+
+| gap | now |
+| --- | --- |
+| No story sent `Keelhaul-Deadline`, and no plan with an overload had sessions, whose calls are admitted by other rules. | The plan `overloaded-sessions`, and the check `session_deadlines` |
+| The plans with 12 nodes struck one node as often as five, mostly for under the 10 s in which refusals are allowed, and had only some features. | The plan `five-down` |
+| Only a browser test ever got a 304, and none showed that a changed job gets a 200. | An ordinary test |
+
+None of them found a fault in the product. Still left to ordinary tests and benchmarks are plans of a pool, `adopt-bucket` and `mend-bucket`, upgrades,
+callers on a peer port without the secret, which sessions an overload refuses, and how routing copes with the longest outputs.
