@@ -161,7 +161,7 @@ With no labels, two are within 2 points, and the mean error is 12.5:
 | 2008 | random-2008 chains | [12, 6, 2] to [12, 3, 3] | 1.0 | 31.6 | 35.3 | 50.7 ± 0.5 | 3.6 / 4.0 | 63 / 68 | 48 |
 | 2009 | random-2009-unscored chains | [7, 3, 2] to [14, 2, 3] | 1.5 | 43.0 | 46.4 | 9.1 ± 0.5 | 2.0 / 1.5 | 100 / 73 | 22 |
 
-With sessions and graphs, four of six are. The cause of case 2014's late or refused jobs was not found. A replay runs a session as a whole job, and not call by call.
+With sessions and graphs, four of six are. Case 2014's late or refused jobs were [B104](bugs/B104-plan-keeps-refusals-in-a-larger-pool.md), which was fixed afterwards.
 
 | case | world | servers | load | now | planned | true | late or refused, planned / true | mean s, planned / true | CPU s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

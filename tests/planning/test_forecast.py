@@ -39,6 +39,13 @@ def test_refused_jobs_count_as_misses_and_as_load():
     assert plan(recent, small=16).planned.miss_rate < 0.02
 
 
+def test_refusals_that_the_replay_lacks_end_in_a_larger_pool_only_if_this_one_was_full():
+    steps = [StepTrace("step", [], [part(seconds=1.8)])]
+    full, idle = (traffic(steps, {"small": n}, deadline_s=60.0, refused=15) for n in (2, 6))
+    assert plan(full, small=12).planned.refused_share < 0.01
+    assert plan(idle, small=12).planned.refused_share == pytest.approx(15 / 115, abs=0.001)
+
+
 def test_the_next_server_goes_to_the_model_that_an_adapters_steps_are_short_of():
     recent = traffic([StepTrace("step", [], [part({"tuned": 0.999})])], {"small": 3, "large": 3})
     recent.models[0].adapters = ["tuned"]

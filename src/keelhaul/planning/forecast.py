@@ -96,7 +96,7 @@ def make_plan(
     tallies = [*mapper(replay, scenarios)]
     before, after = tallies[0], tallies[-1]
     observed = _observed(traffic, jobs, before, refused)
-    expected = _corrected(_rates(after), _rates(before), observed)
+    expected = _corrected(after, before, observed)
     expected = _Rates(*[_between(a, b, share) for a, b in zip(observed, expected, strict=True)])
     here, there = (tally.worth.of_next_slots(planned.servers) for tally in (before, after))
     unpriced = _unpriced(workload, replay, scenarios[-1], after, offered / traffic.seconds)
@@ -188,13 +188,22 @@ def _observed(traffic: Traffic, whole: Sequence[JobTrace], tally: Tally, refused
     )
 
 
-def _corrected(rates: _Rates, replayed: _Rates, observed: _Rates) -> _Rates:
+def _corrected(after: Tally, before: Tally, observed: _Rates) -> _Rates:
     """The replay's error on the present pool stays, or fades with the rate that it is part of."""
+    rates, replayed = _rates(after), _rates(before)
+    kept = [_ratio(new, old) for new, old in zip(rates[:4], replayed, strict=False)]
+    if replayed.refused < observed.refused < before.full_share:
+        # A full pool may refuse jobs that its replay lets in: it is warier of sessions, for one.
+        kept[0] = min(kept[0], _ratio(after.full_share, before.full_share))
     corrected = [
-        min(max(rate + (real - before) * min((rate + 0.002) / (before + 0.002), 1.0), 0.0), 1.0)
-        for rate, before, real in zip(rates[:4], replayed, observed, strict=False)
+        min(max(new + (real - old) * part, 0.0), 1.0)
+        for part, new, old, real in zip(kept, rates, replayed, observed, strict=False)
     ]
     return _Rates._make([*corrected, rates.mean_s * observed.mean_s / replayed.mean_s])
+
+
+def _ratio(new: float, old: float) -> float:
+    return min((new + 0.002) / (old + 0.002), 1.0)
 
 
 def _between(start: float, end: float, share: float) -> float:

@@ -56,6 +56,8 @@ class Tally:
     admitted: int = 0
     # By template's number.
     refused: Counter[int] = field(default_factory=Counter)
+    # Those of either sort that found every slot taken.
+    crowded: int = 0
     on_time: float = 0.0
     # The expected number of those that are also right.
     hits: float = 0.0
@@ -65,6 +67,10 @@ class Tally:
     # The late ones whose deadlines had yet to pass at the time of the sample.
     undecided_late: int = 0
     worth: Worth = field(default_factory=Worth)
+
+    @property
+    def full_share(self) -> float:
+        return self.crowded / max(self.admitted + self.refused.total(), 1)
 
 
 @dataclass(slots=True, eq=False)
@@ -178,6 +184,8 @@ class Replay:
 
     def _arrive(self, job: _Job) -> None:
         job.tasks.append(task := Task(str(job.seed), job.template.request, self._now))
+        is_full = all(len(each.running) >= each.slots for each in self._servers.values())
+        self._tally.crowded += job.is_measured and is_full
         if self._router.admit(self._now, task) is not None:
             self._tally.refused[job.seed % len(self._workload.templates)] += job.is_measured
             self._end(job)
