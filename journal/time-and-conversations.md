@@ -60,7 +60,7 @@ In the manual's six worlds, conversations miss 3.5, 3.7 and 4.5 points more than
 ## Sessions on real processes
 
 We first ran nine clusters of 12 nodes at once on 32 cores, guessing three cores for each. That left no CPU idle, so it measured a shortage and not routing. In three turns whole jobs missed 17 to 52%, sessions 41 to 77%, and streamed sessions 50 to 81%, mostly as refusals.
-Up to a quarter of the sessions that had begun then failed, and the script did not keep the cause. [The manual](../docs/sessions.md#what-it-gains) has the smaller runs that followed.
+Up to a quarter of the sessions that had begun then failed, for a cause that was found later: [J76](bugs/J76-begun-sessions-refused-like-new-ones.md). [The manual](../docs/sessions.md#what-it-gains) has the smaller runs that followed.
 
 ## The held-out worlds
 

@@ -1,15 +1,20 @@
 """Misses of the same work as whole jobs, as sessions and as streamed sessions, on real processes.
 
-    python benchmarks/routing/real_sessions.py --at-once 3
+    python benchmarks/routing/real_sessions.py --scale 0.034
 
-Each run has fresh nodes and simulated servers, for which three cores are too few.
+Each run has fresh nodes and simulated servers, for which three cores are too few. It prints how
+many of the cores that it may use were busy, in the mean and in its worst seconds.
 """
 
 import argparse
 import itertools
+import os
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from statistics import fmean
+
+import psutil
 
 from keelhaul.config.schema import Cluster
 from keelhaul.sim.load.report import summarize
@@ -25,6 +30,13 @@ STYLES = {
     "sessions": {"sessions": 1.0},
     "streamed": {"sessions": 1.0, "streams_sessions": True},
 }
+
+
+def busy_cores():
+    """Since this thread last asked. Time at a low priority is free for the taking."""
+    times = psutil.cpu_times_percent(percpu=True)
+    free = [times[n].idle + times[n].iowait + times[n].nice for n in os.sched_getaffinity(0)]
+    return len(free) - sum(free) / 100
 
 
 def run(options, seed, load, style):
@@ -43,8 +55,10 @@ def run(options, seed, load, style):
             **STYLES[style],
         )
         with LoadRun(plan) as offers:
-            if not offers.report().kept_promises:
-                raise SystemExit(f"A job was lost or broken: {offers.report().examples}")
+            busy_cores()
+            cores = [busy_cores() for _ in offers.ticks(5, plan.duration_s)]
+            if not (report := offers.report()).kept_promises:
+                raise SystemExit(f"A job was lost or broken: {report.examples}")
             found = summarize(offers.rows(), 0, options.seconds)
         cpu_s = stage.nodes_cpu_s()
     return (
@@ -52,7 +66,8 @@ def run(options, seed, load, style):
         f" wrong {1 - found.share_right:.1%} busy {found.busy} failed {found.failed}"
         f" unfinished {found.unfinished} mean {found.job_s.mean:.1f} s"
         f" lag {found.lag_s.p99:.2f} s cpu {cpu_s:.0f} s"
-    )
+        f" cores {fmean(cores):.1f}, at most {max(cores):.1f}"
+    ) + "".join(f"\n    {count} {cause}" for cause, count in report.causes.items())
 
 
 def main():

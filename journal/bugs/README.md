@@ -456,6 +456,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [J69](J69-weights-skewed-after-a-start.md): weights were skewed after a start
 - [J71](J71-confined-jobs-admitted-too-late.md): jobs confined to a slow model were admitted to be late
 - [J72](J72-chat-is-silent-while-its-step-runs-again.md): a live chat was silent while its step ran again
+- [J76](J76-begun-sessions-refused-like-new-ones.md): a shortage of CPU refused begun sessions like new ones
 
 ## Other faults
 
@@ -555,6 +556,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B96](B96-busy-tenants-were-never-held.md): several equally busy tenants were never held back
 - [B98](B98-new-name-and-model-start-a-new-budget.md): a paid model with a new `name` and a new `model` started its day's budget again
 - [B99](B99-busy-node-blames-the-bucket.md): a node that was short of CPU blamed a sound bucket
+- [B104](B104-plan-keeps-refusals-in-a-larger-pool.md): a plan kept a full pool's refusals in a far larger pool
 
 ## Tests
 

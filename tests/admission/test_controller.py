@@ -234,3 +234,33 @@ def test_a_shortage_of_cpu_refuses_new_sessions_first():
     assert worker.refuses("a")
     assert worker.controller.refusal("a", SOUND, begun) is None
     assert worker.controller.refusal("a", Storage("The disks are full.", False, 0), begun)
+
+
+@pytest.mark.parametrize(("new_a_tick", "late_s"), [(1, 0.1), (2, 0.1), (1, 0.2)])
+def test_a_limit_that_falls_faster_than_sessions_end_refuses_no_later_call(new_a_tick, late_s):
+    worker, begun, refused = Worker(), Demand(continues_a_session=True), Counter()
+    while (before := worker.now) < 150:
+        worker.tick(0.0 if before < 30 else late_s)
+        # A call takes about 5 s, and one in four is its session's last.
+        chance = (worker.now - before) / 5
+        for _ in range(sum(random.random() < chance for _ in range(worker.account.total_jobs))):
+            worker.account.remove("a", 1)
+            if random.random() < 0.75:
+                is_refused = worker.controller.refusal("a", SOUND, begun) is not None
+                refused["later"] += is_refused
+                worker.hold("a", not is_refused)
+        for _ in range(new_a_tick):
+            refused["new"] += (is_refused := worker.refuses("a"))
+            worker.hold("a", not is_refused)
+    assert refused["new"] > 100 and not refused["later"]
+
+
+def test_a_flood_of_sessions_later_calls_is_held_too():
+    worker, begun = Worker(), Demand(continues_a_session=True)
+    worker.run(30, {"a": 2})
+    counts = []
+    while worker.now < 150:
+        counts += worker.run(TICK_S, {})[1]
+        for _ in range(25):
+            worker.hold("a", worker.controller.refusal("a", SOUND, begun) is None)
+    assert max(counts) < 1400 and mean(counts[-200:]) < 700

@@ -12,6 +12,7 @@ from keelhaul.admission.door import likeness
 from keelhaul.gateway import intake
 from keelhaul.jobs.problem import Problem, busy
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.sessions import SessionCall
 from keelhaul.jobs.trials import Trial, draw_trial
 
 pytestmark = pytest.mark.simulation
@@ -82,6 +83,14 @@ async def test_jobs_that_back_up_for_long_are_refused(monkeypatch):
     outcomes, turns = await leader.serve(leader.submit() for _ in range(3000))
     assert 400 < outcomes.count("job") < 600 and max(turns) < 12
     assert set(outcomes) == {"job", "busy"}
+
+
+async def test_new_sessions_that_back_up_get_no_later_call_refused(monkeypatch):
+    monkeypatch.setattr(intake, "_MOST_WAIT_S", 0)
+    leader, calls = Leader(), [SessionCall("new")] * 3000 + [SessionCall("a", has_begun=True)] * 5
+    senders = [intake.sender_of(JobRequest("Why?", (), session=call)) for call in calls]
+    outcomes, _ = await leader.serve(map(leader.submit, senders))
+    assert outcomes.count("busy") > 2000 and outcomes[-5:] == ["job"] * 5
 
 
 @pytest.mark.parametrize(("left_s", "most_sent"), [(9, 16), (3, 0)])

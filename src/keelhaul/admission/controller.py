@@ -56,6 +56,9 @@ _HEADROOM, _RUSH_HEADROOM = 1.15, 1.3
 # Calls of sessions that have begun may pass the limit by this factor, so new sessions are refused
 # first. It is not unbounded, since a session may make many calls at once.
 _BEGUN_HEADROOM = 2.0
+# The limit can fall far faster than sessions end. So those calls may also fill what it lately was,
+# which fades by a factor of e in this time.
+_BEGUN_FALL_S = 60.0
 # While processes are late, each job that ends makes room for (target lateness / lateness) to this
 # power of a new one.
 _REPLACED_POWER = 0.5
@@ -119,6 +122,8 @@ class Controller:
     def __init__(self, account: Account) -> None:
         self._account = account
         self._most_jobs = math.inf
+        # The highest that it has lately been, when it applied.
+        self._recent_limit = 0.0
         self._ended_jobs = 0
         self._late_s = 0.0
         self._debt_s = 0.0
@@ -185,6 +190,9 @@ class Controller:
         elif self._rush_s <= 0:
             self._steer(elapsed_s, late_s)
         self._ended_jobs = self._account.ended_jobs
+        self._recent_limit *= math.exp(-elapsed_s / _BEGUN_FALL_S)
+        if self._most_jobs < math.inf:
+            self._recent_limit = max(self._recent_limit, self._most_jobs)
 
     def _memory_refusal(self, tenant: str, storage: Storage, demand: Demand) -> Refusal | None:
         account = self._account
@@ -210,7 +218,7 @@ class Controller:
         return Refusal("Too much text of this tenant's is in flight.", 2.0, over_share=True)
 
     def _cpu_refusal(self, tenant: str, demand: Demand) -> Refusal | None:
-        account, limit = self._account, self._most_jobs
+        account, limit, few = self._account, self._most_jobs, float(_FEW_SMALL_JOBS)
         if self._takes_others_cpu_with_text(tenant):
             cause = "The scheduler has no CPU for more of this tenant's text."
             return Refusal(cause, 2.0, over_share=True)
@@ -218,10 +226,10 @@ class Controller:
             # The job has counted toward the limit since it was accepted.
             return None
         if demand.continues_a_session:
-            limit *= _BEGUN_HEADROOM
+            limit, few = max(_BEGUN_HEADROOM * limit, self._recent_limit), _BEGUN_HEADROOM * few
         if account.total_jobs < limit or account.jobs[tenant] + 1 <= account.share(tenant) * limit:
             return None
-        if account.total_jobs < _FEW_SMALL_JOBS and account.text_bytes[tenant] < _SMALL_TEXT_BYTES:
+        if account.total_jobs < few and account.text_bytes[tenant] < _SMALL_TEXT_BYTES:
             return None
         cause = "The scheduler has all the jobs it can run."
         return Refusal(cause, 2.0, account.is_over_share(tenant))

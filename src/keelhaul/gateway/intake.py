@@ -18,6 +18,7 @@ from keelhaul.admission.fair_share import FairShare
 from keelhaul.admission.load import AIM_S
 from keelhaul.admission.refusal import Refusal
 from keelhaul.jobs.problem import Problem, busy
+from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 
 _T = TypeVar("_T")
 
@@ -36,6 +37,14 @@ _SLOW_COMMIT_S = 1.0
 # This allows for turns that go on growing.
 _TURNS_A_COMMIT = 15
 _BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
+
+
+def sender_of(request: JobRequest) -> str:
+    """Whose share a job takes. A flood of one sort must not get its tenant's others refused."""
+    tenant = request.tenant or DEFAULT_TENANT
+    if request.is_background:
+        return f"{tenant}\0background"
+    return f"{tenant}\0begun" if request.continues_a_session else tenant
 
 
 class Intake:

@@ -34,7 +34,7 @@ from keelhaul.gateway.budget_check import budget_refusal
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.gateway.draft_feed import Watcher
 from keelhaul.gateway.host import Host
-from keelhaul.gateway.intake import Intake
+from keelhaul.gateway.intake import Intake, sender_of
 from keelhaul.gateway.listing import newest
 from keelhaul.gateway.naming import hash_key, key_hash_of_id, random_key_hash
 from keelhaul.gateway.read_barrier import all_of
@@ -124,8 +124,6 @@ class NodeService(Generic[_Worker]):
             own=worker.profile,
         )
         is_taken = partial(submission.is_taken, worker, context, key_hash)
-        # The two priorities are refused for different reasons, so the intake keeps them apart.
-        sender = f"{tenant}\0background" if request.is_background else tenant
         funds = worker.funds
         refusal = budget_refusal(request, self.config, funds) if funds.balances else None
         if self._secrets.is_needed(self.config):
@@ -134,7 +132,7 @@ class NodeService(Generic[_Worker]):
             async with context:
                 return await self._intake.submit(
                     partition,
-                    sender,
+                    sender_of(request),
                     send,
                     is_taken,
                     keyed=keyed,

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import re
 import time
 import uuid
 from collections.abc import Awaitable, Callable
@@ -41,15 +42,16 @@ _Seen = TypeVar("_Seen", SeenJob, SeenChat)
 
 class _Problem(msgspec.Struct):
     code: str = ""
+    detail: str = ""
 
 
 class _Refused(Exception):
     def __init__(self, status: int, body: bytes) -> None:
         try:
-            self.code = msgspec.json.decode(body, type=_Problem).code
+            problem = msgspec.json.decode(body, type=_Problem)
         except msgspec.DecodeError:
-            self.code = ""
-        self.status = status
+            problem = _Problem()
+        self.status, self.code, self.detail = status, problem.code, problem.detail
         super().__init__(f"{status} {self.code}")
 
 
@@ -111,8 +113,9 @@ class Customer:
         self, request: JobRequest, done: list[SeenStep]
     ) -> tuple[Event, SeenJob | None, NodeLink | None]:
         """Of a session, only the step after these, with the prompt that a whole job would give."""
-        headers = {}
+        headers, call = {}, ""
         if request.session is not None:
+            call = "later" if done else "first"
             headers["Keelhaul-Session"] = request.session.id
             if request.deadline_s is not None:
                 headers["Keelhaul-Deadline"] = f"{request.deadline_s:.3f}"
@@ -120,19 +123,20 @@ class Customer:
             steps = (request.steps[len(done)],)
             request = replace(request, input=text, steps=steps, deadline_s=None, session=None)
         if request.live:
-            return await self._stream_call(request, headers)
+            return await self._stream_call(request, call, headers)
         body = msgspec.json.encode(request)
-        return await self._submit("/v1/jobs", body, _SUBMIT_TIMEOUT, _read_job, **headers)
+        return await self._submit("/v1/jobs", body, _SUBMIT_TIMEOUT, _read_job, call, **headers)
 
     async def _stream_call(
-        self, request: JobRequest, headers: dict[str, str]
+        self, request: JobRequest, call: str, headers: dict[str, str]
     ) -> tuple[Event, SeenJob | None, NodeLink | None]:
         """A session's call as a live chat. It counts as acknowledged only once it has ended."""
         headers["Keelhaul-Step"] = request.steps[0].kind
         if request.workflow:
             headers["Keelhaul-Workflow"] = request.workflow
+        body = chat_body(request)
         event, chat, node = await self._submit(
-            _CHATS, chat_body(request), _EVENTS_TIMEOUT, lambda r: SeenChat().read(r), **headers
+            _CHATS, body, _EVENTS_TIMEOUT, lambda r: SeenChat().read(r), call, **headers
         )
         return (
             event,
@@ -247,8 +251,10 @@ class Customer:
         body: bytes,
         limits: aiohttp.ClientTimeout,
         read: Callable[[aiohttp.ClientResponse], Awaitable[_Seen]],
+        call: str = "",
         **headers: str,
     ) -> tuple[Event, _Seen | None, NodeLink | None]:
+        """`call` says which of a session's calls it is, if any."""
         headers |= {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
         give_up_at = time.monotonic() + _SUBMIT_PATIENCE_S
         tries, setback, is_answered = 0, "", False
@@ -265,7 +271,7 @@ class Customer:
                         is_answered = True
                         return Event.ACKNOWLEDGED, await read(reply), node
                 except _SETBACKS as error:
-                    if (event := self._final_refusal(error)) is not None:
+                    if (event := self._final_refusal(error, call)) is not None:
                         is_answered = True
                         return event, None, None
                     tries, setback, sent_at = tries + 1, f"{_cause(error)} at {node.url}", None
@@ -279,10 +285,13 @@ class Customer:
                     story.append(f"the run ended {wait} into a try at {node.url}")
                 self._ledger.notes.count(f"unanswered: {', and then '.join(story)}")
 
-    def _final_refusal(self, error: Exception) -> Event | None:
+    def _final_refusal(self, error: Exception, call: str) -> Event | None:
         if not isinstance(error, _Refused):
             return None
         if error.code == "busy":
+            if call:
+                detail = re.sub(r"\d+", "N", error.detail)
+                self._ledger.notes.count(f"a session's {call} call got {error}: {detail}")
             return None if self._is_patient else Event.BUSY
         if error.status >= 500:
             return None
