@@ -144,5 +144,7 @@ def _outcomes(report: Report) -> Figures:
         "requests_repeated": sum(n for cause, n in report.causes.items() if "repeated" in cause),
         "miss_rate": warm.miss_rate if waited else None,
         "share_on_time": warm.share_on_time if waited else None,
+        "job_time_mean_s": warm.job_s.mean if waited and warm.job_s else None,
+        "job_time_p99_s": warm.job_s.p99 if waited and warm.job_s else None,
         **milliseconds("generator_lag", warm.lag_s),
     }
