@@ -5,6 +5,7 @@ import pytest
 from keelhaul.sim.load.ledger import Event, Ledger, read_rows
 from keelhaul_bench.cluster.clients import admitted, notices
 from keelhaul_bench.cluster.limit import next_rate
+from keelhaul_bench.cluster.steady import across_clocks
 from keelhaul_bench.cluster.surge import surge_figures
 
 
@@ -26,6 +27,16 @@ def test_a_lone_waiter_shows_nothing_about_the_commit(ledger, tmp_path):
     ledger.add(Event.NOTIFIED, 10, 5, job=1)
     ledger.flush()
     assert "first_answer_to_client_p50_ms" not in notices(read_rows(tmp_path), {1: 14})
+
+
+def test_times_from_a_token_to_a_client_are_withheld_if_the_wall_clock_stepped():
+    figures = {"chat_first_token_to_client_p50_ms": -1538, "chat_first_text_p50_ms": 400}
+    assert across_clocks(figures, 0.001) == figures
+    assert across_clocks(figures, 1.55) == {
+        "chat_first_token_to_client_p50_ms": None,
+        "chat_first_text_p50_ms": 400,
+        "wall_clock_stepped_by_s": 1.55,
+    }
 
 
 def test_admitted_jobs_are_judged_only_if_their_deadlines_fell_under_load(ledger, tmp_path):

@@ -20,6 +20,7 @@ _SETTLE_S = 10.0
 _MARGIN_S = 0.5
 _MOST_UNFINISHED = 0.002
 _LOOSE_ENDS = "unanswered", "unfinished"
+_MOST_CLOCK_STEP_S = 0.005
 
 
 def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
@@ -42,6 +43,7 @@ def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
             run.wait_until(setup.warmup_s + setup.measure_s)
             last, midway = meter.read(stage, run.children), run.so_far()
             report, rows = run.report(), run.rows()
+            clock_step_s = time.time() - run.elapsed_s - began_at
         meter.require_right(stage, report)
         elections, disk_bytes = meter.elections(stage), meter.disk_bytes(stage)
     seen = SeenSteps(read_records(folder / "records"))
@@ -58,8 +60,10 @@ def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
         **_cost(seen, first, last),
         **milliseconds("acknowledgement", report.warm.acknowledgement_s),
         **_gaps(seen, rows, first.at, last.at),
-        **clients.notices(rows, last_token_s),
-        **clients.live_chats(rows, first_token_s),
+        **across_clocks(
+            clients.notices(rows, last_token_s) | clients.live_chats(rows, first_token_s),
+            clock_step_s,
+        ),
         **milliseconds("busy_reply", report.warm.busy_reply_s),
         "clients_waiting": midway.acknowledged * plan.waiters - midway.notified,
         **_outcomes(report),
@@ -89,6 +93,17 @@ def measure_idle(setup: Setup, system: System, folder: Path) -> Figures:
         last = meter.read(stage)
         stage.cluster.wait_ready(timeout_s=0)
     return {"cores": meter.cores(first, last)["cores"], "largest_node_mib": last.largest_node_mib}
+
+
+def across_clocks(figures: Figures, clock_step_s: float) -> Figures:
+    """Withholds the times from a token to a client, if the wall clock was stepped during the run.
+
+    Servers note Unix times and clients monotonic ones, so those times would be off by the step.
+    """
+    if abs(clock_step_s) <= _MOST_CLOCK_STEP_S:
+        return figures
+    kept = {name: None if "token_to_client" in name else value for name, value in figures.items()}
+    return kept | {"wall_clock_stepped_by_s": clock_step_s}
 
 
 def _cost(seen: SeenSteps, first: Reading, last: Reading) -> Figures:
