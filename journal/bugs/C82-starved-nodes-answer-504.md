@@ -29,6 +29,18 @@ With 30 turns it was 951 and 45, and with 15 it was 1,683 and 69.
 The slowest submits that we traced had been sent as the
 starvation began, when no signal showed it yet.
 
+**What still happens.** A later tester (a model) made one run of each of these, on a machine that was busy besides. All the machines of a run shared one core, and even `/readyz` took up to 8 s.
+No check of safety failed.
+
+| machines | refusals by a connected majority | answers after over 10 s | other |
+| --- | --- | --- | --- |
+| Three nodes (`starved`, seed 494061) | 1,045, of which 55 were 504 | 0 | |
+| The same, with sessions | 292 | 2 | |
+| Three nodes and a runner | 1,140 | 15 | Two waits or streams outlasted their job by over 10 s. |
+| The same, with sessions | 776 | 75 | Ten waits did. Four reservations outlasted 5 s of silence. |
+
+The latest answer took 14.7 s. Most refusals were the documented 503 for a request that has not had its turn.
+
 **Test.** `test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly` in `tests/operations/test_floods.py` may
 fail.
 
