@@ -33,6 +33,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [What plain rules did better: using slack, and whole jobs](slack-and-whole-jobs.md)
 - [Which of the router's mechanisms earn their lines](router-ablations.md)
 - [Time with scores, and agents' calls: levers that were not kept](time-and-conversations.md)
+- [A search of the real router without scores](last-search-without-scores.md)
 
 ## Learning quality
 
@@ -47,6 +48,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Labels move a tenant's bids, but not their sum](labels-and-bids.md)
 - [Why labels gain less than they did](why-labels-gain-less.md)
 - [Scores no longer say how good a model is](how-good-a-model-is.md)
+- [Words whose weights drift, and why the repair was not kept](drifting-words.md)
 
 ## Overload and shares
 

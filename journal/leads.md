@@ -30,6 +30,8 @@ Each has been followed.
 
 ## Answers and routing
 
+- With scores, the weights of some words [drift without end](drifting-words.md). No cost in misses showed in 38,000 jobs, but no longer run was made. A repair is ready.
+- Without scores, a wrong order of models is [learned late or not at all](last-search-without-scores.md#where-it-stands) while steps queue for them.
 - Follow-up tool calls may fail on hosted models that want their reasoning, or a signature of it, sent back.
 - If a server refuses a live chat for its size without giving numbers, the next request trusts an estimate, which may cut the answer and fail it.
   On a virtual clock that took 6 characters a token, and a prompt that filled 60% of the context.
