@@ -371,6 +371,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [C90](C90-closed-links-stayed-in-memory.md): closed links stayed in memory
 - [C91](C91-planned-restart-waits.md): a planned stop named no witness if its only peer was late
 - [C92](C92-a-hand-over-forgot-a-quotas-tokens.md): a hand-over forgot a quota's latest tokens, and one short stall could cause it
+- [C93](C93-a-cut-off-node-called-a-new-key-unknown.md): a node that was cut off called a new key unknown
 - [C102](C102-four-slow-leaks.md): gone servers, CPU accounts and hung-up chats stayed in memory
 
 ## Jobs and routing

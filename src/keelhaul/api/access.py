@@ -29,12 +29,12 @@ def tenant_of(request: web.BaseRequest, keyring: Keyring) -> str | None:
 
 async def identify(request: web.BaseRequest, settings: SettingsAccess) -> str | None:
     """As `tenant_of`, by keys that are current."""
-    if not settings.is_current:
-        await _confirm_keys(request, settings)
     try:
+        if not settings.is_current:
+            await _confirm_keys(request, settings)
         return tenant_of(request, settings.keyring)
-    except Problem:
-        if not _token(request).startswith(ISSUED_PREFIX):
+    except Problem as problem:
+        if problem.status != 401 or not _token(request).startswith(ISSUED_PREFIX):
             raise
     # Another process may have issued the key a moment ago.
     await settings.catch_up()

@@ -143,7 +143,9 @@ class ClusterSettings:
     async def catch_up(self) -> None:
         """Waits for the usual news, so that callers with no key can cause no messages."""
         began = time.monotonic()
-        while self._copy.current_at < began and time.monotonic() - began < _PATIENCE_S:
+        while self._copy.current_at < began:
+            if time.monotonic() - began > _PATIENCE_S:
+                raise unavailable(_UNCONFIRMED)
             await next_tick(_ASK_AT_FIRST_S)
 
     async def seek_majority(self) -> None:
