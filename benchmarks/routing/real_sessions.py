@@ -55,6 +55,7 @@ def run(options, seed, load, style):
             **STYLES[style],
         )
         with LoadRun(plan) as offers:
+            offers.wait_until(0)
             busy_cores()
             cores = [busy_cores() for _ in offers.ticks(5, plan.duration_s)]
             if not (report := offers.report()).kept_promises:
