@@ -129,6 +129,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Where a node's time goes](node-speed.md)
 - [What a step costs when CPU is the limit](cpu-limit.md)
 - [When to look for cyclic garbage](garbage-collection.md)
+- [Does memory level off?](soak.md)
 - [One beat for commits and outputs, and how many executors](commit-beat.md)
 - [What a job costs the processes that keep its partition](partition-cost.md)
 - [Jobs stay off the processes that keep partitions](sparing-the-log.md)

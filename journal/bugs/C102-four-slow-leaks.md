@@ -12,7 +12,7 @@ in which every job had a new tenant, session, tag and connection, and many calle
 
 The last two were cycles, so [a full scan](../garbage-collection.md) would have freed them after 256 MiB of growth. The first two had no bound.
 
-**Not fixed.** Each schema checker's process that ends leaves asyncio's pipe objects in a cycle, until that scan.
+**Not fixed.** Each schema checker's process that ends leaves asyncio's pipe objects in a cycle, until that scan. So did two connections in a run of 43,000, for a cause that we did not find.
 `backends/batching.py` keeps one number for each server address that it has ever used.
 
 **Tests.** `test_a_hot_prefix_does_not_keep_the_servers_that_have_gone`, `test_only_so_many_tenants_keep_an_account`,

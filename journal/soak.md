@@ -1,0 +1,40 @@
+# Does memory level off?
+
+The target was that it does, within a soak of an hour. **It was missed.** Growth slows to about 0.3 MiB a minute for each node, and [the manual](../docs/performance.md#memory-over-an-hour) has the figures.
+We found nothing in that remainder that lacks a bound, but no run was long enough to show it stop.
+
+## How we looked
+
+After [C90](bugs/C90-closed-links-stayed-in-memory.md), three nodes at 120 jobs a second still grew from 276 to 304 MiB at minute 20, to 305 to 323 at minute 49.
+That script was lost, so `benchmarks/production/soak.py` is new. Every few minutes a timer in each process read `mallinfo2` and forked. The child counted objects by type,
+the entries of each container by its owner and attribute, and what a full scan would free. Counting by attribute named each cause at once, where types showed only dicts and floats.
+
+| run, on three nodes | minutes | what it showed |
+| --- | --- | --- |
+| 50 jobs a second, on servers with no prefix cache | 17 | 0.6 to 1.5 MiB a minute after minute 10. Among objects it was nearly all the prefix index, at 8,000 to 10,000 entries of 90,000 a process by minute 10. |
+| 25 a second with a new tenant, session, tag, kind and connection each, and many hang-ups | 15 | [Slow leaks](bugs/C102-four-slow-leaks.md) |
+| The same after those fixes | 29 | The two cycles were gone. From minute 10, two nodes grew by 4 MiB and the leader by 19. Sessions, CPU accounts and the router's tables by tenant were still filling, far below their limits. |
+| 50 a second, on servers that cache prefixes | 60 | The index was full by minute 31, in the four processes that ran most jobs. |
+
+The index fills so slowly in the first run because a router follows only 3% of jobs while no server seems to have a cache. At that pace it takes over an hour and a half.
+So the benchmark uses servers with caches, which makes memory larger and settle sooner.
+
+## What still grew
+
+From minute 30 to minute 58 of the last run, the six processes grew by 28 MiB in all. The parts overlap a little, and are not all resident.
+
+| | MiB | bound |
+| --- | --- | --- |
+| Free space inside `malloc`, while the space in use stayed level | 15 | The collector returns it after 256 MiB of growth. |
+| The hash tables of ordered dicts. We take these to be the full indexes', which are resized as entries are replaced. | 9 | Their number of entries |
+| Python's small objects. The two processes that ran few jobs were still filling their indexes. | 6 | 30,000 entries a model |
+
+The leader's remembered labels (12,054 of 16,384) and conversations' homes (16,976 of 65,536) were also still filling. The last run did not count unreachable objects apart.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Call `malloc_trim` on a timer | Tried every 30 s, three times in each of six processes. A call took 1.0 to 3.3 ms and returned 4 to 15 MiB, about as much of which was back by the next. Not adopted: we did not show that it stops the rise, nor time it on a large heap, where a long pause could cost an election. It is the first thing to try. |
+| Let one prompt's entries share their dict of servers | An entry takes about 370 bytes, of which that dict is 224. Not built: jobs hold those dicts and see them change, so routing would change too, and the memory would only level off lower. |
+| A smaller index | Not tried, since it trades cache hits for a figure. |
