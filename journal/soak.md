@@ -11,7 +11,7 @@ the entries of each container by its owner and attribute, and what a full scan w
 
 | run, on three nodes | minutes | what it showed |
 | --- | --- | --- |
-| 50 jobs a second, on servers with no prefix cache | 17 | 0.6 to 1.5 MiB a minute after minute 10. Among objects it was nearly all the prefix index, at 8,000 to 10,000 entries of 90,000 a process by minute 10. |
+| 50 jobs a second, on servers with no prefix cache | 17 | 0.5 to 1.5 MiB a minute after minute 10. Among objects it was nearly all the prefix index, at 8,000 to 10,000 entries of 90,000 a process by minute 10. |
 | 25 a second with a new tenant, session, tag, kind and connection each, and many hang-ups | 15 | [Slow leaks](bugs/C102-four-slow-leaks.md) |
 | The same after those fixes | 29 | The two cycles were gone. From minute 10, two nodes grew by 4 MiB and the leader by 19. Sessions, CPU accounts and the router's tables by tenant were still filling, far below their limits. |
 | 50 a second, on servers that cache prefixes | 60 | The index was full by minute 31, in the four processes that ran most jobs. |

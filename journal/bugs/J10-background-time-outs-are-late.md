@@ -29,7 +29,7 @@ What is left is spread over the log, the ledger and the archive. Such a job's ro
 **After sealed segments and a cheaper leader** the test passed twice, on three busy cores. In the run that was timed, the last of 200,000 was 9.4 s late.
 That leaves no slack, and a partition may hold 262,144, so the issue stands.
 
-**The cap for each tick is not the limit.** In one more run on busy cores, with somewhat under 200,000 jobs, the loop used 8.2 s of CPU and another thread 2.9 s.
+**The cap for each tick is not the limit.** In one more run on busy cores, with at most 200,000 jobs (they were not counted), the loop used 8.2 s of CPU and another thread 2.9 s.
 The last job was up to 13.7 s late, and the loop had waited 4.1 s for a core. So it was seldom idle, and a higher cap would gain little.
 
 **Options.** One record for many jobs would not spare each replica the work of making their rows. Refusing a batch past about 100,000 jobs with one cut-off would keep
