@@ -47,6 +47,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Tuning on random worlds, and trusting scores by degrees](random-worlds.md)
 - [Labels move a tenant's bids, but not their sum](labels-and-bids.md)
 - [Why labels gain less than they did](why-labels-gain-less.md)
+- [Where labels fall short of the truth](where-labels-fall-short.md)
 - [Scores no longer say how good a model is](how-good-a-model-is.md)
 - [Words whose weights drift, and why the repair was not kept](drifting-words.md)
 

@@ -31,6 +31,7 @@ Each has been followed.
 ## Answers and routing
 
 - With scores, the weights of some words [drift without end](drifting-words.md). No cost in misses showed in 38,000 jobs, but no longer run was made. A repair is ready.
+- With labels, true margins would save about a tenth more misses, but [no one part of them does](where-labels-fall-short.md). One likelihood for scores and labels has not been tried.
 - Without scores, a wrong order of models is [learned late or not at all](last-search-without-scores.md#where-it-stands) while steps queue for them.
 - Follow-up tool calls may fail on hosted models that want their reasoning, or a signature of it, sent back.
 - If a server refuses a live chat for its size without giving numbers, the next request trusts an estimate, which may cut the answer and fail it.
