@@ -27,4 +27,5 @@ The first was also run for 8,000 jobs after 30,000, in five widened worlds. No m
 None was kept. Each costs time in long runs, a target that is already missed, and none saves misses by more than its error. **Our guess was wrong** that so false a belief must cost misses.
 It probably falls on jobs that are nearly always right anyway, where it saves second attempts. That was not checked.
 
-The last row is the one to take up, and [a patch](drifting-words.patch) has it with a test. What is not known is the cost after hours or days, since no run had more than 38,000 jobs.
+The last row is the one to take up, and [a patch](drifting-words.patch) has it. It was about to go in, since 38,000 jobs are only 76 s at 30,000 a minute, but it fails
+`test_labels_do_not_change_how_another_tenants_scores_are_read`: a separation of 2.36, against 1.93 ± 0.3. Whether that is chance was not found out. What is not known is the cost after hours or days, since no run had more than 38,000 jobs.

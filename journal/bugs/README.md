@@ -457,6 +457,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [J69](J69-weights-skewed-after-a-start.md): weights were skewed after a start
 - [J71](J71-confined-jobs-admitted-too-late.md): jobs confined to a slow model were admitted to be late
 - [J72](J72-chat-is-silent-while-its-step-runs-again.md): a live chat was silent while its step ran again
+- [J73](J73-word-weights-drift.md): the weights of some words drift without end (open)
 - [J76](J76-begun-sessions-refused-like-new-ones.md): a shortage of CPU refused begun sessions like new ones
 
 ## Other faults

@@ -7,7 +7,13 @@ from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.routing.statistics.effects import Effect
 from keelhaul.routing.statistics.regression import Regression
-from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, OVERALL, WORDS, Table
+from keelhaul.routing.statistics.weight_table import (
+    LENGTH_PRIOR,
+    MARGIN_PRIOR,
+    OVERALL,
+    WORDS,
+    Table,
+)
 
 
 def test_twelve_cells_that_pool_their_evidence_settle_on_the_truth():
@@ -27,6 +33,20 @@ def test_twelve_cells_that_pool_their_evidence_settle_on_the_truth():
             routers[listener].absorb(news[teller])
     for router in routers:
         assert abs(router.job_mean(topics[0][0]) - router.job_mean(topics[1][0]) - 1) < 0.5
+
+
+@pytest.mark.xfail(reason="J73: they take a part of the mean error", strict=True)
+@pytest.mark.parametrize("common_error", [-0.3, 0.3])
+def test_jobs_that_show_nothing_do_not_move_their_words(common_error):
+    """So easy a job is right whatever its score, while the others share an error."""
+    regression = Regression(MARGIN_PRIOR, Table())
+    telling, easy = WORDS.start + np.arange(40), WORDS.start + np.arange(40, 80)
+    for _ in range(2000):
+        for words, lesson in (telling, (common_error, 1.0)), (easy, (0.0, 0.0)):
+            effect = Effect(regression.job_mean(words), 0.3, 0.05)
+            effect.learn(0, lesson)
+            regression.conclude(words, effect)
+    assert abs(regression.job_mean(easy)) < 0.01
 
 
 def test_a_router_with_no_jobs_of_its_own_learns_how_much_lengths_vary():

@@ -24,7 +24,10 @@ def test_a_job_that_nothing_can_run_fails_quickly_and_harms_no_server(fault, cod
         pool.run(0.1)
         assert {load.state for load in pool.router.server_loads(pool.now)} == {"up"}
     assert pool.failures == {task: code}
-    assert len(pool.sent) <= 10
+    controls = [attempt.server for attempt in pool.sent if attempt.is_control]
+    assert len(pool.sent) - len(controls) <= 10
+    # Only broken requests lead to control requests, and no server gets a second.
+    assert len(controls) == len(set(controls)) and (fault is Fault.BROKEN or not controls)
 
 
 @pytest.mark.parametrize("servers", [1, 4])
