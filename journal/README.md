@@ -143,6 +143,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [What a flat profile costs, and what was left to take](cold-caches.md)
 - [What a small job costs, against 0.5.0](cost-of-small-jobs.md)
 - [The tails of twelve nodes: a short cycle and a spare worker](short-cycle-and-a-spare-worker.md)
+- [The figures of release 0.6.0](performance-of-0.6.0.md)
 
 ## Benchmarks and checks
 

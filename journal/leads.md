@@ -24,7 +24,8 @@ Each has been followed.
 
 ## Requests
 
-- Three nodes on one core carry a tenth fewer small jobs than on 0.5.0 ([figures](cost-of-small-jobs.md)).
+- A small job's own path is [no cheaper](cost-of-small-jobs.md) than on 0.5.0. Larger batches make up for it where CPU is the limit.
+- With five of twelve nodes killed, misses rise by up to 2.6 points. The spare workers seem to fill while the others are half idle ([figures](performance-of-0.6.0.md)).
 - With jobs of 28 KB, one node accepted 12 to 17% fewer than before requests were paced. In one flood most refusals were `unavailable`, not `busy`.
 - The client sends `Decimal("NaN")` as text. That was seen once, against a mock.
 
