@@ -51,10 +51,12 @@ class Fleet:
         settled: Callable[[Reply, list[Reply | None]], bool],
         *,
         at_once: int = 1,
+        hear_out: bool = False,
     ) -> Reply | None:
         """Try node after node until a reply settles it. A slow node is not waited for.
 
         `settled` also gets the replies to all tries so far, with None for each that is in flight.
+        With `hear_out`, a try that is in flight when patience ends may still settle it.
         """
         tries: list[asyncio.Task[Reply]] = []
         avoid = None
@@ -76,7 +78,11 @@ class Fleet:
             if replies and not any(reply.job for reply in replies):
                 await asyncio.sleep(pause_s * self.rng.uniform(0.5, 1))
                 pause_s = min(1.3 * pause_s, _LONGEST_PAUSE_S)
-        return None
+        if not hear_out:
+            return None
+        late = await asyncio.gather(*pending)
+        so_far = [task.result() for task in tries]
+        return next((reply for reply in late if settled(reply, so_far)), None)
 
     async def watch_readiness(self, node: str) -> None:
         while True:

@@ -105,7 +105,8 @@ class User:
             return final and all(other and refused(other.call) for other in others)
 
         at_once = 3 if role == "repeat" else 1
-        return await self._fleet.insist(self._submission(), settled, at_once=at_once)
+        # A job that is acknowledged after its client gave up must be audited too.
+        return await self._fleet.insist(self._submission(), settled, at_once=at_once, hear_out=True)
 
     async def _submit_without_key(self) -> Reply | None:
         """Without a key, a request may be repeated only if it surely did nothing."""
