@@ -82,8 +82,8 @@ def test_hopeful_labels_do_not_move_a_tenant_up_an_overloaded_queue():
     assert zenith == pytest.approx(acme, rel=0.1)
 
 
-def labelled_by_zenith(label):
-    pool, rng, is_right = ScriptedPool(models(4, 16)), random.Random(1), {}
+def labelled_by_zenith(label, seed):
+    pool, rng, is_right = ScriptedPool(models(4, 16), seed), random.Random(seed), {}
 
     def score(attempt):
         right = rng.random() < {"small": 0.7, "large": 0.85}[attempt.model]
@@ -109,18 +109,22 @@ def labelled_by_zenith(label):
     ids=["against the scores", "harsher than the scores"],
 )
 def test_labels_do_not_change_how_another_tenants_scores_are_read(label):
-    pool, is_right = labelled_by_zenith(label)
-    unlabelled = labelled_by_zenith(None)[0].router.state.models[-1].scale.separation
-    results = [task.results[0] for task in pool.completed if task.request.tenant == "acme"][-300:]
-    # With no second attempts, 85% would be right.
-    assert sum(is_right[result.quality_score] for result in results) > 0.94 * len(results)
-    for each in pool, restarted(pool):
-        each.run(1)
-        large = each.router.state.models[-1]
-        assert LEAST_UNAIDED < large.scale.separation < 3.1
-        assert large.scale.separation == pytest.approx(unlabelled, abs=0.3)
-    chances = [option.confidence for option in results[-1].routing[0].options]
-    assert chances == pytest.approx([0.7, 0.85], abs=0.15)
+    """Chance alone moves a run's separation by about 0.2, so the shift is a mean over seeds."""
+    live_shifts, restored_shifts = [], []
+    for seed in range(1, 7):
+        pool, is_right = labelled_by_zenith(label, seed)
+        unlabelled = labelled_by_zenith(None, seed)[0].router.state.models[-1].scale.separation
+        results = [t.results[0] for t in pool.completed if t.request.tenant == "acme"][-300:]
+        # With no second attempts, 85% would be right.
+        assert sum(is_right[result.quality_score] for result in results) > 0.94 * len(results)
+        for each, shifts in (pool, live_shifts), (restarted(pool), restored_shifts):
+            each.run(1)
+            separation = each.router.state.models[-1].scale.separation
+            assert LEAST_UNAIDED < separation < 3.1
+            shifts.append(separation - unlabelled)
+        chances = [option.confidence for option in results[-1].routing[0].options]
+        assert chances == pytest.approx([0.7, 0.85], abs=0.15)
+    assert [fmean(live_shifts), fmean(restored_shifts)] == pytest.approx([0, 0], abs=0.25)
 
 
 def test_a_weak_score_that_favours_one_tenant_does_not_condemn_the_others():
