@@ -31,7 +31,7 @@ Each has been followed.
 
 ## Answers and routing
 
-- No run of the router's benchmark has had more than about 38,000 jobs in one router. [J73](bugs/J73-word-weights-drift.md) grows with time, and there may be others like it.
+- [J73](bugs/J73-word-weights-drift.md) raises misses after hours, by up to 17 points, and [its second cause is not known](drifting-words.md). No run has had more than 400,000 jobs in one router, and no long one has had several routers or labels.
 - With labels, true margins would save about a tenth more misses, but [no one part of them does](where-labels-fall-short.md). One likelihood for scores and labels has not been tried.
 - Without scores, a wrong order of models is [learned late or not at all](last-search-without-scores.md#where-it-stands) while steps queue for them.
 - Follow-up tool calls may fail on hosted models that want their reasoning, or a signature of it, sent back.
