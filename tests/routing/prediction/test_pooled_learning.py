@@ -35,7 +35,6 @@ def test_twelve_cells_that_pool_their_evidence_settle_on_the_truth():
         assert abs(router.job_mean(topics[0][0]) - router.job_mean(topics[1][0]) - 1) < 0.5
 
 
-@pytest.mark.xfail(reason="J73: they take a part of the mean error", strict=True)
 @pytest.mark.parametrize("common_error", [-0.3, 0.3])
 def test_jobs_that_show_nothing_do_not_move_their_words(common_error):
     """So easy a job is right whatever its score, while the others share an error."""
@@ -47,6 +46,28 @@ def test_jobs_that_show_nothing_do_not_move_their_words(common_error):
             effect.learn(0, lesson)
             regression.conclude(words, effect)
     assert abs(regression.job_mean(easy)) < 0.01
+
+
+def teach_two_topics(regression, lesson, jobs):
+    """Returns the first topic's margin. The other errs the other way, so there is no mean error."""
+    first, second = WORDS.start + np.arange(40), WORDS.start + np.arange(40, 80)
+    for _ in range(jobs):
+        for words, sign in (first, 1), (second, -1):
+            effect = Effect(regression.job_mean(words), 0.3, 0.05)
+            effect.learn(0, (sign * lesson[0], lesson[1]))
+            regression.conclude(words, effect)
+    return regression.job_mean(first)
+
+
+def test_scores_that_always_beat_the_forecast_do_not_raise_it_without_end():
+    regression = ScriptedPool(models(4, 16)).router.state.predictor.quality.regression
+    assert 0.5 < teach_two_topics(regression, (0.2, 0.5), 2000) < 1.5
+
+
+def test_a_belief_about_words_fades_once_their_jobs_show_nothing():
+    regression = ScriptedPool(models(4, 16)).router.state.predictor.quality.regression
+    learned = teach_two_topics(regression, (0.2, 0.5), 500)
+    assert 0 < teach_two_topics(regression, (0.0, 0.0), 4000) < learned / 2
 
 
 def test_a_router_with_no_jobs_of_its_own_learns_how_much_lengths_vary():

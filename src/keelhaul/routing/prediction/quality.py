@@ -84,7 +84,7 @@ def ordered_margin(rank: int, models: int) -> float:
 
 class Quality:
     def __init__(self, table: Table, reader: FeatureReader) -> None:
-        self.regression = Regression(MARGIN_PRIOR, table)
+        self.regression = Regression(MARGIN_PRIOR, table, is_anchored=True)
         self._pairs, self._misfits = reader.pairs, reader.misfits
         self.traits = Traits()
         self.bounds = USUAL_BOUNDS

@@ -31,6 +31,12 @@ SHARED_EVIDENCE = 0.05
 # the usual variance.
 SPARSITY = 10.0
 LEVEL_RATE = 0.02
+# A job takes at most this many usual parts of the mean error.
+MOST_PARTS = 4.0
+# An anchored word's evidence fades over this many of its jobs, and a job's words are taught nothing
+# that takes their sum further past this size. Neither is enough alone (journal/drifting-words.md).
+REMEMBERED_JOBS = 2000
+MOST_TAUGHT = 1.0
 
 _EVIDENCE = np.dtype([("key", "<u8"), ("precision", "<f4"), ("pull", "<f4")])
 
@@ -40,8 +46,10 @@ class SavedRegression(msgspec.Struct):
 
 
 class Regression:
-    def __init__(self, prior: np.ndarray, table: Table) -> None:
+    def __init__(self, prior: np.ndarray, table: Table, *, is_anchored: bool = False) -> None:
+        """Anchor the words if their lessons can confirm their own errors, as those of scores do."""
         self._prior = prior
+        self._is_anchored = is_anchored
         self._table = table
         table.weights.append(self)
         self._means = np.zeros(TABLE_SIZE)
@@ -51,7 +59,8 @@ class Regression:
         self._unshared_precisions = np.zeros(TABLE_SIZE)
         self._unshared_pulls = np.zeros(TABLE_SIZE)
         self._has_news = self._knows_topics = False
-        self._levels = defaultdict[int, float](float)
+        # For each set of weights: the mean error and the mean curvature of recent jobs.
+        self._levels = defaultdict[int, Lesson](lambda: (0.0, 0.0))
         # Views give plain floats, which are several times faster than numpy's one at a time.
         self.weights, *self._views = [
             array.data.cast("B").cast("d")
@@ -134,15 +143,27 @@ class Regression:
         ):
             curvature = max(1 - variance / prior, 0.0) / prior
             # The mean error over all jobs is removed, since the steps' weights learn that. If both
-            # sets of weights tried to, they would drift apart.
-            gradient = change / prior + curvature * (predicted - sum_) - self._levels[level]
-            self._levels[level] += LEVEL_RATE * gradient
+            # sets of weights tried to, they would drift apart. A job that showed nothing has no
+            # part in that error, and taking one from it would move its words without end.
+            error, usual = self._levels[level]
+            usual = usual or curvature
+            part = min(curvature / (usual + 1e-9), MOST_PARTS)
+            gradient = change / prior + curvature * (predicted - sum_) - part * error
+            usual += LEVEL_RATE * (curvature - usual)
+            self._levels[level] = error + LEVEL_RATE * gradient, usual
+            if self._is_anchored and abs(sum_) > MOST_TAUGHT and gradient * sum_ > 0:
+                gradient = 0.0
             lessons.append((gradient, curvature))
         gradients, curvatures = np.array(lessons).T[:, :, None]
         share = 1 / (1 + curvatures * (variances.sum(axis=1, keepdims=True) - variances))
         gained, pulls = curvatures * share, (gradients + curvatures * means) * share
         self._unshared_precisions[positions] += gained
         self._unshared_pulls[positions] += pulls
+        if self._is_anchored:
+            # Each router fades its own copy, so this is not shared.
+            known = self.precisions[positions]
+            pulls -= self._means[positions] * known / REMEMBERED_JOBS
+            gained -= (known - self._prior[positions]) / REMEMBERED_JOBS
         self._add(positions, gained, pulls)
 
     def share(self) -> bytes:
