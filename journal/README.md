@@ -49,7 +49,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Why labels gain less than they did](why-labels-gain-less.md)
 - [Where labels fall short of the truth](where-labels-fall-short.md)
 - [Scores no longer say how good a model is](how-good-a-model-is.md)
-- [Words whose weights drift, and why the repair was not kept](drifting-words.md)
+- [Words whose weights drift](drifting-words.md)
 
 ## Overload and shares
 
@@ -144,6 +144,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [What a small job costs, against 0.5.0](cost-of-small-jobs.md)
 - [The tails of twelve nodes: a short cycle and a spare worker](short-cycle-and-a-spare-worker.md)
 - [The figures of release 0.6.0](performance-of-0.6.0.md)
+- [Five of twelve nodes killed, with one worker each](one-worker-nodes.md)
 
 ## Benchmarks and checks
 

@@ -457,7 +457,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [J69](J69-weights-skewed-after-a-start.md): weights were skewed after a start
 - [J71](J71-confined-jobs-admitted-too-late.md): jobs confined to a slow model were admitted to be late
 - [J72](J72-chat-is-silent-while-its-step-runs-again.md): a live chat was silent while its step ran again
-- [J73](J73-word-weights-drift.md): the weights of some words drift without end (open)
+- [J73](J73-word-weights-drift.md): the weights of some words drifted without end
 - [J76](J76-begun-sessions-refused-like-new-ones.md): a shortage of CPU refused begun sessions like new ones
 
 ## Other faults
@@ -576,3 +576,4 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [T10](T10-a-planted-bug-was-caught-by-luck.md): the planted bug `no-fencing` needed luck to break its named check
 - [T11](T11-a-simulated-lone-node-started-without-its-archive.md): a simulated lone node started without its archive
 - [T12](T12-the-audit-did-not-wait-for-a-late-job.md): the audit of a story run did not wait for a job that was submitted late
+- [T13](T13-a-late-acknowledgement-was-never-audited.md): a job that was acknowledged after its client gave up was never audited
