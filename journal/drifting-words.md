@@ -116,3 +116,6 @@ With eight routers that share evidence, world 300 went from 21.0% to 20.6% in 17
 
 The repair was chosen on the five worlds that judge it, with one seed. Its two constants are first guesses. The held-out worlds were not run again, nor were long runs with labels, judges or real text.
 0.5.0 takes the mean error in the same way, but was not run for long.
+
+**Shared evidence passes the limit.** A reviewer (a model) gave every router the same false lesson for every job, and had them share in step. The margin peaked at 1.0 with one router, 2.8 with three, 7.0 with five and 14 with twelve, where it then stayed.
+Before the repair, a like run of twelve reached 59. The eight routers above showed nothing of the kind, but each had only 21,000 jobs.

@@ -32,6 +32,7 @@ Each has been followed.
 ## Answers and routing
 
 - Since [J73's repair](drifting-words.md#the-repair), one world's misses still rise from 31% to 33 or 34% and stay there. No run has had over 430,000 jobs, and no long one has had labels, a judge or real text.
+- Twelve routers that all share one false lesson can [still overshoot](drifting-words.md#the-choice), in a scripted test. Run many routers for hours.
 - In the `judge` row, a router named as `@COMMIT` made 1.13 requests a step against 2.74, so it seems to get no judge. Do not compare commits on that row.
 - With labels, true margins would save about a tenth more misses, but [no one part of them does](where-labels-fall-short.md). One likelihood for scores and labels has not been tried.
 - Without scores, a wrong order of models is [learned late or not at all](last-search-without-scores.md#where-it-stands) while steps queue for them.
