@@ -4,7 +4,12 @@ import os
 
 import pytest
 
-_VARIABLES = {"0.3.0": "KEELHAUL_OLD", "0.4.0": "KEELHAUL_0_4", "0.5.0": "KEELHAUL_0_5"}
+_VARIABLES = {
+    "0.3.0": "KEELHAUL_OLD",
+    "0.4.0": "KEELHAUL_0_4",
+    "0.5.0": "KEELHAUL_0_5",
+    "0.6.0": "KEELHAUL_0_6",
+}
 
 
 def release(version):

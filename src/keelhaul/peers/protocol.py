@@ -11,7 +11,10 @@ another handshake and no range, so no later release speaks it.
 from typing import NamedTuple
 
 OLDEST = 4
-NEWEST = 4
+NEWEST = 5
+
+# The first version that release 0.6.0 does not speak.
+AFTER_0_6 = 5
 
 
 class Versions(NamedTuple):
