@@ -58,6 +58,8 @@ class ModelClient:
         self._sweeps, self._intervals = Sweeps(), Intervals()
         # Whether an attempt's text is likely to be wanted as it comes.
         self.will_be_watched: Callable[[Attempt], bool] = lambda attempt: attempt.task.is_live
+        # Asked whenever an attempt's request is about to be written. `close` must follow a no.
+        self.may_send: Callable[[Attempt], bool] = lambda attempt: True
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
         self._configured: Callable[[], Iterable[Model]] | None = None
         # Those that wait for their server's list of models, each with any watcher.
@@ -132,6 +134,7 @@ class ModelClient:
             model,
             dialect,
             self._on_outcome,
+            self.may_send,
             listed_id,
             interval,
         )

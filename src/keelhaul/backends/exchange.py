@@ -37,12 +37,16 @@ class Exchange(abc.ABC):
         # The idle connection that failed under the request, and how.
         self._broken: tuple[Connection, str | None] | None = None
         self._connecting: asyncio.Task[None] | None = None
-        self.connection = pool.take(origin)
-        if self.connection is None:
+        self.connection: Connection | None = None
+        if (idle := pool.take(origin)) is None:
             self._connecting = pool.loop.create_task(self._connect())
         else:
             self._stale_until = pool.loop.time() + STALE_WITHIN_S
-            self.connection.send(request, self)
+            self._send(idle)
+
+    def may_send(self) -> bool:
+        """Asked just before the request is written. After a no, the exchange waits to be closed."""
+        return True
 
     @abc.abstractmethod
     def on_unreachable(self, cause: str) -> None: ...
@@ -90,10 +94,16 @@ class Exchange(abc.ABC):
             return
         self._connecting = None
         if connection.is_open:
+            self._send(connection)
+        else:
+            self._fail_to_connect("the server closed the connection at once")
+
+    def _send(self, connection: Connection) -> None:
+        if self.may_send():
             self.connection = connection
             connection.send(self._request, self)
         else:
-            self._fail_to_connect("the server closed the connection at once")
+            self._pool.keep(self._origin, connection)
 
     def _fail_to_connect(self, cause: str) -> None:
         if self._broken is None:

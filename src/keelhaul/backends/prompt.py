@@ -47,7 +47,7 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
 
     @classmethod
     def of(cls, attempt: Attempt) -> "Prompt":
-        return cls(attempt.task.id, attempt.task.inputs, attempt.max_tokens)
+        return cls(attempt.task.id, attempt.inputs, attempt.max_tokens)
 
     def as_control(self) -> "Prompt":
         """One that keeps nothing of the job's which could harm a server."""

@@ -39,6 +39,7 @@ class Stream(Exchange):
         "_gathers",
         "_intervals",
         "_listed_id",
+        "_may_send",
         "_on_outcome",
         "_sent_at",
         "attempt",
@@ -60,6 +61,7 @@ class Stream(Exchange):
         model: Model,
         dialect: Dialect,
         on_outcome: Callable[["Stream", Outcome], None],
+        may_send: Callable[[Attempt], bool],
         listed_id: str | None,
         interval: int | None,
     ) -> None:
@@ -79,7 +81,7 @@ class Stream(Exchange):
         self._answer = Answer(prompt, model, dialect)
         self.draft: DraftStream | None = None
         self._gathers = True
-        self._on_outcome = on_outcome
+        self._on_outcome, self._may_send = on_outcome, may_send
         self._sent_at = pool.loop.time()
         chat = route("POST", model.address(attempt.server), "/chat/completions", model.api_key)
         has_long_events = interval is not None and intervals.is_heeded(model.name, attempt.server)
@@ -103,6 +105,9 @@ class Stream(Exchange):
     @property
     def fingerprint(self) -> object:
         return self._answer.fingerprint
+
+    def may_send(self) -> bool:
+        return self._may_send(self.attempt)
 
     def watch(self, draft: DraftStream) -> None:
         self.draft = draft

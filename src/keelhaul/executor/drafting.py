@@ -29,7 +29,7 @@ class DraftSender:
             return None
         if attempt not in self._followed:
             source = self._random.randrange(1, 1 << 63)
-            self._followed[attempt] = Draft(attempt.task.step, number, 0, "", source)
+            self._followed[attempt] = Draft(attempt.inputs.id, number, 0, "", source)
         return Follow(attempt)
 
     def unfollow(self, attempt: Attempt) -> None:

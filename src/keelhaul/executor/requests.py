@@ -23,8 +23,8 @@ def will_be_watched(attempt: Attempt) -> bool:
 class Requests:
     def __init__(self, running: Counter[str], random: Random) -> None:
         """`running` is kept up to date with the count of open requests to each server."""
-        # Each open attempt, with its step and its number among that step's.
-        self.attempts: dict[Attempt, tuple[int, int]] = {}
+        # Each open attempt, with its number among its step's.
+        self.attempts: dict[Attempt, int] = {}
         # For the driver.
         self.waiting: list[Request] = []
         self._running = running
@@ -52,7 +52,7 @@ class Requests:
     def open(self, send: Send) -> None:
         attempt, branch = send.attempt, cast(Branch, send.attempt.task)
         branch.sent += 1
-        self.attempts[attempt] = branch.step, branch.sent
+        self.attempts[attempt] = branch.sent
         self._running[attempt.server] += 1
         branch.requests.append(attempt)
         self.waiting.append(send)
@@ -62,12 +62,12 @@ class Requests:
     def close(self, now: float, attempt: Attempt, activity: Activity) -> Branch | None:
         if attempt not in self.attempts:
             return None
-        step, _ = self.attempts.pop(attempt)
+        del self.attempts[attempt]
         self._running[attempt.server] -= attempt not in self._off_slot
         self._off_slot.discard(attempt)
         branch = cast(Branch, attempt.task)
         branch.requests.remove(attempt)
-        if step == branch.step and not attempt.is_side:
+        if attempt.inputs.id == branch.step and not attempt.is_side:
             branch.spans = (*branch.spans[1 - _SPANS_KEPT :], _span(now, attempt, activity))
         self.unfollow(attempt)
         return branch
@@ -77,7 +77,7 @@ class Requests:
             _span(now, attempt, "running")
             for branch in run.branches.values()
             for attempt in branch.requests
-            if self.attempts[attempt][0] == branch.step and not attempt.is_side
+            if attempt.inputs.id == branch.step and not attempt.is_side
         )
         return run.unsettled(now, running)
 
@@ -87,9 +87,8 @@ class Requests:
     def watch(self, run: RunningJob) -> None:
         if (branch := run.spotlight) is not None:
             for attempt in branch.requests:
-                step, number = self.attempts[attempt]
-                if step == branch.step:
-                    self._follow_text(attempt, number)
+                if attempt.inputs.id == branch.step:
+                    self._follow_text(attempt, self.attempts[attempt])
 
     def _follow_text(self, attempt: Attempt, number: int) -> None:
         if follow := self._drafting.follow(attempt, number):
@@ -99,4 +98,4 @@ class Requests:
 def _span(now: float, attempt: Attempt, activity: Activity) -> Span:
     task = attempt.task
     times_s = attempt.started_at - task.accepted_at, now - task.accepted_at
-    return Span(activity, *times_s, index_of(task.step), attempt.model)
+    return Span(activity, *times_s, index_of(attempt.inputs.id), attempt.model)

@@ -72,6 +72,8 @@ class RunningJob:
     appends: dict[int, float] = field(default_factory=dict)
     item_turns: dict[int, float] = field(default_factory=dict)
     handout: int = 0
+    # When it, or its latest append, reached this executor.
+    arrived_at: float = -math.inf
     # False until the job's acceptance is known to be committed.
     accepted: bool = False
     # The steps that are ready: those that have a branch, and those that have none yet.

@@ -90,6 +90,10 @@ class NodeService(Generic[_Worker]):
     def cpu(self) -> CpuQueue:
         return self._cpu_at_start if self.worker is None else self.worker.cpu
 
+    @property
+    def _settings_version(self) -> int:
+        return 0 if self.settings.committed is None else self.settings.committed.version
+
     async def submit(
         self, request: JobRequest, key: str | None, follows: int, context: RequestContext
     ) -> tuple[Rendered, bool]:
@@ -110,6 +114,7 @@ class NodeService(Generic[_Worker]):
             request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
         if models := models_named_by(request.steps, self.config.models):
             request = msgspec.structs.replace(request, model_lists=((0, models),))
+        request = msgspec.structs.replace(request, settings_version=self._settings_version)
         key_hash = random_key_hash() if key is None else hash_key(worker.layout.key_id, tenant, key)
         partition = partition_of(key_hash, worker.generations.partitions)
         keyed = key is not None and not isinstance(key, DrawnKey)
@@ -177,7 +182,9 @@ class NodeService(Generic[_Worker]):
             for place, step in enumerate(append.steps)
             if not may_see_images(step, self.config.models, self.config.models_of(tenant))
         )
-        allowed = AllowedAppend(append.after, append.steps, append.close, models, text_only)
+        allowed = AllowedAppend(
+            append.after, append.steps, append.close, models, text_only, self._settings_version
+        )
         return await self._ask(
             partition, requests.Extend(job, msgspec.json.encode(allowed)), Rendered
         )

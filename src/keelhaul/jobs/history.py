@@ -10,6 +10,7 @@ from keelhaul.jobs.lateness import due_from_s, late_s
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.packing import (
     expanded_bytes,
+    settings_version_of,
     unpack_head,
     unpack_history,
     unpack_request,
@@ -52,7 +53,10 @@ def with_append(request: JobRequest, record: Appended) -> JobRequest:
     steps, lists = request.steps + unpack_steps(record.body), request.model_lists
     if record.models:
         lists += ((record.after, record.models),)
-    return replace(request, steps=steps, open=not record.close, model_lists=lists)
+    version = max(request.settings_version, settings_version_of(record.body))
+    return replace(
+        request, steps=steps, open=not record.close, model_lists=lists, settings_version=version
+    )
 
 
 def _may_show_input(head: JobRequest) -> bool:

@@ -40,6 +40,11 @@ _DECODED_MARK = b"b"
 # A sample of an image has nearly all 64 letters. Text with fewer, such as hex, compresses better.
 _SAMPLE_STRIDE, _LEAST_LETTERS = 251, 56
 
+# An append's steps are followed by the version of the settings that accepted them. It is in a
+# skippable frame of Zstandard's, which a node of 0.6.0 stores and passes over.
+_VERSION_BYTES = 6
+_VERSION_MARK = struct.pack("<II", 0x184D2A50, _VERSION_BYTES)
+
 # JSON, because metadata may hold numbers that MessagePack cannot, and because the routing records'
 # rounded numbers take half as much room in decimal.
 _to_json = msgspec.json.Encoder().encode
@@ -137,9 +142,16 @@ def unpack_request(body: bytes) -> JobRequest:
     return replace(head, input=rest.input, messages=rest.messages, steps=tuple(steps))
 
 
-def pack_steps(steps: tuple[StepRequest, ...]) -> bytes:
+def pack_steps(steps: tuple[StepRequest, ...], settings_version: int = 0) -> bytes:
     # Keys keep their order, since a model fills in a schema's properties in that order.
-    return compress(_to_json(steps))
+    return compress(_to_json(steps)) + _VERSION_MARK + settings_version.to_bytes(_VERSION_BYTES)
+
+
+def settings_version_of(packed_steps: bytes) -> int:
+    """The oldest under which they may run. Any will do for those from 0.6.0 or before."""
+    if packed_steps.endswith(_VERSION_MARK, 0, -_VERSION_BYTES):
+        return int.from_bytes(packed_steps[-_VERSION_BYTES:])
+    return 0
 
 
 def same_steps(first: bytes, second: bytes) -> bool:

@@ -217,6 +217,7 @@ class AllowedAppend(Append, frozen=True):
     models: ModelList = ()
     # The places, among its own steps, of those that may use no model which takes images.
     text_only: tuple[int, ...] = ()
+    settings_version: int = 0
 
 
 class JobRequest(JobFields, frozen=True):
@@ -240,6 +241,8 @@ class JobRequest(JobFields, frozen=True):
     model_lists: tuple[tuple[int, ModelList], ...] = ()
     session: SessionCall | None = None
     before_headers: BeforeHeaders | None = None
+    # Its steps need at least the settings that it, or an append, was accepted under.
+    settings_version: int = 0
 
     @property
     def continues_a_session(self) -> bool:

@@ -102,9 +102,10 @@ class Task:
 
 @dataclass(slots=True, eq=False)
 class Attempt:
-    """One request to one server, for the step that its task had at hand at its `Send`.
+    """One request to one server. A router may subclass this.
 
-    An audit may outlast its step and its job. A router may subclass this.
+    It may wait before it is sent, and an audit may outlast its step and its job. So whatever is
+    checked, priced or sent comes from `inputs` and `config`, and never from the task.
     """
 
     task: Task
@@ -115,7 +116,9 @@ class Attempt:
     streamed_chars: int = 0
     first_heard_at: float | None = None
     last_heard_at: float | None = None
-    # The model as it was when this was sent, since a reload may give its name to another.
+    # The step that its task had at hand when this was made.
+    inputs: Inputs = field(init=False, repr=False)
+    # The model as it was then, with its key, since a reload may give its name to another.
     config: Model | None = field(default=None, kw_only=True, repr=False)
     # What the server calls the model in its reply, from the first text on.
     model_id: str = field(default="", kw_only=True)
@@ -137,6 +140,9 @@ class Attempt:
     is_control: bool = field(default=False, kw_only=True)
     # Set by the driver if the attempt has a span of its own.
     traceparent: str | None = field(default=None, kw_only=True)
+
+    def __post_init__(self) -> None:
+        self.inputs = self.task.inputs
 
     @property
     def is_adapted(self) -> bool:
@@ -343,7 +349,7 @@ class Router(Protocol):
         """Preempt the background requests on slots that have gone to another router."""
 
     def preempt(self, now: float, attempt: Attempt) -> None:
-        """Close a background job's request, or a paid one that got no money. Its step goes on."""
+        """Close a request that must give way, or that cannot be sent. Its step goes on."""
 
     def weigh(self, weights: Mapping[str, float]) -> None:
         """Set the tenants' shares of slot time. One that is not named has a weight of 1."""
@@ -352,7 +358,10 @@ class Router(Protocol):
         """Set the tenants' lists of models, which bind every request from now on."""
 
     def confirm(self, now: float, attempt: Attempt) -> bool:
-        """Whether a request that the driver held back may still start. If not, it is closed."""
+        """Whether the present settings let its text and key go to its server. If not, it is closed.
+
+        The driver asks just before it writes the request.
+        """
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         """Refuse a new job, or count it as coming. `advance` or `drop` follows if admitted."""

@@ -127,8 +127,14 @@ class PolicyRouter:
     def confirm(self, now: float, attempt: Attempt) -> bool:
         if not isinstance(attempt, Run) or not attempt.live or attempt.config is None:
             return False
-        permitted = self.state.permits.of(attempt.task.request, attempt.step.index)
-        if (attempt.model, attempt.config.id) in [(model.name, model.id) for model in permitted]:
+        permits, model = self.state.permits, attempt.config
+        request, index = attempt.inputs.request, index_of(attempt.inputs.id)
+        if model.base is None and permits.is_free(request, index):
+            permitted = permits.models
+        else:
+            permitted = permits.of(request, index)
+        # Whole models are compared, so that a changed key or price counts as much as a changed id.
+        if model in permitted and attempt.server in model.servers:
             return True
         self._dispatcher.preempt(now, attempt)
         return False

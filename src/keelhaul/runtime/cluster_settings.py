@@ -92,6 +92,11 @@ class ClusterSettings:
         return self._copy.documents
 
     @property
+    def current_at(self) -> float:
+        """They hold every change that was committed before this time."""
+        return self._copy.current_at
+
+    @property
     def are_usable(self) -> bool:
         """Whether steps may run by them, for which they must once have been current."""
         return self.committed is not None and self._copy.current_at > -math.inf

@@ -15,7 +15,7 @@ from keelhaul.admission.load import LoadSignal
 from keelhaul.backends.billing import NOTHING
 from keelhaul.backends.client import ModelClient
 from keelhaul.backends.redaction import for_log
-from keelhaul.config.schema import Config, Model, with_adapters_filled_in
+from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.starts import Starts
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.executor.drafting import Follow
@@ -80,7 +80,8 @@ class ExecutorHost:
         self.usage = Usage(counters)
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
         self._client = create_client(self._finished, self._failed)
-        self._client.check_models(lambda: self._models.values())
+        self._client.check_models(lambda: self.core.assignment.models)
+        self._client.may_send = self._may_send
         self._client.will_be_watched, self._client.load = will_be_watched, load
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
@@ -91,7 +92,7 @@ class ExecutorHost:
         self._held_back: dict[Attempt, bool] = {}
         self._counters = counters
         self._on_busy = on_busy
-        self._models: dict[str, Model] = {}
+        self._model_of_server: dict[str, Model] = {}
         self._tasks = asyncio.TaskGroup()
         self._is_running = self._will_send = False
         # Each node's latest invitation or its end, until this process has the cluster's settings.
@@ -106,8 +107,7 @@ class ExecutorHost:
             self._follows_at = min(self._follows_at, self._now() + _FIRST_PROBE_S)
         elif self._early is not None:
             models = tuple(replace(model, servers=()) for model in models)
-        # A model that was removed stays known, for requests that the router has already chosen.
-        self._models |= {model.name: model for model in with_adapters_filled_in(config.models)}
+        self._model_of_server = {url: model for model in models for url in model.servers}
         self.core.confine(self._now(), config.tenant_models)
         self.core.configure(self._now(), models)
         self.core.weigh(config.weights)
@@ -205,18 +205,14 @@ class ExecutorHost:
             attempt = request.attempt
             start = partial(self._loop.call_later, _TURN_S, self._start_held_back, attempt)
             preempt = partial(self._loop.call_soon, self._preempt, attempt)
-            if self._shared_slots.enter(attempt, self._models[attempt.model], start, preempt):
+            if self._shared_slots.enter(attempt, _model_of(attempt), start, preempt):
                 self._start(now, attempt)
             else:
                 self._held_back[attempt] = False
         elif isinstance(request, Close):
-            # One that has finished was counted then.
+            # One whose output waits for delivery has ended already.
             if not self._outputs.discard(request.attempt):
-                self.usage.count(request.attempt)
-            self._client.close(request.attempt)
-            self._held_back.pop(request.attempt, None)
-            self._shared_slots.leave(request.attempt)
-            self._settle(request.attempt)
+                self._end(request.attempt)
         elif isinstance(request, FreeSlot):
             self._shared_slots.leave(request.attempt)
         elif isinstance(request, Follow) and request.attempt in self._held_back:
@@ -228,28 +224,40 @@ class ExecutorHost:
 
     def _start(self, now: float, attempt: Attempt) -> None:
         try:
-            model = self._models[attempt.model]
+            model = _model_of(attempt)
             if model.cost is None or self._spending.covers(attempt):
                 self._client.send(attempt, model)
-            else:
-                self._spending.ask(attempt, self._models[model.base or model.name], self._funded)
+            elif self._may_send(attempt):
+                # An adapter is paid for as the model whose servers it runs on.
+                self._spending.ask(attempt, self._model_of_server[attempt.server], self._funded)
                 self._held_back[attempt], self._client.bills[attempt] = False, NOTHING
         except Exception as error:
-            self._shared_slots.leave(attempt)
-            self._settle(attempt)
             self.core.raised(now, attempt, error)
+
+    def _may_send(self, attempt: Attempt) -> bool:
+        """The settings may have changed while it waited for a slot, money or a connection."""
+        if self.core.router.confirm(self._now(), attempt):
+            return True
+        if attempt in self._client.bills:
+            self._client.bills[attempt] = NOTHING
+        self._loop.call_soon(self._pump)
+        return False
+
+    def _end(self, attempt: Attempt, completion: Completion | None = None) -> None:
+        """Frees all that it holds. Its server has answered or failed, or its router closed it."""
+        self._client.close(attempt)
+        self._held_back.pop(attempt, None)
+        self._shared_slots.leave(attempt)
+        if attempt in self._client.bills:
+            self._spending.end(attempt, self._client.bills.pop(attempt))
+        self.usage.count(attempt, completion)
 
     def _funded(self, attempt: Attempt) -> None:
         """The ledger has answered, either way."""
         if self._spending.covers(attempt):
             self._start_held_back(attempt)
         else:
-            self.core.router.preempt(self._now(), attempt)
-            self._pump()
-
-    def _settle(self, attempt: Attempt) -> None:
-        if attempt in self._client.bills:
-            self._spending.end(attempt, self._client.bills.pop(attempt))
+            self._preempt(attempt)
 
     def _preempt(self, attempt: Attempt) -> None:
         self.core.router.preempt(self._now(), attempt)
@@ -257,10 +265,9 @@ class ExecutorHost:
 
     def _start_held_back(self, attempt: Attempt) -> None:
         if self._is_running and (is_followed := self._held_back.pop(attempt, None)) is not None:
-            if self.core.router.confirm(now := self._now(), attempt):
-                self._start(now, attempt)
-                if is_followed:
-                    self._perform(now, Follow(attempt))
+            self._start(now := self._now(), attempt)
+            if is_followed:
+                self._perform(now, Follow(attempt))
             self._pump()
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
@@ -270,7 +277,13 @@ class ExecutorHost:
             work.close()
 
     async def _probe(self, probe: Probe) -> None:
-        alive = await self._client.probe(probe.server, self._models[probe.model])
+        """A probe carries a key, so its model is the one that the server was listed with."""
+        if (model := self._model_of_server.get(probe.server)) is None:
+            # A server that was removed is watched until its last request ends.
+            model = next((a.config for a in self.core.attempts if a.server == probe.server), None)
+        if model is None:
+            return
+        alive = await self._client.probe(probe.server, model)
         self.core.probed(self._now(), probe, alive)
         self._follow_if_ready(self._now())
         self._pump()
@@ -280,19 +293,19 @@ class ExecutorHost:
         self._send_soon()
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
-        self._shared_slots.leave(attempt)
-        if self._client.bills:
-            self._settle(attempt)
-        self.usage.count(attempt, completion)
+        self._end(attempt, completion)
         self._outputs.add(attempt, completion)
 
     def _deliver(self, attempt: Attempt, completion: Completion) -> None:
         self.core.finished(self._now(), attempt, completion)
 
     def _failed(self, attempt: Attempt, failure: Failure) -> None:
-        self._shared_slots.leave(attempt)
-        self._settle(attempt)
+        self._end(attempt)
         add(self._counters.attempts_failed, failure.fault.value)
-        self.usage.count(attempt)
         self.core.failed(self._now(), attempt, failure)
         self._pump()
+
+
+def _model_of(attempt: Attempt) -> Model:
+    assert attempt.config is not None
+    return attempt.config

@@ -133,7 +133,7 @@ class Spans:
             "gen_ai.request.model": attempt.model,
             "gen_ai.request.max_tokens": attempt.max_tokens,
         }
-        parent = place.under(task.step)
+        parent = place.under(attempt.inputs.id)
         span = self._tracer.start_span("attempt", parent, SpanKind.CLIENT, _given(facts))
         headers: dict[str, str] = {}
         _W3C.inject(headers, trace.set_span_in_context(span))

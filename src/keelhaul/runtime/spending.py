@@ -36,7 +36,7 @@ class Spending:
 
     def ask(self, attempt: Attempt, base: Model, on_verdict: Callable[[Attempt], None]) -> None:
         """By the time of the verdict, `covers` says whether the request may be sent."""
-        most = Tokens(most_prompt_tokens(attempt.task.inputs, base), attempt.max_tokens)
+        most = Tokens(most_prompt_tokens(attempt.inputs, base), attempt.max_tokens)
         self._purse.ask(attempt, base, most)
         self._on_verdict[attempt] = on_verdict
         self._is_due.set()

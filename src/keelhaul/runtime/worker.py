@@ -26,6 +26,7 @@ from keelhaul.disk.opening import open_once_there_is_room
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
+from keelhaul.executor.settings_gate import KnownSettings
 from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.draft_feed import DraftFeed
@@ -336,10 +337,14 @@ class Worker:
                     profile, config, *shared, self._spending
                 )
                 executor.core.demand = self._vitals.demand
+                executor.core.settings_gate.known = self._known_settings
                 if self._settings.are_usable:
                     executor.configure(config, is_committed=True)
             self.uplinks[number] = self._uplink(number)
             self._added.put_nowait(number)
+
+    def _known_settings(self) -> KnownSettings:
+        return KnownSettings(self._settings.version, self._settings.current_at)
 
     async def _record_vitals(self) -> None:
         while True:
