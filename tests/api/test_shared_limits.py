@@ -303,7 +303,7 @@ async def test_bodies_of_many_values_hold_up_no_other_tenant_and_are_let_go(keye
 async def test_a_crowd_that_erases_one_tag_does_not_multiply_the_work(api, monkeypatch):
     delete, tries = api.service.delete, []
 
-    async def slow_delete(*arguments):
+    async def slow_delete(*arguments, through):
         tries.append(arguments)
         await asyncio.sleep(0.2)
         await delete(*arguments)

@@ -1,7 +1,6 @@
 """The driver is asked just before a request is written, on a new connection or an idle one."""
 
-from support.scripted_server import ScriptedServer, answering
-from support.waiting import until
+from support.scripted_server import ScriptedServer, answering, until
 
 
 async def test_a_request_that_is_refused_at_the_last_moment_is_not_written(harness):

@@ -223,7 +223,7 @@ async def test_a_job_that_cannot_be_read_is_still_deleted(api, client):
 async def test_a_tag_call_that_makes_no_progress_gives_up(api, monkeypatch, method):
     calls = []
 
-    async def stuck(*arguments):
+    async def stuck(*arguments, through):
         calls.append(arguments)
         raise unavailable("Damaged.")
 
@@ -341,10 +341,10 @@ async def test_a_wait_that_is_repeated_keeps_its_end(api, monkeypatch):
 async def test_a_tag_call_that_has_begun_never_says_that_nothing_changed(api, monkeypatch):
     delete, api.service.automatic = api.service.delete, True
 
-    async def cut_off(*_):
+    async def cut_off(*_, **__):
         raise unavailable("Cut off.")
 
-    async def only_once(*arguments):
+    async def only_once(*arguments, through):
         await delete(*arguments)
         monkeypatch.setattr(api.service, "delete", cut_off)
         monkeypatch.setattr(api.service, "list_jobs", cut_off)

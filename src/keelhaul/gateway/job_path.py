@@ -23,7 +23,7 @@ from keelhaul.gateway.condition import Condition
 from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.front import Front
 from keelhaul.gateway.leader_requests import LeaderRequests
-from keelhaul.gateway.listing import list_jobs, room_for_lists
+from keelhaul.gateway.listing import list_jobs, room_for_lists, with_log_times
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import shard_of
 from keelhaul.gateway.parked_wait import ParkedWait
@@ -147,9 +147,10 @@ class JobPath:
             case requests.Feedback():
                 return await self.front.feedback(request)
             case requests.ListJobs():
-                return await list_jobs(
+                page = await list_jobs(
                     request, self._replica, self._archived, self.read_barrier, self._lists
                 )
+                return with_log_times(page, self._replica) if request.with_log_times else page
             case requests.ReadFeed():
                 return await self._results.feed(request)
             case requests.SumUp():

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from operator import attrgetter
 
+import msgspec
 from msgspec.structs import replace
 
 from keelhaul.consensus.status import ReplicaStatus
@@ -18,6 +19,7 @@ from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.ledger import History, Ledger, acceptance
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.view import JobSummary, Status
+from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import ArchivePage, ListJobs
 
 _PAGE = 1000
@@ -30,6 +32,18 @@ _CROWD = "This node has too many lists to make."
 _SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
 _MANY_OTHERS = "Too many other jobs were in the way, or a bucket is slow. Narrow the list by time."
 _order: Callable[[JobSummary], tuple[float, str]] = attrgetter("created_at", "id")
+
+
+class TimedPage(msgspec.Struct, frozen=True):
+    jobs: list[JobSummary]
+    # See `TagBound`.
+    logged_s: tuple[float, ...]
+
+
+def with_log_times(jobs: list[JobSummary], replica: ReplicaStatus) -> TimedPage | list[JobSummary]:
+    if any(shard.committed_protocol < AFTER_0_6 for shard in replica.shards):
+        return jobs
+    return TimedPage(jobs, tuple(shard.log.at(shard.commit).time_s for shard in replica.shards))
 
 
 def newest(jobs: Iterable[JobSummary], limit: int) -> list[JobSummary]:

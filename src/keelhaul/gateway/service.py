@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import chain
-from typing import Generic, TypeVar, cast
+from typing import Any, Generic, TypeVar, cast
 
 import msgspec
 
@@ -35,7 +35,7 @@ from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.gateway.draft_feed import Watcher
 from keelhaul.gateway.host import Host
 from keelhaul.gateway.intake import Intake, sender_of
-from keelhaul.gateway.listing import newest
+from keelhaul.gateway.listing import TimedPage, newest
 from keelhaul.gateway.naming import hash_key, key_hash_of_id, random_key_hash
 from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
@@ -49,6 +49,7 @@ from keelhaul.jobs.problem import OUTGROWN, Problem, in_doubt, not_found, unavai
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
 from keelhaul.jobs.spans import Timing
+from keelhaul.jobs.tag_bounds import TagBound
 from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
 from keelhaul.membership.generations import Generations, partition_of
@@ -66,6 +67,7 @@ _FEED_MOST_S = 7.5
 _SLOW_FEED = "The feed could not be read in time."
 # News of more partitions reaches every sound process well within this time.
 _NEWS_S = 2.0
+_PAGE_WITH_ANY_TIMES: Any = TimedPage | list[JobSummary]
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
@@ -190,9 +192,14 @@ class NodeService(Generic[_Worker]):
         )
 
     async def cancel(
-        self, job_id: str, tenant: str | None, *, unless_awaited: bool = False
+        self,
+        job_id: str,
+        tenant: str | None,
+        *,
+        unless_awaited: bool = False,
+        through: Sequence[TagBound] = (),
     ) -> Rendered:
-        partition, job = self._locate(job_id, tenant)
+        partition, job = self._locate(job_id, tenant, through)
         return await self._ask(partition, requests.Stop(job, unless_awaited), Rendered)
 
     async def cancel_later(self, job_id: str, tenant: str | None, delay_s: float) -> None:
@@ -203,8 +210,10 @@ class NodeService(Generic[_Worker]):
         partition, job = self._locate(job_id, tenant)
         return await self._ask(partition, requests.ReadTiming(job), Timing)
 
-    async def delete(self, job_id: str, tenant: str | None) -> None:
-        partition, job = self._locate(job_id, tenant)
+    async def delete(
+        self, job_id: str, tenant: str | None, *, through: Sequence[TagBound] = ()
+    ) -> None:
+        partition, job = self._locate(job_id, tenant, through)
         await self._ask(partition, requests.Delete(job), object)
 
     async def feedback(self, job_id: str, tenant: str | None, correct: bool) -> None:
@@ -221,36 +230,40 @@ class NodeService(Generic[_Worker]):
         workflow: str | None = None,
         created_since: float = 0.0,
         *,
-        through: Sequence[float] = (),
+        through: Sequence[TagBound] = (),
     ) -> list[JobSummary]:
         query = requests.ListJobs(tenant, status, before, limit, tag, workflow, created_since)
         pages = await self._scan(partial(self._pages, query, through))
         return newest(chain.from_iterable(pages), limit)
 
-    async def newest_times(self, tenant: str, tag: str) -> list[float]:
-        def newest(tag: str | None) -> Awaitable[list[list[JobSummary]]]:
-            query = requests.ListJobs(tenant, None, None, 1, tag)
-            return self._scan(partial(self._pages, query, ()))
+    async def tag_bounds(self, tenant: str, tag: str) -> list[TagBound]:
+        async def bound_in(partition: int, query: requests.ListJobs) -> TagBound:
+            answer = await self._ask(partition, query, _PAGE_WITH_ANY_TIMES)
+            page = answer if isinstance(answer, TimedPage) else TimedPage(answer, ())
+            return TagBound(float(page.jobs[0].created_at) if page.jobs else 0.0, page.logged_s)
+
+        def bounds(tag: str | None, known: Generations) -> Awaitable[list[TagBound]]:
+            query = requests.ListJobs(
+                tenant, None, None, 1, tag, generation=known.newest, with_log_times=True
+            )
+            return all_of([bound_in(partition, query) for partition in range(known.partitions)])
 
         try:
-            pages = await newest(tag)
+            return await self._scan(partial(bounds, tag))
         except Problem:
             # It may be in a bucket that is down, which must not keep running jobs from being
             # cancelled. The tenant's newest job is as good a bound.
-            pages = await newest(None)
-        return [float(page[0].created_at) if page else 0.0 for page in pages]
+            return await self._scan(partial(bounds, None))
 
     async def _pages(
-        self, query: requests.ListJobs, through: Sequence[float], known: Generations
+        self, query: requests.ListJobs, through: Sequence[TagBound], known: Generations
     ) -> list[list[JobSummary]]:
-        # A partition that was added since then had no job.
-        if (bounds := known.spread(through, 0.0) if through else []) is None:
-            raise Problem(400, "invalid_request", "`through` is not from a reply of this cluster.")
+        bounds = _by_partition(through, known) if through else []
 
         def page_of(partition: int) -> Awaitable[list[JobSummary]]:
             before = query.before
             if bounds:
-                bound = math.nextafter(bounds[partition], math.inf), ""
+                bound = math.nextafter(bounds[partition].created_at, math.inf), ""
                 before = min(before or bound, bound)
             own = msgspec.structs.replace(query, before=before, generation=known.newest)
             return self._ask(partition, own, list[JobSummary])
@@ -401,13 +414,17 @@ class NodeService(Generic[_Worker]):
         self.worker.stir(asyncio.get_running_loop().time())
         return self.worker
 
-    def _locate(self, job_id: str, tenant: str | None) -> tuple[int, requests.Read]:
+    def _locate(
+        self, job_id: str, tenant: str | None, through: Sequence[TagBound] = ()
+    ) -> tuple[int, requests.Read]:
         if (key_hash := key_hash_of_id(job_id)) is None:
             raise not_found()
         known = self._started().generations
         home = known.home(key_hash, generation_of_id(job_id))
+        logged_s = _by_partition(through, known)[home].logged_s if through else ()
+        read = requests.Read(key_hash, job_id, tenant, accepted_by_s=logged_s)
         # The first partition knows whether there is such a one.
-        return home if home < known.opened else 0, requests.Read(key_hash, job_id, tenant)
+        return home if home < known.opened else 0, read
 
     async def _scan(self, scan: Callable[[Generations], Awaitable[_T]]) -> _T:
         """Repeats a request to every partition if there prove to be more."""
@@ -452,3 +469,10 @@ class NodeService(Generic[_Worker]):
         wait_s: float = 0.0,
     ) -> Awaitable[_T]:
         return self._started().ask(partition, request, result, wait_s)
+
+
+def _by_partition(through: Sequence[TagBound], known: Generations) -> list[TagBound]:
+    # A partition that was added since then had no job.
+    if (bounds := known.spread(through, TagBound(0.0))) is None:
+        raise Problem(400, "invalid_request", "`through` is not from a reply of this cluster.")
+    return bounds
