@@ -20,7 +20,6 @@ from keelhaul.leader.drafts import (
     MOST_CHARS_A_PIECE,
     WATCHED_S,
     Addressee,
-    Drafts,
     Subscriber,
     Subscriptions,
 )
@@ -48,7 +47,7 @@ class Stage:
 
     def deliver(self):
         while self.executor.drafts:
-            drafts = Drafts(*self.executor.drafts.popitem())
+            drafts = self.executor.drafts.pop()
             if self.draws.random() >= self.loss:
                 self.feed.receive(drafts)
 
@@ -189,3 +188,20 @@ async def test_a_subscription_that_is_cut_short_is_freed_without_a_collection():
             await until(lambda: asking[0]() is None)
     finally:
         gc.enable()
+
+
+async def test_text_from_an_executor_that_has_lost_the_job_displaces_nothing(stage):
+    partition, stale = stage.partition, stage.executor
+    watcher = stage.watch(job := partition.submit())
+    await until(lambda: stage.audience(job))
+    partition.pause(stale)
+    stage.executor = successor = partition.add_executor()
+    partition.run(3)
+    stage.write(job, 0, "New ", source=8)
+    assert await read(watcher, 4) == "New "
+    stage.executor = stale
+    stage.write(job, 0, "Old", source=7)
+    stage.executor = successor
+    stage.write(job, 4, "text", source=8)
+    draft = await watcher.next()
+    assert (draft.offset, draft.text) == (4, "text")

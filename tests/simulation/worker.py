@@ -123,7 +123,7 @@ class Worker:
             elif not isinstance(request, Close):
                 self.loop.call_later(0.01, self._probed, request)
         while executor.drafts:
-            drafts = Drafts(*executor.drafts.popitem())
+            drafts = executor.drafts.pop()
             if drafts.to.node == self._name:
                 self.front.drafts.receive(drafts)
             elif end := self._outgoing.get(int(drafts.to.node)):

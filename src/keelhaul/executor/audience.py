@@ -3,20 +3,40 @@
 from collections import defaultdict
 
 from keelhaul.jobs.view import Draft
-from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, Addressee, Piece, Subscriber, Subscriptions
+from keelhaul.leader.drafts import (
+    MOST_CHARS_A_PIECE,
+    Addressee,
+    Drafts,
+    Piece,
+    Subscriber,
+    Subscriptions,
+)
 
-DraftOutbox = defaultdict[Addressee, list[Piece]]
+
+class DraftOutbox:
+    def __init__(self) -> None:
+        self._pieces = defaultdict[tuple[Addressee, int], list[Piece]](list)
+
+    def __bool__(self) -> bool:
+        return bool(self._pieces)
+
+    def add(self, to: Addressee, handout: int, piece: Piece) -> None:
+        self._pieces[to, handout].append(piece)
+
+    def pop(self) -> Drafts:
+        (to, handout), pieces = self._pieces.popitem()
+        return Drafts(to, pieces, handout)
 
 
 class Audience:
-    __slots__ = ("_chars", "_numbers", "_outbox", "_pieces", "_subscriptions", "latest")
+    __slots__ = ("_chars", "_handout", "_numbers", "_outbox", "_pieces", "_subscriptions", "latest")
 
-    def __init__(self, outbox: DraftOutbox) -> None:
+    def __init__(self, outbox: DraftOutbox, handout: int) -> None:
         # Names the latest attempt at the step that is shown. Its text is joined only when wanted.
         self.latest: Draft | None = None
         self._pieces: list[str] = []
         self._chars = 0
-        self._outbox = outbox
+        self._outbox, self._handout = outbox, handout
         self._subscriptions = Subscriptions()
         # The subscribers' numbers by process, or None if that must be worked out again.
         self._numbers: dict[Addressee, list[int]] | None = None
@@ -30,7 +50,7 @@ class Audience:
                 self._pieces = ["".join(self._pieces)]
                 text = self._pieces[0][start : start + MOST_CHARS_A_PIECE]
                 piece = [subscriber.number], held.step, held.attempt, start, text, held.source
-                self._outbox[subscriber.to].append(piece)
+                self._outbox.add(subscriber.to, self._handout, piece)
 
     def has_left(self, now: float) -> bool:
         self._subscriptions.lapse(now)
@@ -47,7 +67,7 @@ class Audience:
         self._chars = offset + len(text)
         text = text[:MOST_CHARS_A_PIECE]
         for to, numbers in (self._numbers or self._group()).items():
-            self._outbox[to].append((numbers, step, number, offset, text, source))
+            self._outbox.add(to, self._handout, (numbers, step, number, offset, text, source))
 
     def _group(self) -> dict[Addressee, list[int]]:
         self._numbers = numbers = dict[Addressee, list[int]]()

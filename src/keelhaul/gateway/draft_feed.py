@@ -30,6 +30,7 @@ class Watcher:
     __slots__ = (
         "_awaits",
         "_feed",
+        "_handout",
         "_is_behind",
         "_job",
         "_offset",
@@ -47,6 +48,8 @@ class Watcher:
         self._job = job
         # It has received `_offset` code points of the attempt `_source`.
         self._source = self._offset = 0
+        # The latest of its job's hand-outs from which any text has come.
+        self._handout = 0
         self._unread: Draft | None = None
         # Whether the executor may hold text that it will not send again unless it is asked.
         self._is_behind = False
@@ -74,6 +77,13 @@ class Watcher:
     def wanted(self, to: Addressee) -> WantedDrafts:
         job, subscriber = self._job, Subscriber(to, self.number, self._source, self._offset)
         return WantedDrafts(subscriber, job.key_hash, job.job_id, job.tenant, self._awaits)
+
+    def follows(self, handout: int | None) -> bool:
+        """False for text from an executor that has lost the job."""
+        if handout is None:
+            return True
+        self._handout = max(self._handout, handout)
+        return handout == self._handout
 
     def receive(self, step: int, attempt: int, offset: int, text: str, source: int) -> None:
         """A piece may repeat text, or leave a gap."""
@@ -136,7 +146,8 @@ class DraftFeed:
     def receive(self, drafts: Drafts) -> None:
         for numbers, step, attempt, offset, text, source in drafts.pieces:
             for number in numbers:
-                if (watcher := self._watchers.get(number)) is not None:
+                watcher = self._watchers.get(number)
+                if watcher is not None and watcher.follows(drafts.handout):
                     watcher.receive(step, attempt, offset, text, source)
 
     def renew(self, watcher: Watcher) -> None:

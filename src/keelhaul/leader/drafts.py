@@ -6,6 +6,9 @@ node that the watcher named, which is the watcher's own process or hands it ther
 
 A subscription lapses unless it is renewed, and a renewal says how much its watcher has. So whatever
 is lost on the way is sent again.
+
+An executor that was paused or cut off may go on sending text for a job that has moved. So text
+names its job's hand-out, and a watcher passes over any from an earlier one than it has seen.
 """
 
 import msgspec
@@ -40,6 +43,8 @@ class Subscriber(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Drafts(msgspec.Struct, array_like=True, gc=False, tag=35):
     to: Addressee
     pieces: list[Piece]
+    # That under which the executor has these pieces' jobs. One of 0.6.0 does not say.
+    handout: int | None = None
 
 
 class Subscriptions:

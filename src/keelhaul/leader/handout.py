@@ -5,7 +5,8 @@ import itertools
 import math
 from collections.abc import Callable
 
-from keelhaul.consensus.status import ReplicaStatus
+from keelhaul.consensus.membership import count_of_term, first_term_of
+from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.records import Appended, Entry, StepDone
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.executors import Attached, Executors
@@ -29,12 +30,14 @@ _JOBS_A_TICK = 200
 _BYTES_A_TICK = 4 << 20
 # Pings queue behind background jobs on a link, and an executor whose pings are late is given up.
 _UNREAD_BACKGROUND_BYTES = 1 << 20
+# The others may elect a new leader while this process stands still for so long.
+_PAUSE_S = 1.0
 
 
 class Handout:
     def __init__(
         self,
-        replica: ReplicaStatus,
+        replica: Replica,
         partition: int,
         partitions: int,
         jobs: dict[bytes, LiveJob],
@@ -57,6 +60,9 @@ class Handout:
         self._parked: dict[LiveJob, int] = {}
         self._order = itertools.count()
         self._last_handout = 0
+        # While it is set, nothing is handed out until a majority has confirmed this read index.
+        self._doubted_at: float | None = None
+        self._ran_at = math.inf
         self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
 
     def offer(self, job: LiveJob) -> bool:
@@ -79,11 +85,15 @@ class Handout:
         return True
 
     def claim(self, executor: Attached, claim: Claim, job: LiveJob | None) -> None:
-        """Leaves a job with the executor that claims it, if that is up to date with the log."""
+        """Leaves a job with the executor that claims it, if that is up to date with the log.
+
+        Of two such claims the later hand-out wins, since its text is what watchers are reading.
+        """
         self._last_handout = max(self._last_handout, claim.handout)
         if job is None or (missed := self._missed(claim, job)) is None:
             self.executors.outbox[executor.connection].append(Drop(claim.key_hash, claim.nonce))
             return
+        self.take_back(job, tell=True)
         self._give(job, executor)
         job.handout = claim.handout
         self.tell_watched(job)
@@ -164,7 +174,11 @@ class Handout:
         heapq.heapify(self._waiting)
 
     def hand_out(self, now: float) -> None:
-        waiting = self._waiting
+        if now - self._ran_at > _PAUSE_S and self.executors.term is not None:
+            self._doubt_lead()
+        elif self._doubted_at is not None and self._replica.is_current(0, self._doubted_at):
+            self._doubted_at = None
+        waiting, self._ran_at = self._waiting, now
         while waiting and self._may_hand_out():
             if _needs_executor(job := waiting[0][2]):
                 last = self.executors.if_not_full(job.last_executor) if job.is_open else None
@@ -189,7 +203,13 @@ class Handout:
             else:
                 self._jobs_left -= 1
 
+    def _doubt_lead(self) -> None:
+        """A deposed leader would start again the steps that its successor's executors run."""
+        self._doubted_at = self._replica.begin_read(0)
+
     def _may_hand_out(self) -> bool:
+        if self._doubted_at is not None:
+            return False
         is_open = self.executors.is_settled and self.room_bytes >= self._lacking_bytes
         return is_open and min(self._jobs_left, self._bytes_left) > 0
 
@@ -199,7 +219,9 @@ class Handout:
         if appends := _appends_since(history, parked_steps):
             del self._parked[job]
         self._give(job, executor)
-        self._last_handout = job.handout = self._last_handout + 1
+        # Each term's numbers begin above those of all earlier terms, even ones that nobody claimed.
+        first = first_term_of(count_of_term(self._replica.shards[0].term))
+        self._last_handout = job.handout = max(self._last_handout, first) + 1
         if appends:
             outbox.append(Resume(job.record.key_hash, job.nonce, parked_steps, job.handout))
             outbox += appends
@@ -216,6 +238,9 @@ class Handout:
         executor.jobs_like(job)[job.record.key_hash] = job
 
     def _take_back_all(self, executor: Attached) -> None:
+        if self.executors.term is not None and (executor.jobs or executor.background_jobs):
+            # It may be this process that was lost, and not the executor.
+            self._doubt_lead()
         for job in (*executor.jobs.values(), *reversed(executor.background_jobs.values())):
             job.executor, job.is_unasked = None, False
             self.queue(job, first=True)
@@ -228,7 +253,9 @@ class Handout:
 
         None unless the log holds all that it builds on, and no other executor's output.
         """
-        if job.executor is not None or job.stage is OFFERED:
+        if job.stage is OFFERED or claim.handout < job.handout:
+            return None
+        if claim.handout == job.handout and job.executor is not None:
             return None
         history = self._history(job) if job.stage is ACCEPTED else []
         known = set(claim.records)

@@ -195,7 +195,7 @@ class ExecutorHost:
     def _send(self) -> None:
         self._will_send = False
         while self.core.drafts:
-            self.send_drafts(Drafts(*self.core.drafts.popitem()))
+            self.send_drafts(self.core.drafts.pop())
         node, notices = self.core.attachment.node, self.core.take_notices()
         if notices and node in self.senders:
             self.senders[node](notices)
