@@ -23,8 +23,9 @@ class FaultyStore:
         self._may_fail()
         if options["mode"] == "create" and "/uploads/" in name and self._is_unlucky():
             content = content[:-1]
-        self.objects.put(name, content, **options)
+        written = self.objects.put(name, content, **options)
         self._may_fail()
+        return written
 
     def repeat_writes(self):
         """Every write so far arrives once more, newest first. None revives a removed object."""

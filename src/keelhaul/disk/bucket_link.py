@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 from keelhaul.config.schema import ArchiveSettings
@@ -41,6 +42,10 @@ class BucketLink:
         if settings != self.settings:
             self.settings, self._bucket = settings, Bucket.of(settings) if settings else None
 
+    @property
+    def is_configured(self) -> bool:
+        return self._bucket is not None
+
     async def call(self, work: Callable[[Bucket], _T]) -> _T:
         """On a thread of its own, which may read the archive's stubs."""
         if (bucket := self._bucket) is None:
@@ -65,7 +70,9 @@ class BucketLink:
         costs_s: list[float] = []
         try:
             async with asyncio.timeout(READ_S), self._turns:
-                result = await self.call(lambda _: metered(call, costs_s))
+                result = await self.call(
+                    lambda _: metered(partial(_despite_remaking, call), costs_s)
+                )
             self._shedding_until = 0.0
             return result
         except TimeoutError:
@@ -85,3 +92,15 @@ class BucketLink:
             _log.warning("cannot read the bucket", extra={"cause": str(failure)})
         self.read_failure = str(failure), now()
         raise failure
+
+
+def _despite_remaking(read: Callable[[], _T]) -> _T:
+    """A cached index may name parts that have been replaced. The read that fails forgets it."""
+    failures = set()
+    while True:
+        try:
+            return read()
+        except (Missing, Changed) as failure:
+            if failure.args in failures:
+                raise
+            failures.add(failure.args)

@@ -10,8 +10,9 @@ from keelhaul.api.service import Mending, WantedMending
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
+from keelhaul.disk.bucket_claim import LOOK_S, Contested
 from keelhaul.disk.uploader import Uploader
-from keelhaul.jobs.problem import Problem, not_leader
+from keelhaul.jobs.problem import Problem, not_leader, unavailable
 from keelhaul.jobs.records import Upload
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.storage.archive import Archive
@@ -26,6 +27,8 @@ _ROUND_S = 1.0
 _UPLOADS_A_RETENTION = 8640
 # A failure is an alert once it has lasted this long, and that of a read for this long.
 _LASTING_S, _RECENT_S = 3.0, 30.0
+# An adoption's outcome is kept for this long, since the command asks until every partition has one.
+_OUTCOME_S = 10.0
 
 
 class Offloader:
@@ -46,6 +49,7 @@ class Offloader:
         self._postponed: dict[Segment, tuple[float, Exception | None]] = {}
         # The operator's latest, which outlasts the requests that ask how far it has got.
         self._mending: tuple[WantedMending, Mending, asyncio.Task[None]] | None = None
+        self._adopting: asyncio.Task[Problem | None] | None = None
 
     async def run(self) -> None:
         while not self._link.settings:
@@ -57,12 +61,39 @@ class Offloader:
                 tasks.create_task(lead("erase deleted jobs from", uploader.erase))
                 tasks.create_task(lead("remove expired jobs from", uploader.expire))
                 tasks.create_task(lead("find its jobs in", uploader.patrol))
-                drop = partial(self._drop_copies, shard)
+                tasks.create_task(lead("claim", uploader.claim.require_no_rival, most_s=LOOK_S))
+                drop = partial(self._drop_copies, shard, uploader)
                 tasks.create_task(self._repeat(shard, "free its copies of what is in", drop))
 
     async def adopt(self) -> None:
-        for uploader in self._uploaders:
-            await uploader.adopt()
+        """That takes longer than a request may, so it is refused with 503 while it goes on."""
+        if not self._replica.serves(0):
+            raise not_leader()
+        if (task := self._adopting) is None:
+            task = self._adopting = asyncio.create_task(self._adopt())
+        await asyncio.wait([task], timeout=_ROUND_S)
+        if not task.done():
+            raise unavailable("It is waiting to see whether another cluster still uses the bucket.")
+        if (refusal := task.result()) is not None:
+            self._forget_adoption(task)
+            raise refusal
+
+    async def _adopt(self) -> Problem | None:
+        try:
+            await asyncio.gather(*(uploader.adopt() for uploader in self._uploaders))
+            return None
+        except Contested as error:
+            return Problem(409, "conflict", f"{error}. Unless this is a copy, stop that one first.")
+        except BucketError as error:
+            return unavailable(f"The bucket cannot be adopted now: {error}.")
+        except Problem as problem:
+            return problem
+        finally:
+            asyncio.get_running_loop().call_later(_OUTCOME_S, self._forget_adoption, self._adopting)
+
+    def _forget_adoption(self, task: object) -> None:
+        if self._adopting is task:
+            self._adopting = None
 
     async def mend(self, wanted: WantedMending) -> Mending:
         """Begins it once any other has ended, or says how far it has got."""
@@ -134,6 +165,7 @@ class Offloader:
         work: Callable[[], Awaitable[None]],
         *,
         periods: float = 0.05,
+        most_s: float = math.inf,
         for_leader: bool = False,
     ) -> None:
         key, began, share = (shard.number, name), -math.inf, periods
@@ -142,7 +174,7 @@ class Offloader:
             may_work = self._replica.serves(shard.number) if for_leader else self._replica.up
             if not (may_work and self._link.settings):
                 self._failures.pop(key, None)
-            elif self._now() - began >= share * self._period_s:
+            elif self._now() - began >= min(share * self._period_s, most_s):
                 began, share = self._now(), periods
                 try:
                     await work()
@@ -158,7 +190,7 @@ class Offloader:
             _log.warning(f"cannot {key[1]} the bucket", extra={"cause": cause})
         self._failures[key] = cause, since
 
-    async def _drop_copies(self, shard: Shard) -> None:
+    async def _drop_copies(self, shard: Shard, uploader: Uploader) -> None:
         """Each node sees for itself that the bucket has a segment's rows."""
         archive, clock_s, uploads = (
             self._archive,
@@ -173,16 +205,25 @@ class Offloader:
             del self._postponed[gone]
         for segment in due:
             if self._now() >= self._postponed.get(segment, (0.0,))[0]:
-                await self._drop(segment, uploads.between(segment.info.after, segment.info.through))
+                own = uploads.between(segment.info.after, segment.info.through)
+                await self._drop(segment, own, uploader)
         for _, error in self._postponed.values():
             if error is not None:
                 raise BucketError(error)
 
-    async def _drop(self, segment: Segment, uploads: list[Upload]) -> None:
+    async def _drop(self, segment: Segment, uploads: list[Upload], uploader: Uploader) -> None:
         self._postponed.pop(segment, None)
         try:
             if not await self._link.call(lambda _: self._archive.offload(segment, uploads)):
                 self._postponed[segment] = self._now() + self._period_s, None
-        except (Missing, Changed, Damaged) as error:
+        except Damaged as error:
             # This is about one segment, so the others go on.
             self._postponed[segment] = self._now() + self._period_s, error
+        except (Missing, Changed) as error:
+            uploader.suspect(uploads)
+            self._postponed[segment] = self._now() + self._period_s, error
+        except BucketError:
+            # One object or the whole bucket may be failing, so the others wait for the next round.
+            uploader.suspect(uploads)
+            self._postponed[segment] = self._now() + self._period_s, None
+            raise

@@ -9,14 +9,25 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from operator import methodcaller
+from typing import NamedTuple
 
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
+from keelhaul.disk.bucket_claim import BucketClaim
 from keelhaul.jobs.records import Upload
 from keelhaul.jobs.row import Row
-from keelhaul.storage.bucket import upload
-from keelhaul.storage.bucket.upload import Draft, Remnant, name_of
+from keelhaul.storage.archive.index import Address
+from keelhaul.storage.bucket.remnant import Remnant
+from keelhaul.storage.bucket.upload import Draft, name_of
 from keelhaul.storage.errors import BucketError, NoCopy
+
+
+class _Copies(NamedTuple):
+    # By index.
+    rows: dict[int, Row]
+    through: int
+    # Whether those are all the rows of their range.
+    is_whole: bool
 
 
 class Remake:
@@ -25,7 +36,7 @@ class Remake:
         self._shard, self._archiver, self._call = shard, archiver, archiver.bucket.call
         self._upload, self._name, self._gives_up = which, name_of(which), gives_up
 
-    async def run(self, catch_up: Callable[[], Awaitable[None]]) -> None:
+    async def run(self, claim: BucketClaim, catch_up: Callable[[], Awaitable[None]]) -> None:
         """`catch_up` returns once the archive has every deletion so far, if this node leads."""
         settings = self._archiver.bucket.settings
         remnant = await self._call(partial(Remnant, upload=self._upload))
@@ -39,6 +50,7 @@ class Remake:
             # Whoever wrote these has read the same index or an earlier one, and so cannot finish.
             others = await self._call(lambda bucket: set(bucket.names(self._name)))
             name, content = await asyncio.to_thread(draft.index)
+            await claim.require_alone()
             await catch_up()
             if self._upload not in self._shard.ledger.uploads.kept:
                 raise BucketError(f"{self._name} expired meanwhile")
@@ -48,36 +60,46 @@ class Remake:
             with suppress(BucketError):
                 await self._call(methodcaller("delete", created))
             raise
-        await self._call(lambda _: remnant.replace(content, others - {name, *created}))
+        await claim.change(lambda _: remnant.replace(content, others - {name, *created}))
 
     async def _kept(self, remnant: Remnant) -> AsyncIterator[list[Row]]:
         """A peer, or the upload itself, may still have a row that was deleted."""
-        async for rows in self._unlisted() if remnant.parts is None else self._listed(remnant):
+        async for rows in self._listed(remnant) if remnant.has_index else self._unlisted(remnant):
             kept = await self._archiver.undeleted([(row.key_hash, row.index) for row in rows])
             if rows := [row for row in rows if row.index in kept]:
                 yield rows
 
     async def _listed(self, remnant: Remnant) -> AsyncIterator[list[Row]]:
         """Only those that the index names, since erasing any other would not change it."""
-        for part in remnant.parts or ():
-            rows, lacking = await self._call(partial(upload.salvage, upload=self._upload, own=part))
+        for part in remnant.parts:
+            rows, lacking = await self._salvage(remnant, part)
             if lacking:
-                async for copies, _ in self._on_disks(min(lacking) - 1, max(lacking)):
-                    rows += [row for row in copies if row.index in lacking]
+                async for copies in self._on_disks(min(lacking) - 1, max(lacking)):
+                    rows += [row for row in copies.rows.values() if row.index in lacking]
                 lacking.difference_update(row.index for row in rows)
                 keys = remnant.unexpired(lacking, self._shard.ledger.expired_through_s)
                 if await self._archiver.undeleted(keys):
-                    self._do_without()
+                    self._do_without(remnant)
             yield sorted(rows, key=lambda row: row.index)
 
-    async def _unlisted(self) -> AsyncIterator[list[Row]]:
-        async for rows, is_whole in self._on_disks(self._upload.after, self._upload.through):
-            if not is_whole:
-                self._do_without()
-            yield rows
+    async def _unlisted(self, remnant: Remnant) -> AsyncIterator[list[Row]]:
+        """With no index, every row that a part or a disk has."""
+        after = self._upload.after
+        stretches = [(part, part[-1].row) for part in remnant.parts]
+        for part, end in [*stretches, ([], self._upload.through)]:
+            salvaged, lacking = await self._salvage(remnant, part) if part else ([], set())
+            async for copies in self._on_disks(after, end):
+                if not copies.is_whole and (lacking or not remnant.names_all):
+                    self._do_without(remnant)
+                rows = {row.index: row for row in salvaged if after < row.index <= copies.through}
+                yield [row for _, row in sorted((rows | copies.rows).items())]
+                after = copies.through
 
-    async def _on_disks(self, after: int, end: int) -> AsyncIterator[tuple[list[Row], bool]]:
-        """The rows in (after, end] that any node has, and whether those are all of their range."""
+    async def _salvage(self, remnant: Remnant, part: list[Address]) -> tuple[list[Row], set[int]]:
+        return await self._call(lambda _: remnant.salvage(part))
+
+    async def _on_disks(self, after: int, end: int) -> AsyncIterator[_Copies]:
+        """The rows in (after, end] that any node has."""
         while after < end:
             pages, has_asked_all = await self._archiver.copies(self._shard.number, after)
             reached = [page for page in pages if page.through > after]
@@ -92,9 +114,16 @@ class Remake:
                 for row in page.rows
                 if row.index <= through and not (row.is_deletion or row.is_lost)
             }
-            yield [rows[index] for index in sorted(rows)], bool(whole)
+            yield _Copies(rows, through, bool(whole))
             after = through
 
-    def _do_without(self) -> None:
+    def _do_without(self, remnant: Remnant) -> None:
+        """No row is left out unless this returns."""
+        if remnant.doubts:
+            name, cause = min(remnant.doubts.items())
+            raise BucketError(
+                f"{name} cannot be read ({cause}), and no node in reach has all of its jobs. If "
+                "the server has lost that object for good, delete it"
+            )
         if not self._gives_up:
             raise NoCopy(f"no node in reach has a copy of {self._name}")

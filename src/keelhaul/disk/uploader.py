@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from operator import methodcaller
@@ -13,12 +13,14 @@ from keelhaul.api.service import Mending
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
+from keelhaul.disk.bucket_claim import BucketClaim
 from keelhaul.disk.bucket_link import READ_S
 from keelhaul.disk.remaking import Remake
-from keelhaul.jobs.problem import not_leader
-from keelhaul.jobs.records import Adopted, Erased, Record, Removed, Upload, Uploading
+from keelhaul.jobs.problem import Problem, not_leader
+from keelhaul.jobs.records import Adopted, Document, Erased, Record, Removed, Upload, Uploading
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.storage.bucket import expiry, upload
+from keelhaul.storage.bucket.client import Bucket
 from keelhaul.storage.bucket.upload import Draft, folder_of, name_of
 from keelhaul.storage.errors import BucketError, Changed, Missing, NoCopy
 
@@ -37,6 +39,9 @@ _POLL_S = 0.05
 _RESTING = 20
 # An empty object, which shows that this is where the shard's uploads are.
 _HOME = "home"
+# An empty document in the first shard's log, which says that the cluster has made a home.
+_HAS_HOME = "bucket"
+_KEYS_A_LOOKUP = 2048
 
 
 class Uploader:
@@ -63,6 +68,13 @@ class Uploader:
         self._lost: dict[Upload, None] = {}
         self._rests_until = 0.0
         self._remaking = asyncio.Lock()
+        # For each upload that has been searched at the present place: its deleted rows that the
+        # log does not list as due.
+        self._leftovers: dict[Upload, set[int]] = {}
+        self._searched_at = self._link.settings
+        self.claim = BucketClaim(
+            shard, layout.id, self._link, self._owned_folders, self._prepare_claim, 2 * SETTLING_S
+        )
 
     @property
     def awaits_adoption(self) -> bool:
@@ -77,7 +89,16 @@ class Uploader:
         return bool(kept) and kept[0].origin[0] != self._layout.id
 
     async def adopt(self) -> None:
+        """Raises `Contested` if another cluster that shares its uploads still runs."""
+        if self._link.is_configured:
+            await self._require_home()
+            await self.claim.dismiss_rivals(list(map(self._folder, self._clusters)))
         await self._commit(Adopted(self._layout.id))
+
+    def suspect(self, uploads: Iterable[Upload]) -> None:
+        """Has the patrol read all of each, and remake those that fail."""
+        if self._replica.serves(self._shard.number):
+            self._lost |= dict.fromkeys(uploads)
 
     async def upload(self) -> None:
         """All that has ended so far.
@@ -88,6 +109,10 @@ class Uploader:
         shard, end, end_s = self._shard, self._shard.commit, self._shard.ledger.last_ended_s
         if end_s <= max(self._done_s, shard.ledger.expired_through_s) or shard.lacks_rows:
             return
+        if self._link.settings and self._link.settings.local_s == math.inf:
+            # That is how a cluster leaves its bucket.
+            return
+        await self.claim.keep()
         await self._announce(end)
         while (after := max(self._done, shard.ledger.uploads.through)) < end:
             draft = Draft((self._layout.id, self._replica.partition, shard.number), after)
@@ -100,9 +125,11 @@ class Uploader:
 
     async def erase(self) -> None:
         """One upload that fails holds up no other."""
-        due = [
-            each for each in self._shard.ledger.uploads.erasures().items() if self._owns(each[0])
-        ]
+        by_upload = self._shard.ledger.uploads.erasures()
+        for where, rows in self._leftovers.items():
+            if rows and where.through > self._shard.ledger.uploads.expired:
+                by_upload[where] = sorted(rows.union(by_upload.get(where, ())))
+        due = [each for each in by_upload.items() if self._owns(each[0])]
         await asyncio.sleep(SETTLING_S * bool(due))
         failures: list[BucketError] = []
 
@@ -110,12 +137,13 @@ class Uploader:
             while due and self._replica.serves(self._shard.number):
                 where, rows = due.pop()
                 try:
-                    await self._link.call(partial(upload.erase, upload=where, rows=rows))
+                    await self.claim.change(partial(upload.erase, upload=where, rows=rows))
+                    self._leftovers.get(where, set()).difference_update(rows)
                     self._propose(Erased(tuple(rows)))
                 except BucketError as error:
                     failures.append(error)
                     if isinstance(error, Missing | Changed):
-                        self._lost[where] = None
+                        self.suspect([where])
 
         await asyncio.gather(*(work() for _ in range(_REQUESTS_AT_ONCE)))
         if failures:
@@ -133,8 +161,9 @@ class Uploader:
         await asyncio.sleep(SETTLING_S * bool(due))
         for cluster, end in due.items():
             await self._require_home()
-            folder = folder_of(cluster, self._replica.partition, shard.number)
-            await self._link.call(partial(expiry.remove, folder=folder, before=end))
+            await self.claim.change(
+                partial(expiry.remove, folder=self._folder(cluster), before=end)
+            )
             self._removed[cluster] = end
 
     async def patrol(self) -> None:
@@ -146,11 +175,16 @@ class Uploader:
             self._propose(Removed(last.last_ended_s))
             return
         due = next((each for each in kept if each.through > self._patrolled), kept[0])
-        if not await self._is_whole(due):
-            self._lost[due] = None
         self._patrolled = due.through
+        if await self._passes(partial(upload.require_whole, upload=due)):
+            # A node that is still copying or converting its archive looks on a later lap.
+            with suppress(Problem):
+                await self._find_leftovers(due)
+        else:
+            self.suspect([due])
         self._lost = {each: None for each in self._lost if each.through > kept[0].after}
-        if self._lost and self._now() >= self._rests_until:
+        self._leftovers = {u: r for u, r in self._leftovers.items() if u.through > kept[0].after}
+        while self._lost and self._now() >= self._rests_until:
             began, first = self._now(), next(iter(self._lost))
             self._lost[first] = self._lost.pop(first)
             try:
@@ -159,10 +193,11 @@ class Uploader:
                 self._rests_until = began + _RESTING * (self._now() - began)
                 if not isinstance(error, NoCopy):
                     raise
+                break
         if self._lost:
             raise Missing(
-                f"some of {min(map(name_of, self._lost))} is missing. Put it back, "
-                "or run `keelhaul mend-bucket` with that name"
+                f"some of {min(map(name_of, self._lost))} is missing or cannot be read. Put it "
+                "back, or run `keelhaul mend-bucket` with that name"
             )
 
     async def mend(self, name: str, progress: Mending, *, gives_up: bool) -> None:
@@ -179,38 +214,82 @@ class Uploader:
         """Whether it had to be remade."""
         async with self._remaking:
             is_kept = which.through > self._shard.ledger.uploads.expired
-            if is_due := is_kept and (anyway or not await self._is_whole(which)):
+            check = upload.require_sound if which in self._lost else upload.require_whole
+            is_due = is_kept and (anyway or not await self._passes(partial(check, upload=which)))
+            if is_due:
                 if not self._owns(which):
                     raise Missing(
                         f"some of {name_of(which)} is missing, and until `keelhaul adopt-bucket` "
                         "only the old cluster may mend it"
                     )
                 await self._require_home()
+                if which.origin[0] != self._layout.id and not gives_up:
+                    # `Removed` cannot name one that expired while an older one stayed.
+                    gives_up = await self._link.call(partial(expiry.is_marked, upload=which))
                 remake = Remake(self._shard, self._archiver, which, gives_up=gives_up)
-                await remake.run(partial(self._announce, which.through))
+                await remake.run(self.claim, partial(self._announce, which.through))
                 _log.warning("wrote an upload again", extra={"upload": name_of(which)})
             self._lost.pop(which, None)
+            # Objects that were put back may be from before an erasure.
+            self._leftovers.pop(which, None)
             return is_due
 
-    async def _is_whole(self, which: Upload) -> bool:
-        with suppress(Missing):
-            await self._link.call(partial(upload.require_whole, upload=which))
+    async def _passes(self, check: Callable[[Bucket], None]) -> bool:
+        """Raises if it is not one upload that fails, but the whole bucket."""
+        with suppress(BucketError):
+            await self._link.call(check)
             return True
+        await self._require_home()
         return False
+
+    async def _find_leftovers(self, which: Upload) -> None:
+        """A log that was lost, or objects that were copied before an erasure, leave such rows."""
+        if self._searched_at != (settings := self._link.settings):
+            self._searched_at, self._leftovers = settings, {}
+        if which in self._leftovers:
+            return
+        try:
+            keys = await self._link.call(partial(upload.keys_of, upload=which))
+        except Changed:
+            self.suspect([which])
+            return
+        rows = {row for _, row in keys}
+        for start in range(0, len(keys), _KEYS_A_LOOKUP):
+            rows -= await self._archiver.undeleted(keys[start : start + _KEYS_A_LOOKUP])
+        uploads = self._shard.ledger.uploads
+        self._leftovers[which] = rows - uploads.to_erase
 
     async def _announce(self, through: int) -> None:
         announcement = await self._commit(Uploading(through))
         await self._until(lambda: self._shard.archived.whole_through >= announcement)
 
+    async def _prepare_claim(self) -> None:
+        await self._require_home()
+        await self._commit(None)
+
     async def _require_home(self) -> None:
-        """A node with another bucket or prefix in its file would put jobs where no other looks."""
-        if kept := self._shard.ledger.uploads.kept:
+        """A node with another bucket or prefix in its file would put jobs where no other looks.
+
+        So only the first shard may begin at an empty place, and only once in the cluster's life.
+        """
+        ledger, own = self._shard.ledger, (self._replica.partition, self._shard.number)
+        if own == (0, 0) and not ledger.uploads.through and _HAS_HOME not in ledger.documents:
+            await self._create(f"{self._folder(self._layout.id)}/{_HOME}", b"")
+            await self._commit(Document(_HAS_HOME, revision=1, nonce=0, body=b""))
+        if ledger.uploads.kept:
+            folders = [folder_of(*ledger.uploads.kept[-1].origin)]
+        else:
+            folders = [
+                folder_of(each, *shard) for shard in ((0, 0), own) for each in self._clusters
+            ]
+        failures = []
+        for folder in dict.fromkeys(folders):
             try:
-                await self._link.call(methodcaller("get", f"{folder_of(*kept[-1].origin)}/{_HOME}"))
+                await self._link.call(methodcaller("get", f"{folder}/{_HOME}"))
+                return
             except Missing as error:
-                raise Missing(
-                    f"{error}, so it is another one than before, or was emptied"
-                ) from None
+                failures.append(error)
+        raise Missing(f"{failures[0]}, so it is another one than before, or was emptied")
 
     async def _fill(self, draft: Draft, end: int) -> int:
         """Returns the index through which it has all that there is to upload."""
@@ -253,6 +332,17 @@ class Uploader:
     async def _create(self, name: str, content: bytes) -> None:
         await self._link.call(methodcaller("create", name, content))
 
+    @property
+    def _clusters(self) -> tuple[bytes, ...]:
+        return self._layout.id, *self._layout.former_ids
+
+    def _folder(self, cluster: bytes) -> str:
+        return folder_of(cluster, self._replica.partition, self._shard.number)
+
+    def _owned_folders(self) -> list[str]:
+        clusters = [self._layout.id] if self.awaits_adoption else self._clusters
+        return list(map(self._folder, clusters))
+
     def _owns(self, which: Upload) -> bool:
         return which.origin[0] == self._layout.id or not self.awaits_adoption
 
@@ -260,12 +350,12 @@ class Uploader:
         if not self._replica.serves(self._shard.number):
             raise not_leader()
 
-    def _propose(self, record: Record) -> None:
+    def _propose(self, record: Record | None) -> None:
         self._require_lead()
         self._replica.propose(self._now(), self._shard.number, record)
         self._pump()
 
-    async def _commit(self, record: Record) -> int:
+    async def _commit(self, record: Record | None) -> int:
         """Returns an index at or after the record's."""
         self._propose(record)
         index = self._shard.log.last_index

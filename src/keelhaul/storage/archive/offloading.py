@@ -1,5 +1,6 @@
 """Works out the stub for a segment. This waits for the bucket, so it holds no lock."""
 
+import math
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -26,18 +27,25 @@ class Replacement(NamedTuple):
 
 
 def compared(view: View, segment: Segment, uploads: Sequence[Upload]) -> Replacement | None:
-    """None if the uploads have a row that the segment lacks for no known reason."""
+    """A row leaves the disk only if it has just been read from the bucket, and passed its check.
+
+    None if the uploads have a row that the segment lacks for no known reason.
+    """
     info = segment.info
     uploaded = UploadedRows(info.shard, uploads, info.after, info.through)
-    uploaded.require_whole()
-    here, there = _numbers(segment.query(index.INDEXES)), _numbers(uploaded.query(index.INDEXES))
-    only_there = index.as_json(np.setdiff1d(there, here, assume_unique=True).tolist())
-    extra = uploaded.query(index.KEYS_AT, only_there, uploaded.expired_s)
+    here = index.as_json(_numbers(segment.query(index.INDEXES)).tolist())
+    only_here = {row: key_hash for key_hash, row in segment.query(index.KEYS_AT, here, -math.inf)}
+    extra = []
+    for row in uploaded.read_back():
+        if only_here.get(row.index) == row.key_hash:
+            del only_here[row.index]
+        elif row.ended_s > uploaded.expired_s:
+            extra.append((row.key_hash, row.index))
     if len(view.deleted_among(segment, extra)) < len(extra):
         return None
     with segment.index() as opened:
         stub = segment.as_stub(uploads, pack_terms(opened.terms()))
-    return Replacement(info, stub, np.setdiff1d(here, there, assume_unique=True).tolist())
+    return Replacement(info, stub, sorted(only_here))
 
 
 def completed(segment: Segment, page: Callable[[int], tuple[list[Row], int]]) -> Replacement:

@@ -22,7 +22,7 @@ from keelhaul.storage.archive.remains import Stray
 from keelhaul.storage.archive.segment import Segment
 from keelhaul.storage.archive.stub import encode_stub, may_wait
 from keelhaul.storage.archive.view import Version, job_of, last_deletions, versions_in
-from keelhaul.storage.bucket.upload import FIRST_START
+from keelhaul.storage.bucket.cipher import FIRST_START
 from keelhaul.storage.errors import Damaged, DamagedRow, InBucket
 
 MAX_PAGE_ROWS = 2048

@@ -93,6 +93,7 @@ class UploadedRows:
             raise InBucket({})
         self._bucket, self.expired_s = access[0], access[1].get(shard, -math.inf)
         self._uploads = [each for each in uploads if each.last_ended_s > self.expired_s]
+        self._after, self._through = after, through
         self._range = index.as_json((after, through))
 
     @property
@@ -100,11 +101,10 @@ class UploadedRows:
         """Whether a query needs no request."""
         return all(upload.is_at_hand(self._bucket, each) for each in self._uploads)
 
-    def require_whole(self) -> None:
-        """Later queries see them as they are now."""
+    def read_back(self) -> Iterator[Row]:
+        """Each row as the bucket holds it now. Raises if any is missing or damaged."""
         for each in self._uploads:
-            upload.forget_index(self._bucket, each)
-            upload.require_whole(self._bucket, each)
+            yield from upload.read_back(self._bucket, each, self._after, self._through)
 
     def query(self, sql: str, *values: Any) -> list[Any]:
         """Each upload's answer, end to end."""

@@ -4,11 +4,12 @@ import math
 import re
 import secrets
 import time
+from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cached_property, partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from keelhaul.config.schema import ArchiveSettings
 from keelhaul.storage.bucket.turns import waiting
@@ -16,6 +17,14 @@ from keelhaul.storage.errors import BucketError, Changed, Missing
 
 _CAUSE_CHARS = 200
 _SLOW_S = 0.5
+# Extents that are no further apart are read with one request.
+_JOINED_BYTES = 1 << 20
+_WRITE_TRIES = 4
+
+
+class Listed(NamedTuple):
+    size: int
+    version: str
 
 
 class Bucket:
@@ -43,10 +52,24 @@ class Bucket:
             return bytes(found.bytes()), version
 
     def ranges(self, name: str, extents: Sequence[tuple[int, int]]) -> list[bytes]:
-        """Takes offsets and lengths. Those that are close together cost one request."""
-        starts, lengths = zip(*extents, strict=True)
+        """Takes offsets and lengths. Those that are close together cost one request.
+
+        The library would join them too, but panics if the object ends before the last one begins.
+        """
+        starts, ends = list[int](), list[int]()
+        for start, length in sorted(extents):
+            if ends and start - ends[-1] <= _JOINED_BYTES:
+                ends[-1] = max(ends[-1], start + length)
+            else:
+                starts.append(start)
+                ends.append(start + length)
         with self._errors(name), self._timed():
-            return list(map(bytes, self._store.get_ranges(name, starts=starts, lengths=lengths)))
+            runs = self._store.get_ranges(name, starts=starts, ends=ends)
+        contents = []
+        for start, length in extents:
+            run = bisect_right(starts, start) - 1
+            contents.append(bytes(memoryview(runs[run])[start - starts[run] :][:length]))
+        return contents
 
     def has_been_slow(self, within_s: float) -> bool:
         """Whether it has lately kept a read waiting."""
@@ -63,17 +86,26 @@ class Bucket:
             raise BucketError(f"{name} does not read back as it was written")
 
     def replace(self, name: str, content: bytes, version: str) -> None:
-        """Raises `Changed` unless the object is still of that version."""
-        self._put(name, content, {"e_tag": version})
+        """Raises `Changed` unless the object is still of that version. Reads it back.
+
+        If the write was garbled, `content` is the only sound copy, so it is written again.
+        """
+        for _ in range(_WRITE_TRIES):
+            written = self._put(name, content, {"e_tag": version})
+            if self.get(name)[0] == content:
+                return
+            version = written["e_tag"]
+        raise Changed(f"{name} does not read back as it was written")
 
     def names(self, folder: str) -> Iterator[str]:
         """All that are below it, in order."""
-        return (name for name, _ in self.sizes(folder))
+        return (name for name, _ in self._list(folder))
 
     def sizes(self, folder: str) -> Iterator[tuple[str, int]]:
-        with self._errors(folder), self._timed():
-            for page in self._store.list(folder, chunk_size=1000):
-                yield from [(each["path"], each["size"]) for each in page]
+        return ((name, listed.size) for name, listed in self._list(folder))
+
+    def listing(self, folder: str) -> dict[str, Listed]:
+        return dict(self._list(folder))
 
     def delete(self, names: Sequence[str]) -> None:
         if names:
@@ -99,9 +131,14 @@ class Bucket:
         finally:
             self.delete([name])
 
-    def _put(self, name: str, content: bytes, condition: object) -> None:
+    def _list(self, folder: str) -> Iterator[tuple[str, Listed]]:
+        with self._errors(folder), self._timed():
+            for page in self._store.list(folder, chunk_size=1000):
+                yield from [(each["path"], Listed(each["size"], each["e_tag"])) for each in page]
+
+    def _put(self, name: str, content: bytes, condition: object) -> Any:
         with self._errors(name):
-            self._store.put(name, content, mode=condition, use_multipart=False)
+            return self._store.put(name, content, mode=condition, use_multipart=False)
 
     @contextmanager
     def _timed(self) -> Iterator[None]:
@@ -126,7 +163,12 @@ class Bucket:
         except (exceptions.AlreadyExistsError, exceptions.PreconditionError):
             raise Changed(f"{name} was changed meanwhile") from None
         except Exception as error:
-            raise BucketError(self._cause(str(error))) from None
+            if (cause := self._cause(str(error))) == "InvalidRange":
+                raise Changed(f"{name} is cut short") from None
+            if cause == "InternalError":
+                # A server that has lost a disk answers so for just the objects that were there.
+                raise BucketError(f"{name} gives {cause}") from None
+            raise BucketError(cause) from None
 
     def _cause(self, error: str) -> str:
         """The server's code or else the innermost message. The rest may repeat the request."""

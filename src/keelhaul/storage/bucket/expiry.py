@@ -4,13 +4,11 @@ A marker comes first. By it a cluster that was recovered from an older backup te
 has expired from one that is missing.
 """
 
-from contextlib import suppress
 from itertools import islice, takewhile
 
 from keelhaul.jobs.records import Upload
 from keelhaul.storage.bucket.client import Bucket
-from keelhaul.storage.bucket.upload import folder_of, require_whole
-from keelhaul.storage.errors import Missing
+from keelhaul.storage.bucket.upload import folder_of, name_of
 
 EVERYTHING = 10**19
 
@@ -24,6 +22,12 @@ def remove(bucket: Bucket, folder: str, before: int) -> None:
         bucket.delete(some)
 
 
+def is_marked(bucket: Bucket, upload: Upload) -> bool:
+    """Whether the cluster that made it has let it expire."""
+    folder = f"{folder_of(*upload.origin)}/expired"
+    return f"{folder}/{upload.after:020}" < max(bucket.names(folder), default="")
+
+
 def last_removed(bucket: Bucket, kept: list[Upload]) -> Upload | None:
     """The last of these that another history of the shard has let expire."""
     folder = f"{folder_of(*kept[0].origin)}/expired"
@@ -32,10 +36,12 @@ def last_removed(bucket: Bucket, kept: list[Upload]) -> Upload | None:
     last = None
     for upload in marked:
         # A cluster that went on from an old disk has used those indexes again.
-        with suppress(Missing):
-            require_whole(bucket, upload)
-            break
-        if upload.origin != kept[0].origin:
+        if upload.origin != kept[0].origin or _is_listed(bucket, upload):
             break
         last = upload
     return last
+
+
+def _is_listed(bucket: Bucket, upload: Upload) -> bool:
+    """Its index is the last object to be removed. A failed read would prove nothing."""
+    return f"{name_of(upload)}/index" in list(bucket.names(name_of(upload)))

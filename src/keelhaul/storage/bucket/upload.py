@@ -6,7 +6,6 @@ is remade. That gives it new parts, which only its index names.
 """
 
 import hashlib
-import os
 import secrets
 import time
 from collections import defaultdict
@@ -18,7 +17,6 @@ from typing import Any, NamedTuple
 
 import msgspec
 import zstandard
-from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
@@ -27,23 +25,25 @@ from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import index, text
 from keelhaul.storage.archive.image import PAGE_BYTES, PagedDatabase
 from keelhaul.storage.archive.index import Address, Index, Loss, MemoryIndex
+from keelhaul.storage.bucket.cipher import (
+    FIRST_START,
+    NONCE_BYTES,
+    REMADE_PARTS,
+    SEAL_BYTES,
+    UploadCipher,
+    drawn_place,
+)
 from keelhaul.storage.bucket.client import Bucket
 from keelhaul.storage.bucket.turns import waiting
 from keelhaul.storage.errors import BucketError, Changed, Missing
 
-# A row's `start` has its part's number above its offset. No file of text is as long as this.
-FIRST_START = 1 << 40
-# A remade upload's parts are numbered from a random place between this and half as much again.
-_REMADE_PARTS = 1 << 22
-_NONCE_BYTES = 12
-# What encryption adds to a piece.
-_SEAL_BYTES = 16
 _HEAD_BYTES, _FIRST_READ_BYTES = 16 << 10, 256 << 10
 # A request takes about as long for this many compressed pages as for one.
 _PAGES_A_CHUNK = 32
 _CACHED_CHUNKS, _OPEN_INDEXES = 128, 96
 # Nothing tells a node that an upload was remade, so it reads an open index again after this long.
 _INDEX_S = 60.0
+_IN_PART = f"SELECT id, start, length, checksum FROM rows WHERE start / {FIRST_START} = ?"
 
 
 class _Parts(NamedTuple):
@@ -74,11 +74,11 @@ class Draft:
     def in_place_of(cls, lost: Upload) -> "Draft":
         draft = cls(lost.origin, lost.after)
         draft.upload = replace(draft.upload, key=lost.key)
-        draft._base = _REMADE_PARTS + secrets.randbelow(_REMADE_PARTS // 2)
+        draft._base = REMADE_PARTS + secrets.randbelow(REMADE_PARTS // 2)
         return draft
 
     def part(self, rows: Sequence[Row]) -> tuple[str, bytes]:
-        upload, cipher = self.upload, _Cipher(self.upload)
+        upload, cipher = self.upload, UploadCipher(self.upload)
         number, content, columns = self._base + upload.parts + 1, bytearray(), list[Any]()
         for row in rows:
             start, encoded = number * FIRST_START + len(content), text.encode_row(row)
@@ -100,36 +100,6 @@ class Draft:
         return f"{name_of(self.upload)}/index", _packed(self.upload, self._index, parts)
 
 
-class Remnant:
-    """The index of an upload that is to be remade, as it was at one moment."""
-
-    def __init__(self, bucket: Bucket, upload: Upload) -> None:
-        # The rows of each. None if the index is missing or damaged.
-        self.parts: list[list[Address]] | None = None
-        self._bucket, self._upload, self._name = bucket, upload, f"{name_of(upload)}/index"
-        self._size, self._version = 0, None
-        with suppress(Missing, Changed):
-            whole, self._version = bucket.get(self._name)
-            self._size = len(whole)
-            self._index = MemoryIndex(_Image(bucket, upload, whole).pages())
-            addresses = [Address(*at) for at in self._index.query(index.ALL_ADDRESSES)]
-            self.parts = list(_by_part(upload, addresses).values())
-
-    def unexpired(self, rows: Collection[int], expired_s: float) -> list[Any]:
-        """The key hash and the index of each."""
-        sql, span = index.within_range(index.KEYS_AT), index.as_json((0, self._upload.through))
-        return self._index.query(sql, span, index.as_json(list(rows)), expired_s)
-
-    def replace(self, content: bytes, old_parts: Collection[str]) -> None:
-        """Raises if the index has changed since."""
-        if self._version is None:
-            self._bucket.create(self._name, content)
-        else:
-            self._bucket.replace(self._name, content.ljust(self._size, b"\0"), self._version)
-        forget_index(self._bucket, self._upload)
-        self._bucket.delete(sorted(old_parts))
-
-
 def query(bucket: Bucket, upload: Upload, sql: str, *values: Any) -> list[Any]:
     """It may still find rows that have been erased."""
     with suppress(Changed):
@@ -148,12 +118,30 @@ def require_whole(bucket: Bucket, upload: Upload) -> None:
     sizes = dict(bucket.sizes(name := name_of(upload)))
     with suppress(Changed):
         if index_bytes := sizes.pop(f"{name}/index", 0):
-            image = _Image(bucket, upload)
+            image = IndexImage(bucket, upload)
             base, many, size = image.parts
             own = sum([sizes.pop(f"{name}/{base + n + 1}", 0) for n in range(many)])
             if own == size and index_bytes >= image.size and not any(sizes.values()):
                 return
     raise Missing(f"some of {name} is missing")
+
+
+def require_sound(bucket: Bucket, upload: Upload) -> None:
+    for _ in read_back(bucket, upload, upload.after, upload.through):
+        pass
+
+
+def read_back(bucket: Bucket, upload: Upload, after: int, through: int) -> Iterator[Row]:
+    """Its rows in (after, through], from no cache. Raises if they or the index are damaged."""
+    forget_index(bucket, upload)
+    require_whole(bucket, upload)
+    addresses = [Address(*at) for at in _fresh_index(bucket, upload).query(index.ALL_ADDRESSES)]
+    return read(bucket, upload, [at for at in addresses if after < at.row <= through])
+
+
+def keys_of(bucket: Bucket, upload: Upload) -> list[tuple[bytes, int]]:
+    """The key hash and the index of each row that has not been erased."""
+    return _fresh_index(bucket, upload).query("SELECT key, id FROM rows")
 
 
 def forget_index(bucket: Bucket, upload: Upload) -> None:
@@ -162,9 +150,9 @@ def forget_index(bucket: Bucket, upload: Upload) -> None:
 
 def read(bucket: Bucket, upload: Upload, addresses: Iterable[Address]) -> Iterator[Row]:
     """Leaves out those that have been erased."""
-    cipher = _Cipher(upload)
+    cipher = UploadCipher(upload)
     try:
-        for name, own in _by_part(upload, addresses).items():
+        for name, own in by_part(upload, addresses).items():
             contents = bucket.ranges(name, [(at.start % FIRST_START, at.length) for at in own])
             for at, content in zip(own, contents, strict=True):
                 if (encoded := cipher.open_row(at.start, content)) is None:
@@ -177,34 +165,25 @@ def read(bucket: Bucket, upload: Upload, addresses: Iterable[Address]) -> Iterat
         raise
 
 
-def salvage(bucket: Bucket, upload: Upload, own: list[Address]) -> tuple[list[Row], set[int]]:
-    """Of one part: the rows that can be read, and the indexes of those that are lost."""
-    cipher, content, rows, lacking = _Cipher(upload), b"", [], set()
-    (name,) = _by_part(upload, own)
-    with suppress(Missing):
-        content = bucket.get(name)[0]
-    for row, start, length, _ in own:
+def open_rows(upload: Upload, part: bytes, addresses: Iterable[Address]) -> dict[int, bytes]:
+    """By index: each of the rows that is sound, encoded. One that has been erased is empty."""
+    cipher, opened = UploadCipher(upload), {}
+    for row, start, length, _ in addresses:
         offset = start % FIRST_START
-        if (encoded := cipher.open_row(start, content[offset : offset + length])) is None:
-            lacking.add(row)
-        elif encoded:
-            rows.append(text.decode_row(encoded))
-    return rows, lacking
+        if (encoded := cipher.open_row(start, part[offset : offset + length])) is not None:
+            opened[row] = encoded
+    return opened
 
 
 def erase(bucket: Bucket, upload: Upload, rows: Collection[int]) -> None:
     """The text goes first, so that a repeat still finds whatever is left to do."""
-    cipher, index_name = _Cipher(upload), f"{name_of(upload)}/index"
+    index_name = f"{name_of(upload)}/index"
     whole, index_version = bucket.get(index_name)
-    memory = MemoryIndex((image := _Image(bucket, upload, whole)).pages())
+    memory = MemoryIndex((image := IndexImage(bucket, upload, whole)).pages())
     victims = [Address(*at) for at in memory.query(index.ADDRESSES, index.as_json(rows))]
-    for name, own in _by_part(upload, victims).items():
-        before, version = bucket.get(name)
-        after = bytearray(before)
-        for _, start, length, _ in own:
-            offset = start % FIRST_START
-            after[offset : offset + length] = cipher.seal(start, b"").ljust(length, b"\0")
-        bucket.replace(name, bytes(after), version)
+    for name, own in by_part(upload, victims).items():
+        neighbours = {Address(*at) for at in memory.query(_IN_PART, own[0].start // FIRST_START)}
+        _erase_from_part(bucket, upload, name, own, neighbours.difference(own))
     if victims:
         memory.drop(rows)
         memory.drop_idle_tags()
@@ -214,55 +193,31 @@ def erase(bucket: Bucket, upload: Upload, rows: Collection[int]) -> None:
     require_whole(bucket, upload)
 
 
-class _Cipher:
-    """A piece's nonce is its place, which has one content and after that only the empty one."""
-
-    def __init__(self, upload: Upload) -> None:
-        self._aes = AESGCM(upload.key)
-
-    def seal(self, place: int, plain: bytes) -> bytes:
-        return self._aes.encrypt((2 * place + (not plain)).to_bytes(_NONCE_BYTES), plain, None)
-
-    def open(self, place: int, sealed: bytes) -> bytes | None:
-        nonce = (2 * place + (len(sealed) == _SEAL_BYTES)).to_bytes(_NONCE_BYTES)
-        try:
-            return self._aes.decrypt(nonce, sealed, None)
-        except InvalidTag:
-            return None
-
-    def seal_anywhere(self, place: int, plain: bytes) -> bytes:
-        """For a place that was drawn at random, and so must be stored with the piece."""
-        return (2 * place).to_bytes(_NONCE_BYTES) + self.seal(place, plain)
-
-    def open_anywhere(self, sealed: bytes) -> tuple[int, bytes | None]:
-        place = int.from_bytes(sealed[:_NONCE_BYTES]) >> 1
-        return place, self.open(place, sealed[_NONCE_BYTES:])
-
-    def seal_row(self, start: int, plain: bytes) -> bytes:
-        """Two tries at remaking an upload may put different rows at one `start`."""
-        if start // FIRST_START > _REMADE_PARTS:
-            return self.seal_anywhere(_drawn_place(), start.to_bytes(8) + plain)
-        return self.seal(start, plain)
-
-    def open_row(self, start: int, sealed: bytes) -> bytes | None:
-        """Empty if it has been erased."""
-        if start // FIRST_START > _REMADE_PARTS:
-            both = self.open_anywhere(sealed)[1] or b""
-            plain = both[8:] if both[:8] == start.to_bytes(8) else None
-        else:
-            plain = self.open(start, sealed)
-        return plain or self.open(start, sealed[:_SEAL_BYTES])
+def _erase_from_part(
+    bucket: Bucket, upload: Upload, name: str, victims: list[Address], kept: set[Address]
+) -> None:
+    """It writes back no row that fails its check, since the fault may be only in the reply."""
+    before, version = bucket.get(name)
+    is_cut = any(at.start % FIRST_START + at.length > len(before) for at in victims)
+    if is_cut or len(open_rows(upload, before, kept)) < len(kept):
+        raise Changed(f"{name} is damaged")
+    cipher, after = UploadCipher(upload), bytearray(before)
+    for _, start, length, _ in victims:
+        offset = start % FIRST_START
+        after[offset : offset + length] = cipher.seal(start, b"").ljust(length, b"\0")
+    bucket.replace(name, bytes(after), version)
 
 
-def _drawn_place() -> int:
-    return int.from_bytes(os.urandom(_NONCE_BYTES)) >> 1
+def _fresh_index(bucket: Bucket, upload: Upload) -> MemoryIndex:
+    whole = bucket.get(f"{name_of(upload)}/index")[0]
+    return MemoryIndex(IndexImage(bucket, upload, whole).pages())
 
 
-class _Image(PagedDatabase):
+class IndexImage(PagedDatabase):
     """A head says where the chunks of pages are. Each version of an index draws new places."""
 
     def __init__(self, bucket: Bucket, upload: Upload, whole: bytes | None = None) -> None:
-        self._bucket, self._cipher = bucket, _Cipher(upload)
+        self._bucket, self._cipher = bucket, UploadCipher(upload)
         self._name = f"{name_of(upload)}/index"
         first_read = [(0, _FIRST_READ_BYTES)]
         self._held = bucket.ranges(self._name, first_read)[0] if whole is None else whole
@@ -296,7 +251,7 @@ class _Image(PagedDatabase):
         return plain
 
 
-_fetched = lru_cache(_CACHED_CHUNKS)(_Image.chunk)
+_fetched = lru_cache(_CACHED_CHUNKS)(IndexImage.chunk)
 
 
 @lru_cache(_OPEN_INDEXES)
@@ -311,7 +266,7 @@ def _current(bucket: Bucket, upload: Upload) -> list[tuple[Index, bool, float]]:
 
 def _opened(bucket: Bucket, upload: Upload) -> Index:
     if not (found := _current(bucket, upload)):
-        now, image = time.monotonic(), _Image(bucket, upload)
+        now, image = time.monotonic(), IndexImage(bucket, upload)
         _slot(bucket, upload)[:] = found = [(Index(image.connect()), image.is_whole, now)]
     return found[0][0]
 
@@ -327,20 +282,20 @@ def _query(opened: Index, sql: str, values: Sequence[Any]) -> list[Any]:
 
 
 def _packed(upload: Upload, memory: MemoryIndex, parts: _Parts) -> bytes:
-    cipher, pages = _Cipher(upload), memory.pages()
-    place, chunks, count = _drawn_place(), list[bytes](), 0
+    cipher, pages = UploadCipher(upload), memory.pages()
+    place, chunks, count = drawn_place(), list[bytes](), 0
     while step := list(islice(pages, _PAGES_A_CHUNK)):
         chunks.append(cipher.seal(place + 1 + len(chunks), zstandard.compress(b"".join(step), 1)))
         count += len(step)
     bounds = list(accumulate(map(len, chunks), initial=_HEAD_BYTES))
     head = msgspec.json.encode((count, bounds, parts))
-    head = cipher.seal_anywhere(place, head.ljust(_HEAD_BYTES - _NONCE_BYTES - _SEAL_BYTES))
+    head = cipher.seal_anywhere(place, head.ljust(_HEAD_BYTES - NONCE_BYTES - SEAL_BYTES))
     if len(head) > _HEAD_BYTES:
         raise BucketError("an upload's index is too large")
     return b"".join([head, *chunks])
 
 
-def _by_part(upload: Upload, addresses: Iterable[Address]) -> dict[str, list[Address]]:
+def by_part(upload: Upload, addresses: Iterable[Address]) -> dict[str, list[Address]]:
     name, parts = name_of(upload), defaultdict(list)
     for address in addresses:
         parts[f"{name}/{address.start // FIRST_START}"].append(address)

@@ -1,0 +1,139 @@
+"""Keeps two clusters that share uploads, such as a live one and its clone, from destroying them.
+
+A shard's leader keeps a claim in each folder of the bucket that it may change. That is an empty
+object, named after an entry that it has committed. Every later leader of the same history has that
+entry, so any other claim is a rival's. While there is one, nothing is overwritten or removed.
+
+A copy may have every entry that the live leader has claimed. So a new leader waits before its first
+change, and a leader that sees a rival claims an entry that it has committed since.
+"""
+
+import asyncio
+import re
+from collections.abc import Awaitable, Callable, Sequence
+from operator import methodcaller
+from typing import NamedTuple, TypeVar
+
+from keelhaul.consensus.shard import Shard
+from keelhaul.disk.bucket_link import BucketLink
+from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.errors import BucketError
+
+# How often a leader looks for rivals.
+LOOK_S = 2.0
+# A copy that is older than this meets a rival's claim even if the live cluster is down.
+_RENEW_S = 60.0
+_NAME = re.compile(r"(.*)/claims/([0-9a-f]+)-(\d+)-(\d+)")
+
+_T = TypeVar("_T")
+
+
+class Contested(BucketError):
+    """Another cluster may need what this one would overwrite or remove."""
+
+
+class _Claim(NamedTuple):
+    folder: str
+    cluster: str
+    term: int
+    entry: int
+
+    @property
+    def name(self) -> str:
+        # A renewal sorts after the claim that it replaces, so no list misses both.
+        return f"{self.folder}/claims/{self.cluster}-{self.term:020}-{self.entry:020}"
+
+
+class BucketClaim:
+    def __init__(
+        self,
+        shard: Shard,
+        cluster: bytes,
+        link: BucketLink,
+        folders: Callable[[], Sequence[str]],
+        prepare: Callable[[], Awaitable[None]],
+        grace_s: float,
+    ) -> None:
+        """`prepare` commits an entry, or raises if this node may not write to the bucket.
+
+        A live rival has `grace_s` to show itself.
+        """
+        self._shard, self._cluster, self._link = shard, cluster.hex(), link
+        self._folders, self._prepare, self._grace_s = folders, prepare, grace_s
+        self._now = asyncio.get_running_loop().time
+        self._lock = asyncio.Lock()
+        self._own: set[_Claim] = set()
+        # The terms of the rivals that were seen before the own claims were made.
+        self._answered: set[int] = set()
+        self._renewed_at = self._alone_since = self._now()
+
+    async def change(self, work: Callable[[Bucket], _T]) -> _T:
+        """Whatever overwrites or removes a committed upload must go through here."""
+        await self.require_alone()
+        return await self._link.call(work)
+
+    async def require_alone(self) -> None:
+        await self.require_no_rival()
+        while (wait_s := self._alone_since + self._grace_s - self._now()) > 0:
+            await asyncio.sleep(wait_s)
+            await self.require_no_rival()
+
+    async def require_no_rival(self) -> None:
+        if rivals := await self.keep():
+            raise Contested(
+                f"another cluster has claimed {rivals[0]}, so neither erases or removes anything. "
+                "Stop the one that is a copy, and run `keelhaul adopt-bucket` on the other"
+            )
+
+    async def keep(self) -> list[str]:
+        """Makes or renews the claims if that is due. Returns the folders that have rivals."""
+        async with self._lock:
+            found = await self._listed(folders := self._folders())
+            rivals = set(filter(self._is_rival, found))
+            is_standing = {each.term for each in self._own} == {self._shard.committed[0]}
+            is_standing = is_standing and self._own <= found
+            is_answered = {each.term for each in rivals} <= self._answered
+            if not (is_standing and is_answered and self._is_current(folders)):
+                await self._claim(folders, found - rivals)
+                self._answered = {each.term for each in rivals}
+            if rivals or not is_standing:
+                self._alone_since = self._now()
+            return sorted({each.folder for each in rivals})
+
+    async def dismiss_rivals(self, folders: Sequence[str]) -> None:
+        """Removes their claims. Raises if one still runs, which it shows by claiming again."""
+        await self.keep()
+        async with self._lock:
+            rivals = filter(self._is_rival, await self._listed(folders))
+            await self._link.call(methodcaller("delete", [each.name for each in rivals]))
+            self._alone_since = self._now()
+        await asyncio.sleep(self._grace_s)
+        if rival := next(filter(self._is_rival, await self._listed(folders)), None):
+            raise Contested(f"A cluster with the id {rival.cluster} still uses the same uploads")
+
+    def _is_current(self, folders: Sequence[str]) -> bool:
+        is_behind = any(each.entry < self._shard.commit for each in self._own)
+        if is_behind and self._now() - self._renewed_at > _RENEW_S:
+            return False
+        return {each.folder for each in self._own} == set(folders)
+
+    async def _claim(self, folders: Sequence[str], earlier: set[_Claim]) -> None:
+        await self._prepare()
+        own = {_Claim(folder, self._cluster, *self._shard.committed) for folder in folders}
+        for each in own:
+            await self._link.call(methodcaller("create", each.name, b""))
+        await self._link.call(methodcaller("delete", [each.name for each in earlier - own]))
+        self._own, self._renewed_at = own, self._now()
+
+    async def _listed(self, folders: Sequence[str]) -> set[_Claim]:
+        names = await self._link.call(
+            lambda bucket: [name for each in folders for name in bucket.names(f"{each}/claims")]
+        )
+        matches = filter(None, map(_NAME.fullmatch, names))
+        return {_Claim(each[1], each[2], int(each[3]), int(each[4])) for each in matches}
+
+    def _is_rival(self, claim: _Claim) -> bool:
+        position = claim.term, claim.entry
+        if claim.cluster != self._cluster or position > self._shard.committed:
+            return True
+        return self._shard.contradicts(position)
