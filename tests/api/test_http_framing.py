@@ -175,3 +175,20 @@ async def test_a_url_that_spells_no_tag_erases_none(api, target):
     request = LAST.replace(b"GET /healthz", b"DELETE /v1/tag" + target)
     assert statuses(await transcript(api, request)) == [400]
     assert job_id in api.service.jobs
+
+
+LONG_LINES = b"".join(b"X-%d: %b\r\n" % (number, b"a" * 8000) for number in range(8))
+
+
+@pytest.mark.parametrize("earlier", [b"", POST + SIZED], ids=["first", "second"])
+async def test_headers_that_never_end_are_refused_at_their_limit(api, earlier):
+    replies = await transcript(api, earlier + POST + LONG_LINES)
+    assert statuses(replies) == ([202, 400] if earlier else [400])
+    assert b"32768 bytes in all" in replies
+
+
+async def test_the_largest_head_and_a_body_in_tiny_chunks_are_taken(api):
+    headers = b"".join(b"X-%d: %b\r\n" % (number, b"a" * 8150) for number in range(4))
+    head, _, chunks = CHUNKED.partition(b"\r\n\r\n")
+    wire = POST + headers + head + b"\r\n\r\n" + b"1\r\n \r\n" * 50_000 + chunks + b"\r\n"
+    assert statuses(await transcript(api, wire * 2 + LAST)) == [202, 202, 200]

@@ -1,6 +1,8 @@
 """Every bound that the API puts on a client. docs/api.md lists them."""
 
 BODY_BYTES = 8 * 2**20
+# A chat's options are stored once for each step that may give its answer.
+COPIED_OPTIONS_BYTES = 32 * 2**20
 BODY_DEPTH = 64
 # Commas and brackets outside strings. Decoding millions of tiny values would stall the node.
 BODY_MARKS = 100_000
@@ -8,7 +10,9 @@ BODY_MARKS = 100_000
 NUMBER_DIGITS = 400
 # A wait keeps its request's headers.
 HEADER_BYTES = 32 * 2**10
-# And a response its format, which it repeats.
+# While they arrive, the request line and the separators count too.
+HEAD_BYTES = HEADER_BYTES + 10 * 2**10
+# A response keeps its format, which it repeats.
 ECHOED_FORMAT_BYTES = 16 * 2**10
 BODY_SILENCE_S = 9.0
 BODY_TOTAL_S = 60.0
