@@ -4,7 +4,6 @@ import codecs
 import difflib
 import re
 from collections.abc import Iterable, Mapping
-from itertools import takewhile
 from typing import Any, TypeVar
 from urllib.parse import unquote_to_bytes
 
@@ -15,12 +14,15 @@ from keelhaul.api import limits
 from keelhaul.jobs.images import check_images
 from keelhaul.jobs.messages import ImagePart
 from keelhaul.jobs.problem import Problem, invalid
-from keelhaul.jobs.request import JobFields
+from keelhaul.jobs.progress import JobProgress
+from keelhaul.jobs.request import JobFields, JobRequest
 from keelhaul.jobs.sizes import without_strings
 from keelhaul.jobs.steps import Objection, first_objection, first_repeating, output_objection
 
 T = TypeVar("T")
 
+# A submit is checked as an append to this.
+_EMPTY_JOB = JobProgress(JobRequest())
 _MARKS = b"[{]},"
 _NOT_MARKS = bytes(set(range(256)) - set(_MARKS))
 _BLOCK_BYTES = 256 << 10
@@ -94,11 +96,8 @@ def check_steps(request: JobFields) -> None:
         raise step_refusal(*found)
     if objection := output_objection(request.output_from, request.steps):
         raise invalid(f"`{objection.field}` {objection.cause}.")
-    # Only a step that goes to a server can make a tool call.
-    for index, step in enumerate(takewhile(lambda step: step.output is not None, request.steps)):
-        if step.tool_call_id is not None and step.skip_if is None:
-            cause = "names no call, since no earlier step can make one"
-            raise step_refusal(index, Objection("tool_call_id", cause))
+    if found := _EMPTY_JOB.first_wrong_result(request.steps):
+        raise step_refusal(*found)
 
 
 def step_refusal(index: int, objection: Objection) -> Problem:

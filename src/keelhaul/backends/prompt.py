@@ -10,7 +10,7 @@ from keelhaul.backends import arguments
 from keelhaul.backends.dialect import Dialect
 from keelhaul.config.schema import Model
 from keelhaul.jobs import template
-from keelhaul.jobs.inputs import Inputs, caller_of
+from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import Message, TextPart, ToolCall
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
@@ -145,8 +145,11 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
     request, earlier = prompt.request, prompt.earlier
     messages: list[Turn] = list(request.messages or ())
     texts = [request.input]
-    answers = _tool_answers(prompt.inputs.earlier_steps, earlier)
-    placed = {index for by_id in answers.values() for index in by_id.values()} if answers else ()
+    # For each step that called tools, and each call: its result. Parallel steps may each give one.
+    answers: dict[int, dict[str, list[str]]] = {}
+    for caller, call_id, place in prompt.inputs.answers:
+        answers.setdefault(caller, {}).setdefault(call_id, []).append(earlier[place].output)
+    placed = {answer.result for answer in prompt.inputs.answers}
     for index, result in enumerate(earlier):
         if index in answers:
             _add_user_text(messages, texts)
@@ -162,8 +165,8 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
                 )
             )
             for call in calls:
-                answer = earlier[answers[index][call.id]]
-                messages.append(Message("tool", answer.output, tool_call_id=call.id))
+                answer = _GAP.join(answers[index][call.id])
+                messages.append(Message("tool", answer, tool_call_id=call.id))
             texts = []
         elif result.finish_reason != SKIPPED and index not in placed:
             texts.append(result.output)
@@ -177,20 +180,6 @@ def _readable(call: ToolCall) -> ToolCall:
         return call
     quoted = _encode({"unfinished_arguments": text}).decode()
     return replace(call, function=replace(call.function, arguments=quoted))
-
-
-def _tool_answers(
-    steps: Sequence[StepRequest], earlier: Sequence[StepResult]
-) -> dict[int, dict[str, int]]:
-    """For each step that called tools, and each call: the step that first answered it."""
-    answers: dict[int, dict[str, int]] = {}
-    for index, result in enumerate(earlier):
-        call_id = steps[index].tool_call_id
-        if call_id is not None and result.finish_reason != SKIPPED:
-            caller = caller_of(call_id, earlier[:index])
-            if caller is not None:
-                answers.setdefault(caller, {}).setdefault(call_id, index)
-    return answers
 
 
 def _add_user_text(messages: list[Turn], texts: list[str]) -> None:

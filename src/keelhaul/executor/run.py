@@ -195,7 +195,7 @@ class RunningJob:
 
     def choose(self, branch: Branch, result: StepResult) -> bool:
         """Settle on the branch's result. False if the job has no room for it."""
-        branch.result = result
+        result = branch.result = self.progress.with_own_call_ids(branch.step, result)
         self.shown_bytes += self._shown_bytes(branch.step, result)
         return self.shown_bytes <= MAX_SHOWN_BYTES
 

@@ -1,12 +1,14 @@
 """What one step sees, and its result if that takes no model server."""
 
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import msgspec
 
 from keelhaul.jobs import repeats, template
 from keelhaul.jobs.conditions import holds
 from keelhaul.jobs.items import Items
+from keelhaul.jobs.json_outputs import JsonOutputs
 from keelhaul.jobs.prompt_size import PromptSize
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
@@ -17,19 +19,31 @@ class StepRejectedError(Exception):
     """The step cannot be run as it was asked for, which its inputs have only now shown."""
 
 
+class ToolAnswer(NamedTuple):
+    """A tool's result, and the call that it answers. The numbers are places in `Inputs.earlier`."""
+
+    caller: int
+    call_id: str
+    result: int
+
+
 class Inputs(msgspec.Struct, frozen=True, gc=False):
     """It holds only committed outputs, and is the same whenever and wherever it is made."""
 
     request: JobRequest
     id: StepId
     step: StepRequest
-    # What its default prompt holds, in order, and the step of each.
+    # What its default prompt holds, in order, and which of those are the results of tools.
     earlier: Sequence[StepResult]
-    earlier_steps: Sequence[StepRequest]
+    answers: Sequence[ToolAnswer]
     # The outputs that it names, and perhaps others that it may name.
     named: Mapping[str, str]
     # With `for_each`.
     items: Items | None = None
+    # What is wrong with its `tool_call_id`.
+    call_objection: str | None = None
+    # With `skip_if`: its job's.
+    parsed: JsonOutputs | None = None
 
     @property
     def item(self) -> str | None:
@@ -64,13 +78,13 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
             raise StepRejectedError(f"Its `prompt` {repeats.CAUSE}.")
         if step.output is None:
             return None
-        if step.tool_call_id is not None and caller_of(step.tool_call_id, self.earlier) is None:
-            raise StepRejectedError(f"No earlier step made the tool call {step.tool_call_id!r}.")
+        if self.call_objection is not None:
+            raise StepRejectedError(f"Its `tool_call_id` {self.call_objection}.")
         return StepResult(step.output, "", None, 0, "stop", 0)
 
     def is_skipped(self) -> bool:
         test = self.step.skip_if
-        return test is not None and holds(test, self._text(test.step))
+        return test is not None and holds(test, self._text(test.step), self.parsed or JsonOutputs())
 
     def skipped_result(self) -> StepResult:
         assert self.step.skip_if is not None
@@ -84,11 +98,3 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
     def _text(self, name: str) -> str:
         """An input of many parts is joined anew each time, so it is left alone unless named."""
         return self.request.input_text if name == template.INPUT else self.named[name]
-
-
-def caller_of(call_id: str, results: Sequence[StepResult]) -> int | None:
-    """The latest of these steps that made the tool call. Servers may use an id twice."""
-    for index in reversed(range(len(results))):
-        if any(call.id == call_id for call in results[index].tool_calls or ()):
-            return index
-    return None

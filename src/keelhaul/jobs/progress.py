@@ -1,17 +1,22 @@
 """Which of a job's steps are committed, which may run, and what each of those sees."""
 
+import itertools
 from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.jobs import template
 from keelhaul.jobs.conditions import holds
 from keelhaul.jobs.graph import Graph
-from keelhaul.jobs.inputs import Inputs
+from keelhaul.jobs.inputs import Inputs, ToolAnswer
 from keelhaul.jobs.items import Items, items_of
-from keelhaul.jobs.request import MAX_PARTS, JobRequest
-from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.json_outputs import JsonOutputs
+from keelhaul.jobs.request import MAX_PARTS, JobRequest, StepRequest
+from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.step_ids import StepId, index_of, item_id, round_id, round_of
+from keelhaul.jobs.steps import Objection
+from keelhaul.jobs.tool_results import ToolResults
 
 _NO_REQUEST = JobRequest()
 _NO_NAMES: Mapping[str, str] = {}
@@ -24,9 +29,13 @@ class JobProgress:
     """
 
     __slots__ = (
+        "_callers",
+        "_claimed_ids",
         "_done",
+        "_found_items",
         "_items",
         "_items_left",
+        "_parsed",
         "_parts",
         "_ready",
         "finished",
@@ -53,6 +62,12 @@ class JobProgress:
         self._items_left: dict[int, int] = {}
         # The items that came from steps' outputs. The graph counts the other items, and rounds.
         self._parts = 0
+        # By step and field: the items found there, which any number of steps may share.
+        self._found_items: dict[tuple[str, str | None], Items] = {}
+        self._parsed = JsonOutputs()
+        # By a tool call's id: what has committed it, and what an executor has chosen it for.
+        self._callers: dict[str, list[StepId]] = {}
+        self._claimed_ids: dict[str, StepId] = {}
         self.request = _NO_REQUEST
         self.extend(request)
         for output in outputs:
@@ -111,22 +126,67 @@ class JobProgress:
     def is_exhausted(self, index: int) -> bool:
         """Whether this step's `repeat` has ended with no round that met its test."""
         repeat, result = self.request.steps[index].repeat, self.finished.get(index)
-        return repeat is not None and result is not None and not holds(repeat.until, result.output)
+        if repeat is None or result is None:
+            return False
+        return not holds(repeat.until, result.output, self._parsed)
 
     def inputs(self, step: StepId) -> Inputs:
         steps, index = self.request.steps, index_of(step)
         asked, named = steps[index], _NO_NAMES
         has_names = asked.prompt is not None or asked.skip_if is not None
+        seen: Sequence[StepId]
         if self.is_chain:
-            earlier = list(self.finished.values())[:index]
+            seen, earlier = range(index), list(self.finished.values())[:index]
             if has_names:
                 named = {s.name: r.output for s, r in zip(steps, earlier, strict=False) if s.name}
-            return Inputs(self.request, step, asked, earlier, steps[:index], named)
-        named = self._named(step) if has_names else named
-        seen = self._seen(step)
-        earlier, earlier_steps = [self.outputs[s] for s in seen], [steps[index_of(s)] for s in seen]
-        items = self._items[index] if asked.for_each is not None else None
-        return Inputs(self.request, step, asked, earlier, earlier_steps, named, items)
+        else:
+            seen = self._seen(step)
+            earlier = [self.outputs[each] for each in seen]
+            named = self._named(step) if has_names else named
+        return Inputs(
+            self.request,
+            step,
+            asked,
+            earlier,
+            self._answers(seen) if self._callers else (),
+            named,
+            self._items[index] if asked.for_each is not None else None,
+            None if asked.tool_call_id is None else self._tool_results().objection(index),
+            None if asked.skip_if is None else self._parsed,
+        )
+
+    def first_wrong_result(self, more: Sequence[StepRequest]) -> tuple[int, Objection] | None:
+        """The first of these new steps whose `tool_call_id` is already known to fail the job.
+
+        `steps.first_objection` must have passed them.
+        """
+        if all(step.tool_call_id is None for step in more):
+            return None
+        graph, known = self.whole_graph().copy(), self.request.steps
+        for step in more:
+            graph.add(step)
+        results = ToolResults([*known, *more], graph, self.finished, self._callers)
+        for place, step in enumerate(more):
+            cause = results.objection(len(known) + place)
+            if cause is not None and not self._may_be_skipped(step, graph):
+                return place, Objection("tool_call_id", cause)
+        return None
+
+    def with_own_call_ids(self, step: StepId, result: StepResult) -> StepResult:
+        """The result with ids that no other call of the job has, which are then taken.
+
+        A client answers a call by its id alone, and some servers number each reply's calls anew.
+        """
+        if not result.tool_calls:
+            return result
+        calls, given = [], {call.id for call in result.tool_calls}
+        spare_ids = (f"call_{step}_{number}" for number in itertools.count())
+        for call in result.tool_calls:
+            call_id = call.id
+            if not self._claim(call_id, step):
+                call_id = next(i for i in spare_ids if i not in given and self._claim(i, step))
+            calls.append(replace(call, id=call_id))
+        return replace(result, tool_calls=tuple(calls))
 
     def finished_with(self, step: StepId, result: StepResult) -> int:
         """How many steps from the first on are sure to be finished once this is committed."""
@@ -137,6 +197,8 @@ class JobProgress:
 
     def commit(self, step: StepId, result: StepResult) -> list[StepId]:
         """Returns what has become ready."""
+        for call in result.tool_calls or ():
+            self._callers.setdefault(call.id, []).append(step)
         if self.is_chain:
             self.outputs[step] = self.finished[step] = result
             return [step + 1] if step + 1 < len(self.request.steps) else []
@@ -175,6 +237,29 @@ class JobProgress:
             self.graph.add(step)
         return self.graph
 
+    def _claim(self, call_id: str, step: StepId) -> bool:
+        return call_id not in self._callers and self._claimed_ids.setdefault(call_id, step) == step
+
+    def _tool_results(self) -> ToolResults:
+        return ToolResults(self.request.steps, self.whole_graph(), self.finished, self._callers)
+
+    def _answers(self, seen: Sequence[StepId]) -> list[ToolAnswer]:
+        results, answers = self._tool_results(), []
+        places = {step: place for place, step in enumerate(seen)}
+        for step, place in places.items():
+            call_id = self.request.steps[index_of(step)].tool_call_id
+            if call_id is not None and self.outputs[step].finish_reason != SKIPPED:
+                caller = results.caller(step)
+                assert caller is not None, "a result is committed only if its step sees the call"
+                answers.append(ToolAnswer(places[caller], call_id, place))
+        return answers
+
+    def _may_be_skipped(self, step: StepRequest, graph: Graph) -> bool:
+        if step.skip_if is None:
+            return False
+        tested = self.finished.get(graph.places[step.skip_if.step])
+        return tested is None or holds(step.skip_if, tested.output, self._parsed)
+
     def _start(self, candidates: Iterable[int]) -> list[StepId]:
         ready: list[StepId] = []
         for index in candidates:
@@ -205,9 +290,11 @@ class JobProgress:
     def _find_items(self, index: int) -> Items | None:
         if index not in self._items and (asked := self.request.steps[index].for_each) is not None:
             if asked.step is None:
-                self._items[index] = items_of(asked, "")
+                self._items[index] = items_of(asked, "", self._parsed)
             elif (source := self.finished.get(self.graph.places[asked.step])) is not None:
-                self._items[index] = items_of(asked, source.output)
+                if (place := (asked.step, asked.field)) not in self._found_items:
+                    self._found_items[place] = items_of(asked, source.output, self._parsed)
+                self._items[index] = self._found_items[place]
         return self._items.get(index)
 
     def _finishes(self, step: StepId, result: StepResult) -> Sequence[int]:
@@ -215,8 +302,9 @@ class JobProgress:
         index = index_of(step)
         if (loop := self.graph.loops.get(index)) is None:
             return (index,) if self._items_left.get(index, 1) == 1 else ()
-        repeat = self.request.steps[index].repeat
-        ends = repeat and (round_of(step) + 1 >= repeat.max or holds(repeat.until, result.output))
+        if (repeat := self.request.steps[index].repeat) is None:
+            return ()
+        ends = round_of(step) + 1 >= repeat.max or holds(repeat.until, result.output, self._parsed)
         return loop if ends else ()
 
     def _whole(self, index: int) -> StepResult:

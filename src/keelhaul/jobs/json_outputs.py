@@ -1,0 +1,62 @@
+"""Reading the outputs that a job's steps take for JSON."""
+
+from itertools import accumulate
+
+import msgspec
+
+from keelhaul.jobs.sizes import without_strings
+
+_decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+# Text with this few brackets cannot exhaust the stack. Any other may be nested only so deep.
+_FEW_BRACKETS, _MOST_LEVELS = 200, 64
+# As signed bytes, an opening bracket becomes 1 and a closing one -1.
+_TO_LEVEL_CHANGE = bytes.maketrans(b"[{]}", b"\x01\x01\xff\xff")
+_NOT_BRACKETS = bytes(set(range(256)) - set(b"[]{}"))
+# No JSON holds this byte.
+_SEPARATOR = b"\0"
+
+
+class JsonOutputs:
+    """One job's. Hundreds of steps may read one large output, so each is parsed only once."""
+
+    __slots__ = ("_members",)
+
+    def __init__(self) -> None:
+        # By output: its members, each between separators. A dict could take 20 times the room.
+        self._members: dict[str, bytes] = {}
+
+    def member(self, output: str, field: str) -> bytes | None:
+        """The JSON of a top-level member, if the output is an object that has it."""
+        if output not in self._members:
+            self._members[output] = _separated_members(output)
+        members, name = self._members[output], _heading(field)
+        if (found := members.find(name)) < 0:
+            return None
+        start = found + len(name)
+        return members[start : members.index(_SEPARATOR, start)]
+
+
+def shallow_json(output: str) -> bytes | None:
+    """The output as bytes, unless it is nested too deeply to parse.
+
+    Every reader of a job asks this again, and must get the same answer however deep its stack is.
+    """
+    text = output.encode()
+    if text.count(b"[") + text.count(b"{") <= _FEW_BRACKETS:
+        return text
+    changes = without_strings(text).translate(_TO_LEVEL_CHANGE, _NOT_BRACKETS)
+    levels = accumulate(memoryview(changes).cast("b"))
+    return None if _MOST_LEVELS + 1 in levels else text
+
+
+def _separated_members(output: str) -> bytes:
+    try:
+        text = shallow_json(output)
+        members = {} if text is None else _decode_members(text)
+    except ValueError:
+        members = {}
+    return b"".join([_heading(name) + value for name, value in members.items()]) + _SEPARATOR
+
+
+def _heading(name: str) -> bytes:
+    return _SEPARATOR + msgspec.json.encode(name)

@@ -1,0 +1,51 @@
+"""Reading an output as JSON costs about as much for hundreds of steps as for one."""
+
+import json
+import time
+
+import pytest
+
+from keelhaul.jobs.json_outputs import JsonOutputs, shallow_json
+from keelhaul.jobs.progress import JobProgress
+from keelhaul.jobs.request import ForEach, JobRequest, SkipIf, StepRequest
+from keelhaul.jobs.result import StepResult
+
+OUTPUTS = {
+    "nested": "[" * 500_000 + "]" * 500_000,
+    "strings": json.dumps([[""]] * 150_000),
+    "members": json.dumps({f"{number:x}": [] for number in range(70_000)}),
+}
+READERS = {
+    "whole": lambda _: {"for_each": ForEach(step="a")},
+    "field": lambda name: {"for_each": ForEach(step="a", field=name)},
+    "test": lambda name: {"skip_if": SkipIf("a", "a", field=name, equals=1)},
+}
+
+
+def cpu_s(output, reader, count):
+    readers = [StepRequest(needs=("a",), **reader(f"{number:x}")) for number in range(count)]
+    request = JobRequest("In", (StepRequest(name="a"), *readers))
+    began = time.thread_time()
+    job = JobProgress(request, [StepResult(output, "", None, 0, "stop", 0)])
+    assert [job.inputs(step).is_skipped() for step in job.ready()] == [False] * count
+    return time.thread_time() - began
+
+
+@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_an_output_is_parsed_once(output, reader):
+    one, many = (cpu_s(OUTPUTS[output], READERS[reader], count) for count in (1, 255))
+    assert many < 25 * one + 0.5
+
+
+@pytest.mark.parametrize(("levels", "is_read"), [(64, True), (65, False)])
+def test_the_limit_is_64_levels_outside_strings(levels, is_read):
+    output = "[" * levels + json.dumps('\\"' + "[" * 300) + "]" * levels
+    assert (shallow_json(output) is not None) == is_read
+
+
+def test_only_a_top_level_member_is_found_whatever_its_name():
+    members = {"": 1, "a": {"b": 2}, 'a"': "\0", "\0": '"b"', "é": [3]}
+    output, parsed = json.dumps(members), JsonOutputs()
+    assert {name: json.loads(parsed.member(output, name)) for name in members} == members
+    assert parsed.member(output, "b") is None
