@@ -128,7 +128,7 @@ def test_reasoning_shows_only_if_asked_for_and_a_cut_call_says_so(m, client):
     assert [block.type for block in reply.content] == ["text", "tool_use", "tool_use"]
     assert (reply.stop_reason, last_sent(m)["tool_choice"]) == ("tool_use", "required")
     cut = client.messages.create(**said("Cut it."), tools=[ADD])
-    assert (cut.stop_reason, cut.content[-1].input) == ("max_tokens", {})
+    assert (cut.stop_reason, [block.type for block in cut.content]) == ("max_tokens", ["text"])
 
 
 def test_structured_output_is_parsed(client):

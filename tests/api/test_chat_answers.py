@@ -129,11 +129,12 @@ def test_usage_counts_a_templates_text(running):
     assert 4900 < chat(running, "templated")[1]["usage"]["prompt_tokens"] < 5100
 
 
-@pytest.mark.parametrize(("limit", "status"), [(16, "incomplete"), (17, "completed")])
-def test_a_cut_call_is_not_called_completed(running, limit, status):
+@pytest.mark.parametrize(("limit", "statuses"), [(16, ["incomplete"]), (17, ["completed"] * 2)])
+def test_a_cut_call_is_not_called_completed(running, limit, statuses):
     tools = [{"type": "function", "name": "search"}]
     body = {"model": "auto", "input": "Hi", "max_output_tokens": limit, "tools": tools}
-    assert [item["status"] for item in post(running, "responses", body)[1]["output"]] == [status]
+    response = post(running, "responses", body)[1]
+    assert [each["status"] for each in (response, *response["output"])] == statuses
 
 
 def test_the_results_of_calls_follow_them_at_once(running):

@@ -91,10 +91,10 @@ class Heading:
 @dataclass(frozen=True, slots=True)
 class Outcome:
     text: str
+    # Only whole ones.
     tool_calls: tuple[ToolCall, ...]
-    # Whether any step reached its `max_tokens`, and whether the one that gave the answer did.
+    # Whether any step reached its `max_tokens`.
     truncated: bool
-    is_cut: bool
     usage: Usage
     reasoning: str | None = None
     stop_sequence: str | None = None
@@ -103,10 +103,15 @@ class Outcome:
     def of(cls, job: Job, prompts: Sequence[PromptSize]) -> "Outcome":
         """The calls of a skipped step's stand-in are found only with `job.request`."""
         answer, usage = _answering_step(job), _usage(job, prompts)
-        calls = (answer and answer.tool_calls) or ()
-        is_cut = answer is not None and answer.finish_reason == "length"
-        reasoning, stop = (answer.reasoning, answer.stop_sequence) if answer else (None, None)
-        return cls(job.output or "", calls, job.truncated, is_cut, usage, reasoning, stop)
+        text = job.output or ""
+        if answer is None:
+            return cls(text, (), job.truncated, usage)
+        calls = answer.tool_calls or ()
+        if answer.finish_reason == "length":
+            # However a cut call is marked, some framework completes its arguments and runs it.
+            calls = calls[:-1]
+        reasoning = answer.reasoning if calls else None
+        return cls(text, calls, job.truncated, usage, reasoning, answer.stop_sequence)
 
 
 def may_answer_with_earlier_calls(job: Job) -> bool:

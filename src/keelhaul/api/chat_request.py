@@ -7,11 +7,12 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
+from keelhaul.api import limits
 from keelhaul.api.parsing import explain
 from keelhaul.api.workflows import job_fields
 from keelhaul.config.schema import Workflow
 from keelhaul.jobs.bodies import Ignored, Messages
-from keelhaul.jobs.problem import invalid
+from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.repeated_requests import digest_overrides
 from keelhaul.jobs.request import (
     MAX_LABEL_CHARS,
@@ -123,7 +124,9 @@ def to_job(
     step_fields = _step_fields(chat, workflow)
     steps, last = list[StepRequest](workflow.steps), workflow.output_step
     place = output_index(steps, workflow.output_from)
-    for index in stand_ins(workflow.steps, place):
+    if others := list(stand_ins(workflow.steps, place)):
+        _check_copies([step_fields, sampling], 1 + len(others))
+    for index in others:
         steps[index] = _as_stand_in(steps[index], last, chat, step_fields, sampling)
     _check_array(last, chat)
     _check_empty(steps, place, chat)
@@ -196,6 +199,15 @@ def _as_stand_in(
     elif not (chat.tools or step.tools):
         fields = {name: value for name, value in fields.items() if name not in _TOOL_OPTIONS}
     return _with_options(step, fields, sampling)
+
+
+def _check_copies(options: object, steps: int) -> None:
+    if steps * len(msgspec.json.encode(options)) > limits.COPIED_OPTIONS_BYTES:
+        detail = (
+            f"The tools, format and sampling go to {steps} of the workflow's steps, and would "
+            f"pass the size limit of {limits.COPIED_OPTIONS_BYTES >> 20} MiB in all."
+        )
+        raise Problem(413, "too_large", detail)
 
 
 def _check_array(step: StepRequest, chat: ChatRequest) -> None:

@@ -19,11 +19,9 @@ _ERROR_TYPES = {
     503: "overloaded_error",
     504: "timeout_error",
 }
-# The member that a stream fills in piece by piece, and its delta's type and member.
-_DELTAS = {
-    "thinking": ("thinking", "thinking_delta", "thinking"),
-    "tool_use": ("input", "input_json_delta", "partial_json"),
-}
+# Clients take a block with no signature for another provider's, and send it back as plain text,
+# even in a user's turn. Nothing checks this one.
+_SIGNATURE = "unsigned"
 _read_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
@@ -85,7 +83,7 @@ class MessagesFormat:
             message.content.append({"type": "text", "text": outcome.text})
         # A live stream has sent the text before the reasoning is known.
         if outcome.reasoning and self._shows_thinking:
-            thought = {"type": "thinking", "thinking": outcome.reasoning, "signature": ""}
+            thought = {"type": "thinking", "thinking": outcome.reasoning, "signature": _SIGNATURE}
             message.content.append(thought)
         message.content += map(_tool_use, outcome.tool_calls)
         if outcome.truncated:
@@ -132,22 +130,25 @@ class MessagesFormat:
 
 
 def _tool_use(call: ToolCall) -> _Block:
-    try:
-        # The values stay as the model wrote them, however large or precise.
-        given = _read_members(call.function.arguments)
-    except msgspec.DecodeError:
-        # They are empty, or were cut at `max_tokens`, as the stop reason then says.
-        given = {}
+    # The values stay as the model wrote them, however large or precise.
+    given = _read_members(call.function.arguments)
     return {"type": "tool_use", "id": call.id, "name": call.function.name, "input": given}
 
 
 def _block_events(index: int, block: _Block) -> list[bytes]:
-    member, kind, delta_member = _DELTAS[block["type"]]
-    value = block[member]
-    piece = value if isinstance(value, str) else msgspec.json.encode(value).decode()
+    if block["type"] == "thinking":
+        begun = block | {"thinking": "", "signature": ""}
+        deltas = [
+            {"type": "thinking_delta", "thinking": block["thinking"]},
+            {"type": "signature_delta", "signature": block["signature"]},
+        ]
+    else:
+        begun = block | {"input": {}}
+        arguments = msgspec.json.encode(block["input"]).decode()
+        deltas = [{"type": "input_json_delta", "partial_json": arguments}]
     return [
-        _event("content_block_start", index=index, content_block=block | {member: type(value)()}),
-        _event("content_block_delta", index=index, delta={"type": kind, delta_member: piece}),
+        _event("content_block_start", index=index, content_block=begun),
+        *[_event("content_block_delta", index=index, delta=delta) for delta in deltas],
     ]
 
 

@@ -1,6 +1,7 @@
 """Anthropic's Messages API, restated as the chat that asks the same."""
 
 from collections.abc import Iterator, Sequence
+from itertools import groupby
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -81,6 +82,10 @@ _ROLE_OF = {_ToolUseBlock: "assistant", _ToolResultBlock: "user", _ImageBlock: "
 class _Turn(msgspec.Struct, forbid_unknown_fields=True):
     role: Literal["user", "assistant", "system"]
     content: str | list[_Content]
+
+    @property
+    def blocks(self) -> list[_Content]:
+        return [_TextBlock(self.content)] if isinstance(self.content, str) else self.content
 
 
 class _CustomTool(msgspec.Struct, forbid_unknown_fields=True):
@@ -186,7 +191,7 @@ def shows_thinking(given: _Fields) -> bool:
 
 def _images(request: TokenCountRequest) -> Iterator[tuple[str, str]]:
     for index, turn in enumerate(request.messages):
-        for place, block in enumerate(() if isinstance(turn.content, str) else turn.content):
+        for place, block in enumerate(turn.blocks):
             if isinstance(block, _ImageBlock):
                 yield f"messages[{index}].content[{place}].source.data", block.url
 
@@ -195,13 +200,12 @@ def _messages(request: TokenCountRequest) -> Iterator[_Fields]:
     if request.system:
         yield {"role": "system", "content": _content(request.system)}
     for index, turn in enumerate(request.messages):
-        if isinstance(turn.content, str):
-            yield {"role": turn.role, "content": turn.content}
-            continue
-        for place, block in enumerate(turn.content):
+        for place, block in enumerate(turn.blocks):
             if (role := _ROLE_OF.get(type(block), turn.role)) != turn.role:
                 raise invalid(f"`messages[{index}].content[{place}]` needs the role {role}.")
-        yield from _split(turn.role, turn.content)
+    # In this protocol, consecutive messages of one role are one turn.
+    for role, turns in groupby(request.messages, lambda turn: turn.role):
+        yield from _split(role, [block for turn in turns for block in turn.blocks])
 
 
 def _split(role: str, blocks: list[_Content]) -> Iterator[_Fields]:

@@ -7,7 +7,8 @@ from keelhaul.api.chat_reply import ChatFormat, Heading, ReplyFormat
 from keelhaul.api.chat_request import ChatRequest
 from keelhaul.api.messages_reply import MessagesFormat
 from keelhaul.api.responses_reply import ResponsesFormat
-from keelhaul.api.responses_request import as_chat, namespaced_names
+from keelhaul.api.responses_request import as_chat
+from keelhaul.api.responses_tools import namespaced_names
 
 # A body's members, without those that are null.
 Fields = dict[str, Any]

@@ -7,6 +7,7 @@ import msgspec
 
 from keelhaul.api import limits
 from keelhaul.api.chat_reply import Heading, Outcome
+from keelhaul.api.responses_request import OWN_REASONING
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import MAX_LABEL_CHARS
@@ -54,9 +55,10 @@ class ResponsesFormat:
         response = self._response("incomplete" if outcome.truncated else "completed")
         if outcome.text:
             response.output.append(self._message(response.status, [_part(outcome.text)]))
+        # A live stream has sent the text before the reasoning is known.
+        if outcome.reasoning:
+            response.output.append(self._reasoning(outcome.reasoning))
         response.output += itertools.starmap(self._call, enumerate(outcome.tool_calls))
-        if outcome.tool_calls and outcome.is_cut:
-            response.output[-1]["status"] = "incomplete"
         cached = outcome.usage.cached_tokens
         response.usage = {
             "input_tokens": outcome.usage.prompt_tokens,
@@ -93,6 +95,8 @@ class ResponsesFormat:
                 text, place = outcome.text, self._in_text
                 events.append(self._event("output_text.done", **place, text=text, logprobs=[]))
                 events.append(self._event("content_part.done", **place, part=_part(text)))
+            elif item["type"] == "reasoning":
+                events += self._reasoning_events(index, item)
             else:
                 events += self._call_events(index, item)
             events.append(self._event("output_item.done", output_index=index, item=item))
@@ -102,6 +106,15 @@ class ResponsesFormat:
         # Some clients read the event's own members, and some only a nested object.
         error = {"message": problem.detail, "code": problem.code, "param": None}
         return self._encoded("error", error | {"error": error})
+
+    def _reasoning_events(self, index: int, item: _Item) -> list[bytes]:
+        place = {"item_id": item["id"], "output_index": index, "content_index": 0}
+        text = item["content"][0]["text"]
+        return [
+            self._event("output_item.added", output_index=index, item=item | {"content": []}),
+            self._event("reasoning_text.delta", **place, delta=text),
+            self._event("reasoning_text.done", **place, text=text),
+        ]
 
     def _call_events(self, index: int, item: _Item) -> list[bytes]:
         place, arguments = {"item_id": item["id"], "output_index": index}, item["arguments"]
@@ -122,6 +135,15 @@ class ResponsesFormat:
     def _message(self, status: _Status, content: list[_Item]) -> _Item:
         item = {"id": self._message_id, "type": "message", "role": "assistant"}
         return {**item, "status": status, "content": content}
+
+    def _reasoning(self, text: str) -> _Item:
+        return {
+            "id": f"rs_{self._heading.id}",
+            "type": "reasoning",
+            "summary": [],
+            "content": [{"type": "reasoning_text", "text": text}],
+            "encrypted_content": OWN_REASONING + text,
+        }
 
     def _call(self, number: int, call: ToolCall) -> _Item:
         namespace, name = self._namespaced.get(call.function.name, (None, call.function.name))

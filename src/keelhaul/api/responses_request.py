@@ -5,9 +5,9 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
-from msgspec.structs import replace
 
 from keelhaul.api.parsing import explain
+from keelhaul.api.responses_tools import Choice, Tools, chat_choice, chat_tools, flat_name
 from keelhaul.jobs.bodies import Detail, Ignored
 from keelhaul.jobs.images import check_images
 from keelhaul.jobs.problem import invalid
@@ -15,6 +15,8 @@ from keelhaul.jobs.request import MAX_MESSAGES, Tokens
 
 _Fields = dict[str, Any]
 _STATEFUL = ("previous_response_id", "conversation", "prompt")
+# Some clients send back only a reasoning item's `encrypted_content`. Ours is this and the text.
+OWN_REASONING = "plain:"
 
 
 class _Item(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
@@ -71,49 +73,30 @@ class _CallOutput(_Item, tag="function_call_output"):
     namespace: Ignored = None
 
 
-class _Thoughts(_Item, tag="reasoning"):
-    """No reply of ours holds one, so it is another provider's, which only that one can read."""
+class _ReasoningText(msgspec.Struct):
+    text: str
 
+
+class _Thoughts(_Item, tag="reasoning"):
     summary: Ignored = None
-    content: Ignored = None
-    encrypted_content: Ignored = None
+    content: list[_ReasoningText] = []
+    encrypted_content: str | None = None
+
+    @property
+    def texts(self) -> list[str]:
+        """What another provider has encrypted or summed up is of no use to a model."""
+        if self.encrypted_content and self.encrypted_content.startswith(OWN_REASONING):
+            return [self.encrypted_content.removeprefix(OWN_REASONING)]
+        return [part.text for part in self.content]
 
 
 _Input = _Message | _Call | _CallOutput | _Thoughts
 
 
-class _Tool(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, tag="function"):
-    name: str
-    description: str | None = None
-    parameters: _Fields | None = None
-    strict: bool | None = None
-
-
-class _Namespace(msgspec.Struct, forbid_unknown_fields=True, tag="namespace"):
-    name: str
-    tools: list[_Tool]
-    description: str | None = None
-
-
-class _CachedSearch(msgspec.Struct, forbid_unknown_fields=True, tag="web_search"):
-    """Codex offers this by default. There are no cached pages to search, so it is left out."""
-
-    external_web_access: bool
-
-
-class _ToolChoice(msgspec.Struct, forbid_unknown_fields=True, tag="function"):
-    name: str
-
-
-class _AllowedTools(msgspec.Struct, forbid_unknown_fields=True, tag="allowed_tools"):
-    mode: Literal["auto", "required"]
-    tools: list[_ToolChoice]
-
-
 class _Reasoning(msgspec.Struct, forbid_unknown_fields=True):
     effort: str | None = None
     mode: Literal["standard"] | None = None
-    # These concern reasoning items, and no reply holds one.
+    # Reasoning is given whole, and only beside tool calls.
     summary: Ignored = None
     generate_summary: Ignored = None
     context: Ignored = None
@@ -131,15 +114,14 @@ class ResponsesRequest(msgspec.Struct):
     input: str | Annotated[list[_Input], Meta(max_length=MAX_MESSAGES)]
     instructions: str | None = None
     max_output_tokens: Tokens | None = None
-    tools: list[_Tool | _Namespace | _CachedSearch] = []
-    tool_choice: Literal["auto", "none", "required"] | _ToolChoice | _AllowedTools | None = None
+    tools: Tools = []
+    tool_choice: Choice | None = None
     text: _Text | None = None
     reasoning: _Reasoning | None = None
     # It counts only calls of built-in tools.
     max_tool_calls: Ignored = None
     client_metadata: Ignored = None
-    # These are accepted only with values that ask for the default behaviour. No reply holds
-    # reasoning.
+    # These are accepted only with values that ask for the default behaviour.
     include: list[Literal["reasoning.encrypted_content"]] = []
     truncation: Literal["disabled"] | None = None
     background: bool = False
@@ -168,16 +150,10 @@ def as_chat(given: _Fields, *, reorders: bool = True) -> _Fields:
         "model": request.model,
         "messages": _messages(request, reorders=reorders),
         "max_tokens": request.max_output_tokens,
-        "tools": _functions(request),
-        "tool_choice": request.tool_choice,
+        "tools": chat_tools(request.tools, given),
+        "tool_choice": chat_choice(request.tool_choice, request.tools),
         "response_format": _response_format(request.text.format if request.text else None),
     }
-    if isinstance(request.tool_choice, _ToolChoice):
-        chat["tool_choice"] = _function(msgspec.to_builtins(request.tool_choice))
-    elif isinstance(choice := request.tool_choice, _AllowedTools):
-        tools = [_function(msgspec.to_builtins(tool)) for tool in choice.tools]
-        allowed = {"mode": choice.mode, "tools": tools}
-        chat["tool_choice"] = {"type": "allowed_tools", "allowed_tools": allowed}
     if request.reasoning and request.reasoning.effort:
         chat["reasoning_effort"] = request.reasoning.effort
     if request.text and request.text.verbosity not in (None, "medium"):
@@ -186,35 +162,6 @@ def as_chat(given: _Fields, *, reorders: bool = True) -> _Fields:
     if name := next((name for name in others if name in chat), None):
         raise invalid(f"`{name}` is a field of chat completions, and not of responses.")
     return others | {name: value for name, value in chat.items() if value is not None}
-
-
-def namespaced_names(given: _Fields) -> dict[str, tuple[str, str]]:
-    """By the name that a model sees: the namespace and the name. `as_chat` has taken the body."""
-    return {
-        _flat_name(group["name"], tool["name"]): (group["name"], tool["name"])
-        for group in given.get("tools", ())
-        for tool in group.get("tools", ())
-    }
-
-
-def _flat_name(namespace: str | None, name: str) -> str:
-    """A chat's tools have no namespaces."""
-    return f"{namespace}__{name}" if namespace else name
-
-
-def _functions(request: ResponsesRequest) -> list[_Fields]:
-    tools: list[_Tool] = []
-    for given in request.tools:
-        if isinstance(given, _Tool):
-            tools.append(given)
-        elif isinstance(given, _Namespace):
-            tools += [replace(tool, name=_flat_name(given.name, tool.name)) for tool in given.tools]
-        elif given.external_web_access:
-            raise invalid("`tools` cannot hold a `web_search`, since no built-in tool is run.")
-    has_namespaces = any(isinstance(given, _Namespace) for given in request.tools)
-    if has_namespaces and len({tool.name for tool in tools}) < len(tools):
-        raise invalid("`tools` has two of one name, once each has its namespace and __ in front.")
-    return [_function(msgspec.to_builtins(tool)) for tool in tools]
 
 
 def _with_type(item: Any) -> Any:
@@ -253,9 +200,14 @@ def _history(items: list[_Input], *, reorders: bool) -> list[_Fields]:
     # Each is a message, and then the results of its calls.
     turns: list[list[_Fields]] = []
     unanswered: dict[str, list[_Fields]] = {}
+    # The reasoning that has come in this turn, which goes with the calls that it led to.
+    thoughts: list[str] = []
     for item in items:
         if isinstance(item, _Thoughts):
+            thoughts += item.texts
             continue
+        if isinstance(item, _Message) and item.role != "assistant":
+            thoughts = []
         last: list[_Fields] = turns[-1] if turns else [{"role": None}]
         if isinstance(item, _CallOutput):
             if (turn := unanswered.pop(item.call_id, None)) is None:
@@ -265,9 +217,12 @@ def _history(items: list[_Input], *, reorders: bool) -> list[_Fields]:
         elif isinstance(item, _Call):
             if last[-1]["role"] != "assistant":
                 turns.append(last := [{"role": "assistant"}])
-            function = {"name": _flat_name(item.namespace, item.name), "arguments": item.arguments}
+            function = {"name": flat_name(item.namespace, item.name), "arguments": item.arguments}
             call = {"id": item.call_id, "type": "function", "function": function}
             last[0].setdefault("tool_calls", []).append(call)
+            if thoughts:
+                last[0].setdefault("reasoning_content", []).extend(thoughts)
+                thoughts = []
             if reorders:
                 unanswered[item.call_id] = last
         elif (
@@ -278,7 +233,11 @@ def _history(items: list[_Input], *, reorders: bool) -> list[_Fields]:
             _add_text(last[0], _content(item.content))
         else:
             turns.append([{"role": item.role, "content": _content(item.content)}])
-    return [message for turn in turns for message in turn]
+    messages = [message for turn in turns for message in turn]
+    for message in messages:
+        if "reasoning_content" in message:
+            message["reasoning_content"] = "\n".join(message["reasoning_content"])
+    return messages
 
 
 def _add_text(message: _Fields, more: str | list[_Fields]) -> None:
@@ -302,10 +261,6 @@ def _part(part: _Part) -> _Fields:
     if isinstance(part, _InputImage):
         return {"type": "image_url", "image_url": {"url": part.image_url, "detail": part.detail}}
     return {"type": "text", "text": part.text}
-
-
-def _function(flat: _Fields) -> _Fields:
-    return {"type": "function", "function": _without_type(flat)}
 
 
 def _response_format(flat: _Fields | None) -> _Fields | None:
