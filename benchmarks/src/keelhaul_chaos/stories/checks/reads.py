@@ -6,6 +6,7 @@ from itertools import pairwise
 
 from keelhaul_chaos.stories.checks.history import RANK, History, Job
 from keelhaul_chaos.stories.checks.registry import covers
+from keelhaul_chaos.stories.checks.timeline import SPREAD_S
 from keelhaul_chaos.stories.record import NEVER, Call, Json, has_ended, parts_of
 
 FIXED_FIELDS = ("id", "tenant", "workflow", "metadata", "tags", "priority", "trial", "created_at")
@@ -178,3 +179,24 @@ def tenants_are_apart(h: History) -> Iterator[str]:
         for call in (sighting.call for sighting in job.sightings):
             if call.tenant not in allowed or call.sent.get("tenant") not in allowed:
                 yield f"{call} showed {job} of {job.submission.tenant}"
+
+
+@covers("P91")
+def unchanged(h: History) -> Iterator[str]:
+    for job in h.jobs:
+        calls = job.own("fresh")
+        views = {c.headers["etag"]: h.record.views[c.views[0][1]] for c in calls if c.ok}
+        labelled = min((c.end for c in job.own("feedback") if c.ok), default=NEVER)
+        for call in (c for c in calls if c.status == 304 and c.sent["etag"] in views):
+            held = views[call.sent["etag"]]
+            seen = [s.view.get("version", 0) for s in job.sightings if s.arrived < call.start]
+            unlabelled = held["correct"] is None and call.start > labelled + SPREAD_S
+            if max(seen) > held["version"] or unlabelled or call.start > job.erased_by + SPREAD_S:
+                yield f"{call} said that {job} was still as in version {held['version']}"
+
+
+@covers("P104")
+def library(h: History) -> Iterator[str]:
+    for call in (call for call in h.calls["library"] if "output" in call.reply):
+        if (job := h.job(call.job or "")).final and job.final["output"] != call.reply["output"]:
+            yield f"the Python client gave another output than {job} has"
