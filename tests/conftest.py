@@ -14,13 +14,18 @@ os.environ["KEELHAUL_THROWAWAY"] = "1"
 os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 sys.dont_write_bytecode = False
 
-pytest_plugins = ["support.kinds"]
+pytest_plugins = ["support.kinds", "support.open_bugs"]
 
 
 def pytest_collection_finish():
     # A node freezes what it has imported too. Otherwise one full collection, through all the
     # libraries that the tests import, can use up the CPU time that some check is allowed.
     gc.freeze()
+
+
+def pytest_itemcollected(item):
+    if item.name.startswith("test_control_") and item.get_closest_marker("heavy"):
+        item.add_marker("control")
 
 
 def pytest_collection_modifyitems(items):

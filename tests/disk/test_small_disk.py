@@ -2,16 +2,15 @@
 
 import os
 import shutil
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
-from pathlib import Path
 
 import pytest
 from support.disk_faults import flip_bit
 from support.machines import Machines
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
+from support.small_disk import fill, mounted
 from support.stored_jobs import files_holding, statuses
 from support.waiting import within
 
@@ -23,38 +22,18 @@ from keelhaul.storage.files import remove
 @contextmanager
 def small_disk(folder, size_mib, **options):
     """Yields `Machines`, a function that starts n1 on the disk, and the disk's path from here."""
-    (disk := folder / "disk").mkdir()
-    mount = f'mount -t tmpfs -o size={size_mib}m tmpfs "{disk}" && echo && exec cat'
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    models = {"only": {"slots": 8, "context_tokens": 1_000_000}}
     with (
-        subprocess.Popen(["unshare", "-rm", "sh", "-c", mount], **pipes) as holder,
-        Machines(
-            folder, models={"only": {"slots": 8, "context_tokens": 1_000_000}}, **options
-        ) as machines,
+        mounted(folder / "disk", size_mib) as (inside, seen),
+        Machines(folder, models=models, **options) as machines,
     ):
-        if not holder.stdout.readline():
-            pytest.skip("needs a mount namespace")
-        seen = Path(f"/proc/{holder.pid}/root", disk.relative_to("/"))
         machines.file(["n1"])
-        inside = [
-            "nsenter",
-            f"--target={holder.pid}",
-            "-U",
-            "-m",
-            "--preserve-credentials",
-            *KEELHAUL,
-        ]
-        yield machines, partial(machines.start, "n1", data=disk / "data", command=inside), seen
+        how = {"data": folder / "disk" / "data", "command": [*inside, *KEELHAUL]}
+        yield machines, partial(machines.start, "n1", **how), seen
 
 
 def unfinished(machines):
     return len(machines.call("n1", "/v1/jobs?status=accepted&limit=1000")[1]["jobs"])
-
-
-def fill(path):
-    with suppress(OSError), path.open("wb", buffering=0) as file:
-        while file.write(bytes(4096)):
-            pass
 
 
 def test_a_backlog_leaves_room_for_its_own_end(tmp_path):

@@ -34,7 +34,10 @@ _NGINX_FILE = Path(__file__).parents[2] / "deploy" / "nginx.conf"
 
 
 def job(text="A question.", steps=1, **fields):
-    return {"input": text, "steps": [{"instruction": f"Step {n}."} for n in range(steps)], **fields}
+    """`steps` is a list of steps, or how many plain ones there are."""
+    if isinstance(steps, int):
+        steps = [{"instruction": f"Step {n}."} for n in range(steps)]
+    return {"input": text, "steps": steps, **fields}
 
 
 def unique_answer(body):
@@ -55,15 +58,23 @@ class Machines:
     """`models` maps each name to further fields of `Model`, and `settings` go to `Config`.
 
     Each model has one scripted server, in `servers`. `answer` turns a chat's body into its script.
-    With `relays`, `way` controls the peer links.
+    For several servers, give `pool` in place of `models`. It maps each name to a pair: the number
+    of servers or a list of their answers, and the further fields. The servers are then in `pool`.
+
+    With `relays`, `way` controls the peer links. They cover `later_partitions` too.
     """
 
-    def __init__(self, folder, *, relays=False, answer=unique_answer, models=None, **settings):
+    def __init__(
+        self, folder, *, relays=False, answer=unique_answer, models=None, pool=None,
+        later_partitions=0, **settings,
+    ):  # fmt: skip
         self.root = folder
         self.token = self.tls = None
-        self.children, self.servers = {}, {}
+        self.children, self.servers, self.pool = {}, {}, {}
         self._answer = answer
-        self._fields = models or {"only": {"slots": 256, "context_tokens": 10_000_000}}
+        models = models or {"only": {"slots": 256, "context_tokens": 10_000_000}}
+        self._pool = pool or {name: (1, fields) for name, fields in models.items()}
+        self._later_partitions = later_partitions
         self._settings = {"cluster": Cluster(workers=1), **settings}
         self._numbers, self._launches = {}, {}
         self._ways = defaultdict(Way)
@@ -73,11 +84,13 @@ class Machines:
     def __enter__(self):
         self._network = self._stack.enter_context(own_network())
         self.background = self._stack.enter_context(Background())
-        for name in self._fields:
-            self.servers[name] = self.add_server()
+        for name, (answers, _) in self._pool.items():
+            answers = [self._answer] * answers if isinstance(answers, int) else answers
+            self.pool[name] = [self.add_server(answer) for answer in answers]
+            self.servers[name] = self.pool[name][0]
         self.models = tuple(
-            Model(name, **{"servers": (self.servers[name].url,), **fields})
-            for name, fields in self._fields.items()
+            Model(name, **{"servers": tuple(each.url for each in self.pool[name]), **fields})
+            for name, (_, fields) in self._pool.items()
         )
         return self
 
@@ -94,9 +107,16 @@ class Machines:
                 return (answer or self._answer)(request.body)
             return reply(200, {"data": []})
 
+        return self.serve(script)
+
+    def serve(self, script):
+        """Starts a server. `script` turns each whole request into what the server plays."""
         server = self.background.run(ScriptedServer(script).__aenter__())
-        self._stack.callback(lambda: self.background.run(server.__aexit__()))
+        self._stack.callback(self.kill_server, server)
         return server
+
+    def kill_server(self, server):
+        self.background.run(server.__aexit__())
 
     def host(self, machine):
         if machine not in self._numbers:
@@ -195,11 +215,17 @@ class Machines:
         for machine in machines:
             self.children[machine].signal(signal.SIGHUP)
 
-    def shorten_retention(self, machine, file):
-        done = self.run(
-            "apply", "--config", file, "--url", self.url(machine), "--shorten-retention"
-        )
+    def apply_file(self, file, machine="n1", *flags):
+        done = self.run("apply", "--config", file, "--url", self.url(machine), *flags)
         assert done.returncode == 0, done.stderr
+
+    def shorten_retention(self, machine, file):
+        self.apply_file(file, machine, "--shorten-retention")
+
+    def repartition(self, partitions, *machines):
+        urls = ",".join(map(self.url, machines))
+        done = self.run("repartition", "--url", urls, "--partitions", partitions)
+        assert done.returncode == 0 and "Done" in done.stdout, done.stderr
 
     def way(self, source, target):
         """What carries one machine's bytes to another, whichever of them dialled."""
@@ -310,7 +336,8 @@ class Machines:
 
     def _link(self, newcomer):
         cluster = self._settings["cluster"]
-        ports = range(_PEER_PORT, _PEER_PORT + max(cluster.workers or 4, cluster.partitions or 1))
+        count = max(cluster.workers or 4, cluster.partitions or 1, self._later_partitions)
+        ports = range(_PEER_PORT, _PEER_PORT + count)
         for a, b in permutations(self._numbers, 2):
             if newcomer in (a, b):
                 for port in ports:
@@ -330,10 +357,19 @@ async def _close(listener):
 
 
 @contextmanager
-def machines_in(folder, count, **options):
-    """Yields `Machines` with a ready cluster of n1, n2, ... whose file is keelhaul.toml."""
+def machines_in(folder, count, *, runners=0, envs=None, **options):
+    """Yields `Machines` with a ready cluster of n1, n2, ... whose file is keelhaul.toml.
+
+    The runners are r1, r2, ... `envs` has further variables for some of the nodes.
+    """
     with Machines(folder, **options) as machines:
         machines.founders = [f"n{number + 1}" for number in range(count)]
-        machines.start(*machines.founders, file=machines.file(machines.founders))
+        machines.runners = [f"r{number + 1}" for number in range(runners)]
+        file = machines.file(machines.founders)
+        for node in machines.founders:
+            machines.start(node, file=file, env=(envs or {}).get(node))
         machines.wait_ready(*machines.founders)
+        for runner in machines.runners:
+            machines.start_runner(runner)
+        machines.wait_ready(*machines.runners)
         yield machines

@@ -1,0 +1,70 @@
+"""A planned stop must not throw away a finished output that only waits for its grade.
+
+CHANGELOG.md: with `drain_s`, "a rolling restart redoes no step". docs/model-servers.md: "A judge
+that fails or is slow costs only the grade."
+"""
+
+import signal
+import time
+
+import pytest
+from support.job_calls import ended
+from support.machines import machines_in
+from support.model_servers import said, taking
+from support.monitoring import busiest
+from support.open_bugs import open_bug
+from support.scripted_server import answering
+from support.waiting import within
+
+from keelhaul.config.schema import Cluster
+
+pytestmark = [pytest.mark.heavy, pytest.mark.idle]
+
+
+def answer(body):
+    if body["max_tokens"] == 1:
+        return answering("Yes")
+    return taking(12.0 if "An essay." in said(body) else 0.5)
+
+
+def run(folder, quality):
+    fields = {"quality": quality, "side_requests": False}
+    models = {"small": ([answer], fields), "large": ([answer], {"slots": 2, **fields})}
+    with machines_in(folder, 3, pool=models, cluster=Cluster(workers=1, drain_s=600)) as machines:
+
+        def runs(model, text):
+            bodies = [each.body for each in machines.pool[model][0].requests if each.body]
+            return sum(text in said(body) and body["max_tokens"] > 1 for body in bodies)
+
+        # The judge is busy with steps of its own.
+        long = {"input": "An essay.", "steps": [{"instruction": "Write.", "min_model": "large"}]}
+        for _ in range(2):
+            machines.submit("n1", **long)
+        assert within(10, lambda: runs("large", "An essay.") == 2)
+        time.sleep(3)
+        holder = busiest(machines)
+        other = next(name for name in machines.founders if name != holder)
+        texts = [f"Question {number}." for number in range(8)]
+        steps = [{"instruction": "Answer."}]
+        ids = [machines.submit("n1", input=t, steps=steps, prefer="speed") for t in texts]
+        time.sleep(1.0)
+        begun = [text for text in texts if runs("small", text)]
+        assert begun
+        machines.children[holder].signal(signal.SIGTERM)
+        assert all(ended(machines, each, other, wait_s=60)["status"] == "completed" for each in ids)
+        counts = [runs("small", text) + runs("large", text) for text in begun]
+        attempts = [ended(machines, each, other, wait_s=0)["steps"][0]["attempts"] for each in ids]
+        attempts = [count for text, count in zip(texts, attempts, strict=True) if text in begun]
+        assert counts == attempts, (
+            f"Each step had finished before SIGTERM, and shows {attempts} attempts. "
+            f"The servers ran them {counts} times."
+        )
+
+
+@open_bug("B110", "Each step had finished before SIGTERM, and shows", always=False)
+def test_a_stop_redoes_no_step_that_waits_for_a_judge(tmp_path):
+    run(tmp_path, "judge")
+
+
+def test_control_no_judge(tmp_path):
+    run(tmp_path, "none")

@@ -1,0 +1,55 @@
+"""A planned stop must not give a server more requests than its `slots`.
+
+docs/architecture.md: "A moved slot is used once its last holder's request has ended." Only an
+executor that is cut off, and a lender's fail-over, are excepted.
+"""
+
+import signal
+import time
+
+from support.job_calls import ended
+from support.machines import machines_in
+from support.model_servers import said, taking
+from support.monitoring import busiest
+from support.open_bugs import open_bug
+from support.waiting import within
+
+from keelhaul.config.schema import Cluster
+
+
+def run(folder, partitions):
+    long_until, overlaps = [], []
+
+    def answer(body):
+        if "An essay." in said(body):
+            long_until.append(time.monotonic() + 8.0)
+            return taking(8.0)
+        overlaps.append(time.monotonic() < long_until[0] - 0.5)
+        return taking(0.2)
+
+    models = {"only": ([answer], {"slots": 1, "side_requests": False})}
+    with machines_in(
+        folder, 3, pool=models, cluster=Cluster(workers=1, partitions=partitions)
+    ) as machines:
+        machines.submit("n1", input="An essay.", steps=[{}])
+        assert within(10, lambda: long_until)
+        holder = busiest(machines)
+        other = next(name for name in machines.founders if name != holder)
+        machines.children[holder].signal(signal.SIGTERM)
+        time.sleep(1)
+        body = {"input": "Hello.", "steps": [{}], "deadline_s": 600}
+        for job_id in [machines.submit(other, **body) for _ in range(12)]:
+            assert ended(machines, job_id, other, wait_s=60)["status"] == "completed"
+        assert len(long_until) == 1
+        assert not any(overlaps), (
+            f"The server has one slot, but got {sum(overlaps)} requests while it ran another."
+        )
+
+
+@open_bug("B112", "The server has one slot, but got", always=False)
+def test_a_server_with_one_slot_gets_one_request_at_a_time(tmp_path):
+    run(tmp_path, partitions=2)
+
+
+def test_control_one_partition(tmp_path):
+    run(tmp_path, partitions=1)

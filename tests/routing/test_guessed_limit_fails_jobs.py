@@ -1,0 +1,40 @@
+"""After a 4xx, "each allowed server is tried once" (docs/routing.md, Attempts), and an output that
+a limit of the router's own has cut is run again with more. So a job completes if one of its model's
+servers can answer it.
+"""
+
+from support.model_servers import answer, limit_of, model, provider, refusal
+from support.open_bugs import open_bug
+from support.pictures import part, picture, text, url_of, user
+from support.site import Site, endings
+
+NEEDED_TOKENS = 1500
+
+
+def reads_webp(body):
+    tokens = min(limit_of(body), NEEDED_TOKENS)
+    usage = {"prompt_tokens": 200, "completion_tokens": tokens}
+    finish = "stop" if tokens == NEEDED_TOKENS else "length"
+    return answer("vision", f"{tokens} tokens", usage=usage, finish=finish, gap_s=0.05)
+
+
+def photo_jobs(folder, other_four):
+    with Site(folder) as site:
+        servers = [provider(site, chat) for chat in [*[other_four] * 4, reads_webp]]
+        site.form(["n1"], models=(model("vision", *servers, inputs=["text", "image"]),))
+        photos = [url_of(picture("WEBP", (280 + 28 * n, 280)), "webp") for n in range(30)]
+        jobs = [site.run_job([user(text("Copy this page."), part(photo))]) for photo in photos]
+    return endings(jobs), next((job["error"] for job in jobs if job["error"]), None)
+
+
+@open_bug("J86", "expected 30 answers, got", always=False)
+def test_servers_that_refuse_an_image_do_not_limit_the_one_that_reads_it(tmp_path):
+    # Whether it shows depends on the order in which the first jobs meet the servers.
+    for name in "abc":
+        (folder := tmp_path / name).mkdir()
+        ended, error = photo_jobs(folder, lambda body: refusal(400, "The image cannot be loaded"))
+        assert ended == {"1500 tokens": 30}, f"expected 30 answers, got {ended}, such as {error}"
+
+
+def test_control_all_five_servers_read_the_image(tmp_path):
+    assert photo_jobs(tmp_path, reads_webp)[0] == {"1500 tokens": 30}

@@ -1,0 +1,41 @@
+"""If the default 8,192 tokens cut an output, the step runs again with four times as many.
+`context_exceeded` means that the prompt and output do not fit.
+"""
+
+from support.model_servers import answer, chats, limit_of, model, provider, refusal
+from support.open_bugs import open_bug
+from support.site import Site
+
+NEEDED_TOKENS = 10_000
+
+
+def chat_that_needs_more(folder, cut):
+    def chat(body):
+        if limit_of(body) <= NEEDED_TOKENS:
+            return cut(limit_of(body))
+        return answer(
+            "hosted", "42.", usage={"prompt_tokens": 20, "completion_tokens": NEEDED_TOKENS}
+        )
+
+    with Site(folder) as site:
+        server = provider(site, chat)
+        site.form(["n1"], models=(model("hosted", server, context_tokens=128_000),))
+        status, reply = site.chat("hosted", "A hard question.")
+        return status, reply.get("code"), [limit_of(each.body) for each in chats(server)]
+
+
+@open_bug("J86", "expected an answer; status, code and the limits sent")
+def test_a_400_that_asks_for_a_higher_limit_gets_one(tmp_path):
+    message = (
+        "The message is unfinished, as the max_tokens limit was reached. Use higher max_tokens."
+    )
+    got = chat_that_needs_more(tmp_path, lambda limit: refusal(400, message))
+    assert got[0] == 200, f"expected an answer; status, code and the limits sent: {got}"
+
+
+def test_control_a_cut_that_is_told_as_length(tmp_path):
+    def cut(limit):
+        usage = {"prompt_tokens": 20, "completion_tokens": limit}
+        return answer("hosted", "", finish="length", usage=usage)
+
+    assert chat_that_needs_more(tmp_path, cut) == (200, None, [8192, 32768])
