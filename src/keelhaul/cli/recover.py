@@ -8,9 +8,10 @@ from pathlib import Path
 import click
 
 from keelhaul.cli._copying import all_or_nothing, give_to_owner
-from keelhaul.disk.dating import as_of
+from keelhaul.disk.dating import as_of, earliest, in_utc
 from keelhaul.membership.data_folder import finish_split
-from keelhaul.recover.recovery import Findings, Recovery, recover
+from keelhaul.recover.recovery import Recovery, recover
+from keelhaul.recover.salvage import Findings
 from keelhaul.recover.survivors import read_survivor
 from keelhaul.storage.files import LOCK_NAME, lock_folder
 
@@ -55,8 +56,8 @@ def command(data: Path, sources: tuple[Path, ...], force: bool) -> None:
 def _report(data: Path, recovery: Recovery) -> Iterator[str]:
     name, cluster_id = recovery.name, recovery.cluster_id.hex()
     yield f"{data} is now node {name} of a new cluster, whose id is {cluster_id}."
-    yield f"{as_of(max(found.last_entry_at for found in recovery.partitions))}."
-    yield "Any later jobs are lost, and any later deletions are undone."
+    yield _extent(recovery.partitions)
+    yield "In each partition, any later jobs are lost, and any later deletions are undone."
     for number, found in enumerate(recovery.partitions):
         yield from (f"Partition {number}: {line}" for line in _findings(found))
     yield ""
@@ -68,11 +69,29 @@ def _report(data: Path, recovery: Recovery) -> Iterator[str]:
     yield "4. With [archive], run `keelhaul adopt-bucket` once all the old machines are stopped."
 
 
+def _extent(partitions: list[Findings]) -> str:
+    if any(_has_lost_its_time(found) for found in partitions):
+        return "A partition has lost its log, so unfinished jobs of any age may be lost."
+    at = earliest(found.last_entry_at for found in partitions)
+    if at > 0 and len(partitions) > 1:
+        return f"{as_of(at)}, in the partition that ends first."
+    return f"{as_of(at)}."
+
+
+def _has_lost_its_time(found: Findings) -> bool:
+    is_cut = not found.logs or bool(found.damaged_logs or found.unreadable_logs)
+    return is_cut and found.last_entry_at == 0
+
+
 def _findings(found: Findings) -> Iterator[str]:
-    if found.logs:
-        yield f"took the log of {', '.join(found.logs)}."
+    if found.logs and found.last_entry_at > 0:
+        yield f"took the log of {', '.join(found.logs)}, up to {in_utc(found.last_entry_at)}."
+    elif found.logs:
+        yield f"took the log of {', '.join(found.logs)}, which has no job to date it by."
     else:
         yield "no folder has an entry of its log, so any unfinished jobs are lost."
+    for log in found.damaged_logs:
+        yield f"{log} is damaged, so only what came before that was looked at."
     for log in found.unreadable_logs:
         yield f"{log} gives read errors, so only what came before those was looked at."
     for after, through in (gap for ended in found.ended for gap in ended.gaps):

@@ -8,7 +8,7 @@ from keelhaul.consensus.messages import NO_SERIAL
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.replay import replay
 from keelhaul.consensus.shard import Shard
-from keelhaul.disk.dating import last_entry_at
+from keelhaul.disk.dating import earliest, last_entry_at
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.identity import Identity, read_identity, worker_folder
 from keelhaul.storage.any_format import check_copy
@@ -36,7 +36,7 @@ def require_fit_to_copy(data: Path) -> None:
 
 
 def check_backup(data: Path, copy: Path) -> float:
-    """Returns the time of its last entry."""
+    """Returns the time of the last entry of the partition that ends first."""
     identity, now = _joined(copy), _joined(data)
     if (now.layout, now.generations) != (identity.layout, identity.generations):
         raise StorageError(f"{data} was repartitioned or replaced meanwhile")
@@ -76,13 +76,13 @@ def _workers(folder: Path, identity: Identity) -> list[Path]:
 
 
 def _check_workers(folder: Path, identity: Identity) -> _Checked:
-    versions, at = [], 0.0
+    versions, times = [], []
     for worker in _workers(folder, identity):
         shards = _checked_shards(worker, identity)
         versions.append([shard.membership.version for shard in shards])
-        at = max(at, *(last_entry_at(shard, worker / "archive") for shard in shards))
+        times += [last_entry_at(shard, worker / "archive") for shard in shards]
         remove_idle_files(worker / "archive")
-    return _Checked(versions, at)
+    return _Checked(versions, earliest(times))
 
 
 def _checked_shards(worker: Path, identity: Identity) -> list[Shard]:

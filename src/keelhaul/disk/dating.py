@@ -1,5 +1,6 @@
 """When a folder's last entry was made. That of a stopped node may be long before its backup."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -16,10 +17,12 @@ def last_entry_at(shard: Shard, archive: Path) -> float:
     """In Unix seconds, or 0 if it holds no job.
 
     Entries have only the shard's clock, but an acceptance has the wall's too. The shard's can lose
-    time since then and not gain it, so this is never too late.
+    time since then and not gain it, so this is never too late. Rows that are past the end of the
+    log do not count, since the jobs that were unfinished beside them are lost.
     """
     ledger, log = shard.ledger, shard.log
-    rows = [row for row in ledger.rows_since(0) if row.job_id][-1:] + _last_job(shard, archive)
+    archived = [row for row in _last_job(shard, archive) if row.index <= log.last_index]
+    rows = [row for row in ledger.rows_since(0) if row.job_id][-1:] + archived
     histories = [*ledger.live.values(), *map(readable_history, rows)]
     entries = [*(history[0] for history in histories if history), *log.after(shard.commit)]
     last_s = max([log.last.time_s, *(row.ended_s for row in rows)])
@@ -29,6 +32,11 @@ def last_entry_at(shard: Shard, archive: Path) -> float:
         if isinstance(entry.record, Accepted)
     ]
     return max([ledger.last_created_at, *estimates])
+
+
+def earliest(times: Iterable[float]) -> float:
+    """The time through which all of some logs have their jobs. Those with no job are left out."""
+    return min((at for at in times if at > 0), default=0.0)
 
 
 def as_of(at: float) -> str:

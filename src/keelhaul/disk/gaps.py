@@ -75,12 +75,15 @@ class Sources(ExitStack):
 
     def give_up(self, shard: Shard, end: int, term: int) -> None:
         """Closes the gaps through `end` with whatever they have."""
+        for run in self.closing_runs(shard, end, term):
+            self._archive.store_at_length(run)
+
+    def closing_runs(self, shard: Shard, end: int, term: int) -> Iterator[RowRange]:
         for after, through in (
             self._archive.archived().get(shard.number, Coverage()).lacking(0, end)
         ):
             gap = RowRange(shard.number, [], through, after, term)
-            for run in _covering(gap, self.rows(shard, after, through)):
-                self._archive.store_at_length(run)
+            yield from _covering(gap, self.rows(shard, after, through))
 
 
 def set_aside_beside(folder: Path) -> list[Path]:

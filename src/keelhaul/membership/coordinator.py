@@ -248,7 +248,10 @@ class Coordinator:
         waiting_for: str,
     ) -> MembershipChange:
         nodes = membership.names(membership.voters)
-        return MembershipChange(self.cluster_id, state, nodes, waiting_for, membership.version)
+        is_first = membership.voters == self._own.identity.founding.voters
+        return MembershipChange(
+            self.cluster_id, state, nodes, waiting_for, membership.version, is_first
+        )
 
 
 def _require_rest(membership: Membership, absent: list[str]) -> None:

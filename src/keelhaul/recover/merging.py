@@ -37,6 +37,8 @@ class Merger:
             for after, through in self._lacking(number, end, held):
                 rows = [row for row in ledger.rows_since(after) if row.index <= through]
                 self._archive.store([RowRange(number, rows, through, after, term)])
+        for after, through in self._archive.stub_ranges(number):
+            self._prefer_text(newest, after, through)
         return self._held(number).plus(end, end, max(furthest.term, newest.committed[0]))
 
     def mend(self, logs: Sequence[Shard]) -> list[str]:
@@ -49,6 +51,22 @@ class Merger:
             if row.index in lost and self._archive.mend(number, row):
                 lost.remove(row.index)
         return [job_id for n in sorted(lost) if (job_id := self._archive.job_id_at(number, n))]
+
+    def _prefer_text(self, shard: Shard, after: int, through: int) -> None:
+        """A stub's upload may be gone, so it stays only where no folder has the text."""
+        archive, term = self._archive, self._held(shard.number).term
+        offered = (
+            r for r in self._sources.rows(shard, after, through) if r.job_id and not r.is_lost
+        )
+        stub = archive.copy_page(shard.number, after, _PAGE_BYTES)
+        own = {row.index for row in stub.rows}
+        if not stub.stub or all(row.index in own for row in offered):
+            return
+        archive.set_stub_aside(shard.number, through)
+        for run in self._sources.whole_runs(shard, through):
+            if run.is_whole:
+                archive.store_at_length(run)
+        archive.store_at_length(stub._replace(term=term))
 
     def _held(self, number: int) -> Coverage:
         return self._archive.archived().get(number, Coverage())

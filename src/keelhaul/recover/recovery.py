@@ -16,11 +16,7 @@ from msgspec.structs import replace
 
 from keelhaul.consensus.membership import next_term
 from keelhaul.consensus.replay import founding_batch
-from keelhaul.disk.dating import last_entry_at
-from keelhaul.disk.gaps import Sources, set_aside_beside
-from keelhaul.disk.opening import open_archive
 from keelhaul.disk.unread_log import UnreadLog
-from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.data_folder import (
     RECOVERED_NOTE,
     RECOVERING_NOTE,
@@ -30,26 +26,13 @@ from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, w
 from keelhaul.peers import protocol
 from keelhaul.recover import survivors as reading
 from keelhaul.recover.first_entry import first_checkpoint
-from keelhaul.recover.merging import Merger
+from keelhaul.recover.reused_keys import later_keys, without_jobs_of
+from keelhaul.recover.salvage import Findings, hidden_jobs, salvaged
 from keelhaul.recover.survivors import Survivor
 from keelhaul.storage import files
-from keelhaul.storage.archive import Archive
 from keelhaul.storage.backup import CONTENTS_FILE, INCOMPLETE_FILE
-from keelhaul.storage.errors import StorageError, WrongFolder
-from keelhaul.storage.log import WriteAheadLog, can_be_read
-from keelhaul.storage.old_formats.catalog import unconverted
-
-
-class Findings(msgspec.Struct):
-    """Of one partition."""
-
-    # Where its newest logs were. Empty if no folder had an entry.
-    logs: list[str]
-    last_entry_at: float
-    # By shard: all that is known to have ended. No folder has the gaps of it for sure.
-    ended: list[Coverage]
-    unreadable_jobs: list[str]
-    unreadable_logs: list[str]
+from keelhaul.storage.errors import StorageError, WrongFolder, noting_read_errors
+from keelhaul.storage.log import WriteAheadLog, can_be_read, is_marked_damaged
 
 
 class Recovery(msgspec.Struct):
@@ -70,16 +53,15 @@ def recover(data: Path, sources: Sequence[Path] = (), *, force: bool = False) ->
     folders = list(dict.fromkeys(str(folder.resolve()) for folder in (data, *sources)))[1:]
     note = _read_note(data)
     if note is None or note.cluster_id != own.layout.id:
-        survivors = [own, *(reading.read_survivor(Path(folder)) for folder in folders)]
-        for other in survivors[1:]:
-            reading.require_same_cluster(own, other)
+        survivors = [own, *reading.read_others(own, map(Path, folders), force=force)]
         with reading.held_still(survivors[1:]):
             if note is None:
                 note = _begin(survivors, force=force)
             _require_same_folders(note, folders)
             alone = _alone(own, note.cluster_id, reading.generations_of(survivors)[1:])
-            for number, findings in enumerate(note.partitions):
-                _restart(survivors, number, findings, alone)
+            # A key moves only to a later partition, which is thus ready when the earlier one asks.
+            for partition in reversed(range(len(note.partitions))):
+                _restart(survivors, partition, note, alone, force=force)
             drop_unopened_partitions(data, len(note.partitions))
             alone.save(data)
     elif not set(folders) <= set(note.folders):
@@ -113,56 +95,63 @@ def _begin(survivors: list[Survivor], *, force: bool) -> Recovery:
         )
     # Opening an archive of an earlier format upgrades it, which that release must not meet.
     replace(own.identity, format=DISK_FORMAT).save(own.folder)
-    partitions = reading.generations_of(survivors)[-1]
-    findings = [_gather(survivors, n, force=force) for n in range(partitions)]
+    findings = []
+    for partition in range(reading.generations_of(survivors)[-1]):
+        with salvaged(survivors, partition, force=force) as salvage:
+            findings.append(salvage.findings)
     folders = [str(other.folder) for other in survivors[1:]]
     note = Recovery(own.identity.name, os.urandom(16), folders, findings)
-    files.write_atomically(own.folder / RECOVERING_NOTE, msgspec.msgpack.encode(note))
+    _save_note(own.folder, note)
     return note
 
 
-def _gather(survivors: list[Survivor], partition: int, *, force: bool) -> Findings:
-    by_shard = reading.logs_of(survivors, partition)
-    newest = [copies[0] for copies in by_shard if copies[0].shard.log.last_index]
-    folder = worker_folder(survivors[0].folder, partition) / "archive"
-    with closing(_sound_archive(folder)) as archive:
-        for number, held in archive.archived().items():
-            if by_shard[number][0].shard.contradicts((held.term, held.through)):
-                raise reading.differing(by_shard[number][0].folder, folder)
-        logs = [[copy.shard for copy in copies] for copies in by_shard]
-        with Sources(archive, _archives(survivors, partition)) as sources:
-            merger = Merger(archive, sources)
-            ended = list(map(merger.fill, logs))
-            unreadable = [job_id for copies in logs for job_id in merger.mend(copies)]
-            unread_logs = reading.unreadable_logs(survivors, partition)
-            may_lack_jobs = unread_logs or not newest or any(held.gaps for held in ended)
-            must_wait = may_lack_jobs and not force and not sources.can_be_read()
-    if must_wait:
-        raise StorageError(
-            f"An archive of partition {partition} gives read errors, and may hold jobs that no "
-            "other does. Run this again once the disk reads, or add --force to give them up"
-        )
-    return Findings(
-        sorted({str(copy.folder) for copy in newest}),
-        max(last_entry_at(copies[0], folder) for copies in logs),
-        ended,
-        unreadable,
-        list(map(str, unread_logs)),
+def _save_note(data: Path, note: Recovery) -> None:
+    files.write_atomically(data / RECOVERING_NOTE, msgspec.msgpack.encode(note))
+
+
+def _restart(
+    survivors: list[Survivor], partition: int, note: Recovery, alone: Identity, *, force: bool
+) -> None:
+    """The only step that gives anything up, so it goes by what the disks say now.
+
+    After an interruption, the log that this has written is itself the newest.
+    """
+    data, checkpoints = survivors[0].folder, []
+    with salvaged(survivors, partition, force=force) as salvage:
+        note.partitions[partition] = _settled(note.partitions[partition], salvage.findings)
+        _save_note(data, note)
+        salvage.give_up_gaps()
+        with noting_read_errors() as errors:
+            for shard, ended in zip(salvage.shards, salvage.findings.ended, strict=True):
+                term = next_term(max(shard.log.last.term, ended.term), alone.number, Random())
+                checkpoints.append(first_checkpoint(shard, salvage.archive, term, alone.founding))
+            reused = later_keys(data, alone, partition)
+            checkpoints = without_jobs_of(reused, checkpoints, salvage.archive)
+        if errors and not force:
+            raise hidden_jobs(str(data))
+    _replace_log(worker_folder(data, partition), founding_batch(alone.shards, checkpoints))
+
+
+def _settled(noted: Findings, found: Findings) -> Findings:
+    """A run that was interrupted may have closed gaps and replaced the log."""
+    if not noted.is_settled:
+        return replace(found, is_settled=True)
+    ended = [
+        replace(now, gaps=tuple(sorted({*before.gaps, *now.gaps})))
+        for before, now in zip(noted.ended, found.ended, strict=True)
+    ]
+    unread = sorted({*noted.unreadable_logs, *found.unreadable_logs})
+    at = min(noted.last_entry_at, found.last_entry_at)
+    return replace(
+        noted,
+        last_entry_at=at,
+        ended=ended,
+        unreadable_jobs=found.unreadable_jobs,
+        unreadable_logs=unread,
     )
 
 
-def _restart(survivors: list[Survivor], partition: int, found: Findings, alone: Identity) -> None:
-    """After an interruption, the log that this has written is itself the newest."""
-    worker, by_shard = worker_folder(survivors[0].folder, partition), []
-    with (
-        closing(_sound_archive(worker / "archive")) as archive,
-        Sources(archive, _archives(survivors, partition)) as sources,
-    ):
-        for copies, ended in zip(reading.logs_of(survivors, partition), found.ended, strict=True):
-            shard = copies[0].shard
-            sources.give_up(shard, ended.through, ended.term)
-            term = next_term(max(shard.log.last.term, ended.term), alone.number, Random())
-            by_shard.append(first_checkpoint(shard, archive, term, alone.founding))
+def _replace_log(worker: Path, first_batch: bytes) -> None:
     unread = UnreadLog(worker)
     if not can_be_read(worker / "log"):
         unread.take()
@@ -170,8 +159,12 @@ def _restart(survivors: list[Survivor], partition: int, found: Findings, alone: 
         for _ in log.replay():
             pass
         log.roll()
-        log.append(founding_batch(alone.shards, by_shard))
+        log.append(first_batch)
         log.drop_older(log.segment_number)
+    # An append hides a failure to clear that mark, since a node's next append would try again.
+    files.sync(worker / "log")
+    if is_marked_damaged(worker / "log"):
+        raise StorageError(f"The disk did not save {worker / 'log'}. Run this again")
     unread.retire()
     files.remove(worker / INCOMPLETE_FILE)
 
@@ -189,17 +182,3 @@ def _alone(own: Survivor, cluster_id: bytes, generations: tuple[int, ...]) -> Id
         generations=generations,
     )
     return Identity(DISK_FORMAT, old.name, (old.name,), os.urandom(16), layout)
-
-
-def _sound_archive(folder: Path) -> Archive:
-    archive = open_archive(folder, dispensable=True)
-    archive.abandon_damaged(check_first=True)
-    archive.seal()
-    return archive
-
-
-def _archives(survivors: list[Survivor], partition: int) -> list[Path]:
-    """All but the one that is being filled."""
-    own, *others = (worker_folder(each.folder, partition) / "archive" for each in survivors)
-    present = [each for folder in others for each in (folder, unconverted(folder)) if each.is_dir()]
-    return [*present, *(copy for folder in (own, *others) for copy in set_aside_beside(folder))]

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from keelhaul.config.schema import split_address
 from keelhaul.consensus.limits import Limits
-from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.membership import Membership, count_of_term
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.replay import replay
 from keelhaul.consensus.shard import Shard
@@ -18,8 +18,8 @@ from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.data_folder import is_unused_backup, split_drafts
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity, worker_folder
 from keelhaul.storage import files
-from keelhaul.storage.errors import WrongFolder
-from keelhaul.storage.log import can_be_read, read_intact
+from keelhaul.storage.errors import Damaged, WrongFolder
+from keelhaul.storage.log import read_intact
 from keelhaul.storage.old_formats.database import remove_idle_files
 
 _ANSWER_S = 2.0
@@ -37,11 +37,55 @@ class LogCopy(NamedTuple):
 
 
 def read_survivor(folder: Path) -> Survivor:
-    identity = read_identity(folder)
+    try:
+        identity = read_identity(folder, mends=True)
+    except Damaged as error:
+        raise Damaged(f"{error}. Recover another folder, and give this one with --from") from None
     if identity is None or identity.layout is None:
         hint = "; `keelhaul up` keeps one for each node inside it" * any(folder.glob("*/identity"))
         raise WrongFolder(f"{folder} is not the folder of a node that has joined a cluster{hint}")
     return Survivor(folder, identity, identity.layout)
+
+
+def read_others(own: Survivor, folders: Iterable[Path], *, force: bool) -> list[Survivor]:
+    """One that has lost its identity is read under that of `own`."""
+    known, nameless = [own], list[Path]()
+    for folder in folders:
+        try:
+            known.append(read_survivor(folder))
+        except (OSError, Damaged, WrongFolder):
+            if not worker_folder(folder, 0).is_dir():
+                raise
+            nameless.append(folder)
+    others = known[1:] + [_identified(folder, known, force=force) for folder in nameless]
+    for other in others:
+        require_same_cluster(own, other)
+    return others
+
+
+def _identified(folder: Path, known: list[Survivor], *, force: bool) -> Survivor:
+    """Terms are drawn at random, so two logs that have committed the same are of one cluster."""
+    identity = max((each.identity for each in known), key=lambda each: each.current.version)
+    log = read_log(identity, worker_folder(folder, 0) / "log")[0]
+    terms = {term for copy in logs_of(known, 0)[0] for term in _drawn_terms(copy.shard)}
+    if not force and terms.isdisjoint(_drawn_terms(log)):
+        raise WrongFolder(
+            f"{folder} has no identity that can be read, and its log does not show that it belongs "
+            "to this cluster. If you are sure that it does, add --force"
+        )
+    if log.membership.version > identity.current.version:
+        identity = identity.with_membership(log.membership)
+    if not force and (worker_folder(folder, identity.generations.opened) / "archive").exists():
+        raise WrongFolder(
+            f"{folder} has no identity that can be read, and more partitions than any log or "
+            "identity knows of. Add --force to give those up"
+        )
+    return Survivor(folder, identity, known[0].layout)
+
+
+def _drawn_terms(shard: Shard) -> set[int]:
+    terms = shard.committed[0], *(first for first, _, _ in shard.lineage.spans)
+    return {term for term in terms if count_of_term(term) > 0}
 
 
 @contextmanager
@@ -99,9 +143,10 @@ def answering_majority(survivors: Sequence[Survivor]) -> list[str]:
 def logs_of(survivors: Sequence[Survivor], partition: int) -> list[list[LogCopy]]:
     """By shard: every copy, as far as it is intact, with the newest first."""
     by_folder = [
-        [LogCopy(each.folder, shard) for shard in _read_log(each.identity, log)]
+        [LogCopy(worker if worker.suffix else each.folder, s) for s in read_log(each.identity, log)]
         for each in survivors
-        for log in _log_folders(each, partition)
+        for worker in workers_of(each, partition)
+        for log in log_folders(worker)
     ]
     return list(map(newest_first, zip(*by_folder, strict=True)))
 
@@ -128,11 +173,6 @@ def replayed(founding: Membership, count: int, payloads: Iterable[bytes]) -> lis
     ]
 
 
-def unreadable_logs(survivors: Sequence[Survivor], partition: int) -> list[Path]:
-    logs = [log for each in survivors for log in _log_folders(each, partition)]
-    return [log for log in logs if not can_be_read(log)]
-
-
 def differing(one: Path, other: Path) -> WrongFolder:
     return WrongFolder(
         f"{one} and {other} hold different histories, since the cluster once went on from an old "
@@ -140,12 +180,17 @@ def differing(one: Path, other: Path) -> WrongFolder:
     )
 
 
-def _log_folders(survivor: Survivor, partition: int) -> list[Path]:
+def workers_of(survivor: Survivor, partition: int) -> list[Path]:
+    """Its folder for the partition, and any that it set aside when it joined afresh."""
     worker = worker_folder(survivor.folder, partition)
+    return [worker, *files.copies_set_aside(worker)]
+
+
+def log_folders(worker: Path) -> list[Path]:
     return [worker / "log", *worker.glob("log.unread")]
 
 
-def _read_log(identity: Identity, log: Path) -> list[Shard]:
+def read_log(identity: Identity, log: Path) -> list[Shard]:
     return replayed(identity.founding, identity.shards, read_intact(log))
 
 

@@ -1,12 +1,34 @@
 """What storage raises beside OSError, which means that the disk refused and may accept later."""
 
 import errno
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+
+_noted: ContextVar[list[int | None] | None] = ContextVar("read_errors", default=None)
 
 
 def is_unreadable(error: OSError) -> bool:
     """Whether it is what a bad sector gives. It may also pass, with no byte changed."""
     # File systems with checksums of their own give the last two.
-    return error.errno in (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+    if error.errno not in (errno.EIO, errno.EBADMSG, errno.EUCLEAN):
+        return False
+    if (noted := _noted.get()) is not None:
+        noted.append(error.errno)
+    return True
+
+
+@contextmanager
+def noting_read_errors() -> Iterator[list[int | None]]:
+    """Collects the numbers of those that readers pass over, which all ask `is_unreadable` first.
+
+    Looking at the files afterwards would miss an error that has passed.
+    """
+    token = _noted.set(noted := list[int | None]())
+    try:
+        yield noted
+    finally:
+        _noted.reset(token)
 
 
 def is_lack_of_room(error: OSError) -> bool:

@@ -25,6 +25,8 @@ LOCK_NAME = "lock"
 _HEADER = struct.Struct("<8sI")
 _MAGIC = b"keelhaul"
 _CHECKSUM_BYTES = 8
+# The search for a wrong byte takes time with the square of the size.
+_MENDED_BYTES = 16 << 10
 
 
 def seal(data: bytes, version: int | None = None) -> bytes:
@@ -47,8 +49,11 @@ def write_atomically(path: Path, data: bytes, version: int | None = None) -> Non
     sync(path.parent)
 
 
-def read_checked(path: Path) -> bytes | None:
-    """What `write_atomically` wrote, or None if there is no such file."""
+def read_checked(path: Path, *, mends: bool = False) -> bytes | None:
+    """What `write_atomically` wrote, or None if there is no such file.
+
+    If it `mends`, one byte of a small file may be wrong. The file stays as it is.
+    """
     try:
         content = path.read_bytes()
     except FileNotFoundError:
@@ -56,9 +61,10 @@ def read_checked(path: Path) -> bytes | None:
     except OSError as error:
         # A failed read does not say which file it was.
         raise OSError(error.errno, error.strerror, str(path)) from None
-    body, checksum = content[:-_CHECKSUM_BYTES], content[-_CHECKSUM_BYTES:]
-    if len(body) < _HEADER.size or xxh3_64_digest(body) != checksum:
+    versions = _one_byte_away(content) if mends and len(content) <= _MENDED_BYTES else [content]
+    if (sound := next(filter(_is_sound, versions), None)) is None:
         raise Damaged(f"{path} fails its checksum")
+    body = sound[:-_CHECKSUM_BYTES]
     _, version = _HEADER.unpack_from(body)
     if not OLDEST_FORMAT_VERSION <= version <= FORMAT_VERSION:
         raise UnknownFormat(
@@ -66,6 +72,19 @@ def read_checked(path: Path) -> bytes | None:
             f"{OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}; run the release that wrote it"
         )
     return body[_HEADER.size :]
+
+
+def _is_sound(content: bytes) -> bool:
+    body, checksum = content[:-_CHECKSUM_BYTES], content[-_CHECKSUM_BYTES:]
+    return len(body) >= _HEADER.size and xxh3_64_digest(body) == checksum
+
+
+def _one_byte_away(content: bytes) -> Iterator[bytes]:
+    for at in range(len(content)):
+        changed = bytearray(content)
+        for value in range(256):
+            changed[at] = value
+            yield bytes(changed)
 
 
 def format_of(path: Path) -> int:

@@ -3,7 +3,7 @@
 import math
 import random
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from itertools import takewhile
 from pathlib import Path
 from typing import TypeVar
@@ -122,6 +122,16 @@ class Reader:
     def uploads(self, shard: int) -> set[Upload]:
         return {each for s in self._contents.view.after(shard, 0) for each in s.info.uploads}
 
+    def stub_ranges(self, shard: int) -> list[tuple[int, int]]:
+        infos = [each.info for each in self._contents.view.after(shard, 0)]
+        return [(info.after, info.through) for info in infos if info.uploads]
+
+    def key_hashes(self) -> Iterator[list[bytes]]:
+        """Of the rows on this disk, a segment at a time."""
+        for segment in self._contents.view.segments:
+            ((found,),) = segment.query(index.ALL_KEYS)
+            yield list(map(bytes.fromhex, msgspec.json.decode(found)))
+
     def last_ended_s(self, shard: int) -> float:
         """When the shard's last row ended, or -1 if it has none."""
         return max([-1.0, *(s.info.last_ended_s for s in self._contents.view.after(shard, 0))])
@@ -190,7 +200,9 @@ class Reader:
             segment = self._contents.view.holding(shard, after + 1)
             if segment is not None and segment.info.uploads:
                 return self._copy_stub(segment, after)
-            wanted = Wanted(index.ROWS_AFTER, MAX_PAGE_ROWS, max_bytes, ends_at_a_stub=True)
+            # Damage is crossed a row at a time, and one more shows whether the page ends there.
+            most = MAX_PAGE_ROWS if max_bytes > 0 else 2
+            wanted = Wanted(index.ROWS_AFTER, most, max_bytes, ends_at_a_stub=True)
             return RowRange(shard, *self._page(shard, after, wanted, stand_ins), after)
 
         return despite_removals(read)

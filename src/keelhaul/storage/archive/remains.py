@@ -46,7 +46,16 @@ class PagedRemains:
         return self._archived.get(shard, Coverage())
 
     def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
-        return self._runs(self._page, shard, after, through * self._is_trusted)
+        """Leaves out an empty range between two damaged rows, which would take a segment."""
+        waiting: RowRange | None = None
+        for run in self._runs(self._page, shard, after, through * self._is_trusted):
+            if waiting is not None and waiting.through == run.after:
+                yield waiting
+            elif not (run.rows or run.stub or run.after == after or run.through == through):
+                waiting = run
+                continue
+            waiting, after = None, run.through
+            yield run
 
     def rows(self, shard: int, after: int, through: int) -> list[Iterator[Row]]:
         runs = self._runs(self._page_or_lost_row, shard, after, through)
