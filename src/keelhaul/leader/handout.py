@@ -6,7 +6,7 @@ import math
 from collections.abc import Callable
 
 from keelhaul.consensus.membership import count_of_term, first_term_of
-from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.records import Appended, Entry, StepDone
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.executors import Attached, Executors
@@ -37,13 +37,18 @@ _PAUSE_S = 1.0
 class Handout:
     def __init__(
         self,
-        replica: Replica,
+        replica: ReplicaStatus,
         partition: int,
         partitions: int,
         jobs: dict[bytes, LiveJob],
         find: Callable[[bytes], LiveJob | None],
+        ask_majority: Callable[[], Callable[[], bool]],
     ) -> None:
-        """A background job is taken out of `jobs` while it waits, and `find` puts it back."""
+        """A background job is taken out of `jobs` while it waits, and `find` puts it back.
+
+        `ask_majority` returns a test of whether a majority has confirmed the leader since.
+        """
+        self._ask_majority = ask_majority
         self.background = BackgroundQueue()
         self._jobs, self._find = jobs, find
         self.executors = Executors(partition, partitions, self._take_back_all)
@@ -60,8 +65,7 @@ class Handout:
         self._parked: dict[LiveJob, int] = {}
         self._order = itertools.count()
         self._last_handout = 0
-        # While it is set, nothing is handed out until a majority has confirmed this read index.
-        self._doubted_at: float | None = None
+        self._is_confirmed: Callable[[], bool] = lambda: True
         self._ran_at = math.inf
         self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
 
@@ -176,8 +180,6 @@ class Handout:
     def hand_out(self, now: float) -> None:
         if now - self._ran_at > _PAUSE_S and self.executors.term is not None:
             self._doubt_lead()
-        elif self._doubted_at is not None and self._replica.is_current(0, self._doubted_at):
-            self._doubted_at = None
         waiting, self._ran_at = self._waiting, now
         while waiting and self._may_hand_out():
             if _needs_executor(job := waiting[0][2]):
@@ -205,10 +207,10 @@ class Handout:
 
     def _doubt_lead(self) -> None:
         """A deposed leader would start again the steps that its successor's executors run."""
-        self._doubted_at = self._replica.begin_read(0)
+        self._is_confirmed = self._ask_majority()
 
     def _may_hand_out(self) -> bool:
-        if self._doubted_at is not None:
+        if not self._is_confirmed():
             return False
         is_open = self.executors.is_settled and self.room_bytes >= self._lacking_bytes
         return is_open and min(self._jobs_left, self._bytes_left) > 0
