@@ -13,7 +13,6 @@ import time
 import pytest
 from support.faulty_bucket import NEEDS_WEED, count_uploads, only_in_the_bucket, proxied_seaweed
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import patiently
 
 from keelhaul.config.schema import Cluster
@@ -63,6 +62,5 @@ def test_control_jobs_that_were_submitted_one_by_one(filled):
     list_and_erase(filled, "steady")
 
 
-@open_bug("C120", "Expected a list of the tag, and its erasure to get on", always=False)
 def test_a_batch_that_ended_over_many_uploads_can_be_listed_and_erased(filled):
     list_and_erase(filled, "batch")

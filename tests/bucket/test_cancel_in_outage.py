@@ -6,7 +6,6 @@ Cancelling a tag acts only on unfinished jobs, none of which is in the bucket.
 import pytest
 from support.faulty_bucket import NEEDS_WEED, ids_of, only_in_the_bucket
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import patiently
 
 from keelhaul.config.schema import Cluster
@@ -42,7 +41,6 @@ def cancel_in_an_outage(tmp_path, partitions):
         )
 
 
-@open_bug("C122", "Expected the running job to be cancelled. After 30 s of", always=False)
 def test_a_tags_running_jobs_can_be_cancelled_while_the_bucket_is_down(tmp_path):
     cancel_in_an_outage(tmp_path, partitions=4)
 

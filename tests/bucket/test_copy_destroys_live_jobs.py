@@ -7,7 +7,6 @@ import shutil
 import pytest
 from support.faulty_bucket import NEEDS_WEED, alerts, ids_of, only_in_the_bucket
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.recovering import back_up, recover, restore
 from support.stored_jobs import statuses
 from support.waiting import within
@@ -44,7 +43,6 @@ def rehearse(m):
     recover(m, "copy", name="n1", force=True)
 
 
-@open_bug("L80", "Nothing was deleted at the live cluster, so expected")
 def test_a_rehearsal_that_adopts_harms_no_live_job(tmp_path):
     def adopt(m):
         rehearse(m)
@@ -53,7 +51,6 @@ def test_a_rehearsal_that_adopts_harms_no_live_job(tmp_path):
     delete_at_a_copy(tmp_path, adopt)
 
 
-@open_bug("L80", "Nothing was deleted at the live cluster, so expected")
 def test_a_cloned_disk_harms_no_live_job(tmp_path):
     def clone(m):
         m.stop("n1")

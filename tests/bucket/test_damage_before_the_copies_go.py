@@ -7,7 +7,6 @@ import time
 import pytest
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, overwrite
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import files_holding, patiently
 from support.waiting import within
 
@@ -43,7 +42,6 @@ def let_the_copies_go(tmp_path, *, mask):
             )
 
 
-@open_bug("L78", "Three nodes had the job when its object was damaged, so")
 def test_good_copies_outlast_a_damaged_object(tmp_path):
     let_the_copies_go(tmp_path, mask=1)
 

@@ -10,7 +10,6 @@ import time
 import pytest
 from support.faulty_bucket import NEEDS_WEED, objects, only_in_the_bucket, proxied_seaweed
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.recovering import back_up, recover
 from support.stored_jobs import patiently
 from support.waiting import within
@@ -56,7 +55,6 @@ def delete_and_recover(tmp_path, *, damages_log):
             )
 
 
-@open_bug("S94", "Expected the deleted job's 30 KB to be overwritten", always=False)
 def test_a_deleted_job_is_erased_though_the_log_was_lost(tmp_path):
     delete_and_recover(tmp_path, damages_log=True)
 

@@ -10,7 +10,6 @@ import time
 import pytest
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, only_in_the_bucket, proxied_seaweed
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import patiently
 from support.waiting import within
 
@@ -51,7 +50,6 @@ def delete_a_neighbour(tmp_path, *, mask):
             )
 
 
-@open_bug("L77", "Expected 200 for the four jobs that were not deleted")
 def test_one_bad_reply_during_an_erasure_destroys_no_other_job(tmp_path):
     delete_a_neighbour(tmp_path, mask=1)
 

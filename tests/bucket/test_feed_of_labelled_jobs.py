@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.faulty_bucket import NEEDS_WEED, ids_of, only_in_the_bucket, proxied_seaweed
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import patiently
 
 from keelhaul.config.schema import Cluster
@@ -40,7 +39,6 @@ def read_a_page(tmp_path, *, labels):
         assert status == 200, f"Expected a page, however short. Tries for 25 s got {page['detail']}"
 
 
-@open_bug("C121", "Expected a page, however short. Tries for 25 s got", always=False)
 def test_the_feed_gets_past_labelled_jobs_in_the_bucket(tmp_path):
     read_a_page(tmp_path, labels=True)
 

@@ -15,7 +15,6 @@ import pytest
 from msgspec.structs import replace
 from support.faulty_bucket import NEEDS_WEED, alerts, ids_of, objects, only_in_the_bucket
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import repeating
 
 from keelhaul.config.schema import Cluster
@@ -54,7 +53,6 @@ def leave(tmp_path, *, has_new_jobs):
             )
 
 
-@open_bug("S94", "Expected the cluster to be rid of the bucket. It has", always=False)
 def test_the_manuals_way_to_leave_the_bucket_leaves_no_job_there(tmp_path):
     leave(tmp_path, has_new_jobs=True)
 

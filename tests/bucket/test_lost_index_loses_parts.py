@@ -5,7 +5,6 @@ bucket". docs/storage.md: everything else "can be made again from the text".
 import pytest
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, only_in_the_bucket, overwrite
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import statuses
 
 from keelhaul.config.schema import Cluster
@@ -35,7 +34,6 @@ def mend(tmp_path, *, mask):
             )
 
 
-@open_bug("L79", "Only one bit of the index was wrong, so expected 200")
 def test_jobs_with_intact_text_outlast_a_damaged_index(tmp_path):
     mend(tmp_path, mask=1)
 

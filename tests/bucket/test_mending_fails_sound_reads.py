@@ -7,7 +7,6 @@ import time
 import pytest
 from support.faulty_bucket import NEEDS_WEED, alerts, ids_of, objects, only_in_the_bucket
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster
 from keelhaul.storage.bucket.client import Bucket
@@ -37,7 +36,6 @@ def read_twice(tmp_path, *, mends):
             )
 
 
-@open_bug("C124", "The bucket is sound, so expected 200 at each node and", always=False)
 def test_a_mended_upload_reads_at_every_node_and_raises_no_alert(tmp_path):
     read_twice(tmp_path, mends=True)
 

@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 from support.faulty_bucket import NEEDS_WEED, alerts, ids_of, only_in_the_bucket
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -53,7 +52,6 @@ def mistype_for_a_while(tmp_path, *, adds_partitions):
             )
 
 
-@open_bug("L81", "Expected nothing at the mistyped place, and every job")
 def test_a_partition_without_an_upload_writes_nothing_to_a_mistyped_place(tmp_path):
     mistype_for_a_while(tmp_path, adds_partitions=True)
 

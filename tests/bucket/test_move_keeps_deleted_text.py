@@ -8,7 +8,6 @@ import time
 import pytest
 from support.faulty_bucket import NEEDS_WEED, alerts, objects, only_in_the_bucket
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import patiently
 from support.waiting import within
 
@@ -53,7 +52,6 @@ def delete_and_then_move(tmp_path, *, waits):
             )
 
 
-@open_bug("S94", "Expected the 30 KB of a job that was deleted before the", always=False)
 def test_a_job_deleted_just_before_a_move_is_erased_from_the_new_bucket(tmp_path):
     delete_and_then_move(tmp_path, waits=False)
 

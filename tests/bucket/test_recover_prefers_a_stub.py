@@ -12,7 +12,6 @@ import pytest
 from msgspec.structs import replace
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, only_in_the_bucket
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.recovering import back_up, recover, restore
 from support.stored_jobs import files_holding, place_of, statuses
 from support.waiting import within
@@ -51,7 +50,6 @@ def recover_from_both(tmp_path, restored, other):
             )
 
 
-@open_bug("L72", "One of the backups has the five jobs, so expected 200")
 def test_recover_takes_the_text_that_another_backup_has(tmp_path):
     recover_from_both(tmp_path, "newer", "older")
 

@@ -12,7 +12,6 @@ import pytest
 from msgspec.structs import replace
 from support.faulty_bucket import NEEDS_WEED, alerts, ids_of, objects, only_in_the_bucket
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.recovering import back_up, recover, restore
 from support.stored_jobs import patiently
 from support.waiting import within
@@ -56,7 +55,6 @@ def recover_twice(tmp_path, *, adopts_between):
             )
 
 
-@open_bug("C124", "Expected a list, and 404 for the expired job. Got", always=False)
 def test_a_second_recovery_tells_expired_uploads_from_lost_ones(tmp_path):
     recover_twice(tmp_path, adopts_between=False)
 

@@ -9,7 +9,6 @@ from collections import Counter
 import pytest
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, only_in_the_bucket, overwrite
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import repeating
 
 from keelhaul.config.schema import Cluster
@@ -44,7 +43,6 @@ def read_beside_a_bad_part(tmp_path, spoil):
             )
 
 
-@open_bug("C123", "Expected 200 for each read of a job in a sound upload", always=False)
 def test_a_part_that_was_cut_short_fails_only_the_reads_that_reach_it(tmp_path):
     def cut(bucket, name, content):
         overwrite(bucket, name, content[: len(content) // 2])

@@ -180,6 +180,34 @@ def test_a_list_asks_many_stubs_at_once_and_an_emptied_one_only_once(tmp_path, f
             waves.clear()
 
 
+@pytest.mark.parametrize("bound", [None, (500.0, "")])
+def test_a_list_of_a_batch_gets_further_with_each_call(tmp_path, far, monkeypatch, bound):
+    """Each stub has one job of the batch, beside a much newer one."""
+    asked, together = [], listing.together
+    monkeypatch.setattr(listing, "_STUBS_FOR_S", 0)
+    monkeypatch.setattr(listing, "together", lambda own: asked.extend(own) or together(own))
+    with closing(Archive(tmp_path)) as archive, far.reading():
+        for n in range(1, 61):
+            old = replace(job_row(0, 2 * n - 1), tenant="batch", created_at=float(n))
+            rows = [old, replace(job_row(0, 2 * n), created_at=1000.0 + n)]
+            archive.store([RowRange(0, rows, 2 * n, 2 * n - 2)])
+            archive.seal()
+            far.add(0, rows)
+        far.offload(archive)
+
+        def newest(count):
+            found, before = [], bound
+            while len(found) < count:
+                listed = archive.summaries("batch", None, before, 3, {})
+                found, before = found + listed.jobs, listed.before
+            return [job.created_at for job in found[:count]]
+
+        assert newest(3) == [60, 59, 58] and len(asked) < 2 * 60
+        asked.clear()
+        assert newest(3) == [60, 59, 58] and len(asked) < 10
+        assert newest(60) == list(range(60, 0, -1))
+
+
 def test_readers_wait_for_the_bucket_together_though_they_work_in_turn(stubbed, far, monkeypatch):
     monkeypatch.setattr(upload, "_FIRST_READ_BYTES", upload._HEAD_BYTES)
     all_waiting = threading.Barrier(8, timeout=60)

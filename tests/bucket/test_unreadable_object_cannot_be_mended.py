@@ -12,7 +12,6 @@ import pytest
 from msgspec.structs import replace
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, only_in_the_bucket, seaweed_in_parts
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import files_holding, patiently
 
 from keelhaul.config.schema import Cluster
@@ -53,7 +52,6 @@ def lose_a_disk_of_the_bucket(tmp_path, *, stay_listed):
             )
 
 
-@open_bug("L82", "n3 has the job, so expected the upload to be mended. n1")
 def test_an_upload_that_the_server_lists_but_cannot_read_is_written_again(tmp_path):
     lose_a_disk_of_the_bucket(tmp_path, stay_listed=True)
 

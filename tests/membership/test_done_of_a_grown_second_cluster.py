@@ -6,7 +6,6 @@ New nodes that were given `init` form a second cluster, and the command must not
 """
 
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.reconfiguring import reconfigure, statuses
 
 
@@ -26,7 +25,6 @@ def check_a_move(tmp_path, *, with_growth):
         )
 
 
-@open_bug("L76", "expected exit 1, got exit 0 and")
 def test_a_second_cluster_is_not_called_done_after_a_growth(tmp_path):
     check_a_move(tmp_path, with_growth=True)
 

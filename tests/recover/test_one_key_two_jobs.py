@@ -8,7 +8,6 @@ import time
 
 import pytest
 from support.machines import job, machines_in
-from support.open_bugs import open_bug
 from support.recovering import recover, restore
 
 from keelhaul.config.schema import Cluster
@@ -56,7 +55,6 @@ def check(folder, first_partitions):
         assert not doubled, f"{len(doubled)} of 20 keys have two jobs; repeats get {repeats}"
 
 
-@open_bug("L75", "of 20 keys have two jobs; repeats get")
 def test_one_backup_gives_each_key_one_job_after_added_partitions(tmp_path):
     check(tmp_path, 1)
 

@@ -16,7 +16,6 @@ import time
 import pytest
 from support.job_calls import many_jobs
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.recovering import back_up, restore
 from support.stored_jobs import compact_logs
 
@@ -55,7 +54,6 @@ def run(tmp_path, *, cut):
         assert done.returncode == 0, done.stderr
 
 
-@open_bug("C113", "jobs takes about a second, but had not ended after", always=False)
 def test_a_cut_file_in_one_folder_does_not_hold_the_recovery_up(tmp_path):
     run(tmp_path, cut=True)
 

@@ -17,7 +17,6 @@ from datetime import UTC, datetime
 import pytest
 from support.disk_faults import flip_bit
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.recovering import back_up, recover, restore
 
 from keelhaul.config.schema import Cluster
@@ -70,12 +69,10 @@ def from_a_backup(tmp_path, partitions):
         check(m, recover(m, "n1"), kept, deleted)
 
 
-@open_bug("L73", "deleted before it are served again, from up to")
 def test_a_backup_has_everything_up_to_the_printed_time(tmp_path):
     from_a_backup(tmp_path, partitions=2)
 
 
-@open_bug("L73", "deleted before it are served again, from up to")
 def test_a_damaged_log_with_an_older_backup_has_everything_up_to_the_printed_time(tmp_path):
     """Runbook 08, "The damaged log of a cluster's only node". The jobs here are open."""
     with machines_in(tmp_path, 1, cluster=Cluster(workers=2)) as m:

@@ -7,7 +7,6 @@ when it is repeated, the node must become ready with its jobs.
 import shutil
 
 import pytest
-from support.open_bugs import open_bug
 from support.power_loss import TracedMachines, read_trace
 from support.waiting import within
 
@@ -50,7 +49,6 @@ def story(tmp_path, *, shift):
             assert m.call("n1", f"/v1/jobs/{job['id']}") == (200, job)
 
 
-@open_bug("C114", "failed and `recover` exited")
 def test_a_recovery_that_reports_success_gives_a_ready_node(tmp_path):
     story(tmp_path, shift=1)
 

@@ -13,7 +13,6 @@ from collections import Counter
 import pytest
 from support.disk_faults import WornDisk
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.recovering import try_to_recover
 from support.stored_jobs import compact_logs, only_archived
 
@@ -53,7 +52,6 @@ def run(tmp_path, *, interrupted):
         )
 
 
-@open_bug("L71", "all 30 jobs were intact on the disk, but the replies")
 def test_a_repeated_recovery_gives_up_no_job_for_a_read_error(tmp_path):
     run(tmp_path, interrupted=True)
 

@@ -38,12 +38,15 @@ class TimedPage(msgspec.Struct, frozen=True):
     jobs: list[JobSummary]
     # See `TagBound`.
     logged_s: tuple[float, ...]
+    # Of the partition's newest job, whoever's it is.
+    last_created_at: float | None = None
 
 
 def with_log_times(jobs: list[JobSummary], replica: ReplicaStatus) -> TimedPage | list[JobSummary]:
     if any(shard.committed_protocol < AFTER_0_6 for shard in replica.shards):
         return jobs
-    return TimedPage(jobs, tuple(shard.log.at(shard.commit).time_s for shard in replica.shards))
+    logged_s = tuple(shard.log.at(shard.commit).time_s for shard in replica.shards)
+    return TimedPage(jobs, logged_s, max(shard.ledger.last_created_at for shard in replica.shards))
 
 
 def newest(jobs: Iterable[JobSummary], limit: int) -> list[JobSummary]:

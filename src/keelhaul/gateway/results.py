@@ -16,7 +16,7 @@ from keelhaul.gateway.summing import add_up
 from keelhaul.jobs import aggregates
 from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
 from keelhaul.jobs.ledger import Ledger
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.view import Rendered
 from keelhaul.peers.requests import ArchiveRows, ArchiveSums, ReadFeed, SumUp
@@ -31,6 +31,9 @@ _PAGES_AT_ONCE = 2
 # About how much larger a job is when shown than when stored.
 _EXPANSION = 4
 _ORDER = ("tenant", "workflow", "trial")
+# Each verdict in a bucket takes a request. A page ends before the first that is unread by then.
+_VERDICTS_S = 1.0
+_UNREAD = unavailable("The job's feedback could not be read in time.")
 
 
 class FeedPart(msgspec.Struct, array_like=True):
@@ -144,10 +147,13 @@ class Results:
         for count, row in enumerate(rows):
             if _is_full(part, read) or count == room or work > _MOST_WORK_BYTES:
                 return
+            verdict = verdicts.get(row.job_id)
+            if verdict is _UNREAD:
+                return
             if work > turn_at:
                 turn_at = work + _BYTES_A_TURN
                 await asyncio.sleep(0)
-            if (found := await self._render(shard, row, verdicts.get(row.job_id))) is not None:
+            if (found := await self._render(shard, row, verdict)) is not None:
                 rendered, unpacked = found
                 work += max(unpacked, len(rendered.json))
                 if read.most_bytes and part.size + len(rendered.json) > read.most_bytes:
@@ -166,8 +172,17 @@ class Results:
             if (key_hash := verdict_key_hash(row.key_hash, row.job_id)) in in_memory
             or self._archived.may_hold(number, key_hash)
         ]
-        found = await asyncio.gather(*(self._verdict(number, row) for row in rows))
-        return dict(zip([row.job_id for row in rows], found, strict=True))
+        if not rows:
+            return {}
+        reads = {row.job_id: asyncio.create_task(self._verdict(number, row)) for row in rows}
+        try:
+            await asyncio.wait(reads.values(), timeout=_VERDICTS_S)
+            # Without this one, the reader might get no further.
+            await reads[rows[0].job_id]
+            return {job: read.result() if read.done() else _UNREAD for job, read in reads.items()}
+        finally:
+            for read in reads.values():
+                read.cancel()
 
     async def _verdict(self, shard: int, row: Row) -> bool | Problem | None:
         try:

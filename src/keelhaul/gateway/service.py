@@ -237,23 +237,37 @@ class NodeService(Generic[_Worker]):
         return newest(chain.from_iterable(pages), limit)
 
     async def tag_bounds(self, tenant: str, tag: str) -> list[TagBound]:
-        async def bound_in(partition: int, query: requests.ListJobs) -> TagBound:
+        async def newest_job(partition: int, query: requests.ListJobs) -> tuple[float, TimedPage]:
             answer = await self._ask(partition, query, _PAGE_WITH_ANY_TIMES)
             page = answer if isinstance(answer, TimedPage) else TimedPage(answer, ())
-            return TagBound(float(page.jobs[0].created_at) if page.jobs else 0.0, page.logged_s)
+            return float(page.jobs[0].created_at) if page.jobs else 0.0, page
 
-        def bounds(tag: str | None, known: Generations) -> Awaitable[list[TagBound]]:
+        async def exact(partition: int, query: requests.ListJobs) -> TagBound:
+            created_at, page = await newest_job(partition, query)
+            return TagBound(created_at, page.logged_s)
+
+        async def from_memory(partition: int, query: requests.ListJobs) -> TagBound:
+            unfinished = msgspec.structs.replace(query, status="unfinished")
+            created_at, page = await newest_job(partition, unfinished)
+            if page.last_created_at is None:
+                # A node of 0.6.0 can tell only of the tenant's newest job.
+                return await exact(partition, msgspec.structs.replace(query, tag=None))
+            return TagBound(max(created_at, float(page.last_created_at)), page.logged_s)
+
+        def bounds(
+            find: Callable[[int, requests.ListJobs], Awaitable[TagBound]], known: Generations
+        ) -> Awaitable[list[TagBound]]:
             query = requests.ListJobs(
                 tenant, None, None, 1, tag, generation=known.newest, with_log_times=True
             )
-            return all_of([bound_in(partition, query) for partition in range(known.partitions)])
+            return all_of([find(partition, query) for partition in range(known.partitions)])
 
         try:
-            return await self._scan(partial(bounds, tag))
+            return await self._scan(partial(bounds, exact))
         except Problem:
             # It may be in a bucket that is down, which must not keep running jobs from being
-            # cancelled. The tenant's newest job is as good a bound.
-            return await self._scan(partial(bounds, None))
+            # cancelled. The partition's newest job is as good a bound.
+            return await self._scan(partial(bounds, from_memory))
 
     async def _pages(
         self, query: requests.ListJobs, through: Sequence[TagBound], known: Generations

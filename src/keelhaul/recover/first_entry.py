@@ -22,6 +22,10 @@ def first_checkpoint(shard: Shard, archive: Archive, term: int, alone: Membershi
     image.last_ended_s = max(image.last_ended_s, ended_s)
     _add_uploads(image.uploads, archive.uploads(shard.number))
     index, time_s = max(held.through, shard.log.last_index), max(shard.log.last.time_s, ended_s)
+    if image.uploads.kept:
+        # A follower's stub may name an upload that reaches past all that it has itself.
+        last = image.uploads.kept[-1]
+        index, time_s = max(index, last.through), max(time_s, last.last_ended_s)
     # Only archives that were set aside are still judged by it, as old cursors are refused.
     lineage = Lineage((*shard.lineage.spans, (shard.committed[0], term - 1, index)), index)
     return Transfer(shard.number, index + 1, term, time_s, [], image, alone, lineage=lineage)

@@ -132,11 +132,15 @@ def answering_majority(survivors: Sequence[Survivor]) -> list[str]:
     """
     identities = sorted((each.identity for each in survivors), key=lambda i: i.current.version)
     membership = identities[-1].current
-    peers = {name: peer for each in identities for name, peer in each.peers.items() if peer}
-    voters = {n: peers.get(membership.members[n].name) for n in membership.voters}
-    with ThreadPoolExecutor(len(voters)) as threads:
-        answers = zip(voters, threads.map(_answers, voters.values()), strict=True)
-    answering = {node for node, does_answer in answers if does_answer}
+    # A machine may have been replaced with no change of membership, so each address is tried.
+    places = {
+        (node, each.peers.get(membership.members[node].name))
+        for each in identities
+        for node in membership.voters
+    }
+    with ThreadPoolExecutor(len(places)) as threads:
+        answers = zip(places, threads.map(_answers, [peer for _, peer in places]), strict=True)
+    answering = {node for (node, _), does_answer in answers if does_answer}
     return membership.names(answering) if membership.is_quorum(answering) else []
 
 
@@ -202,7 +206,7 @@ def _holds_commits_of(newest: Shard, other: Shard) -> bool:
 
 
 def _answers(peer: str | None) -> bool:
-    if peer is None:
+    if not peer:
         return False
     try:
         socket.create_connection(split_address(peer), _ANSWER_S).close()

@@ -12,13 +12,13 @@ import msgspec
 from keelhaul.jobs.view import JobSummary
 from keelhaul.storage.archive import index
 from keelhaul.storage.archive.segment import Info, Segment
-from keelhaul.storage.archive.stub import together
+from keelhaul.storage.archive.stub import Listed, together
 from keelhaul.storage.archive.view import View
 
 _SEGMENTS_A_CALL = 32
 # A rare tenant has a job or two in each stub, and each takes several requests in a row.
 _STUBS_AT_ONCE, _STUBS_FOR_S = 24, 1.0
-_EMPTY_LISTS_A_STUB = 64
+_LISTS_A_STUB = 64
 
 
 class Listing(msgspec.Struct, frozen=True, array_like=True):
@@ -63,12 +63,13 @@ class Search:
         # An open segment's changes as it grows.
         infos = [(segment.info, segment) for segment in self._filters.segments(self._view)]
         infos = [each for each in infos if self._may_have_any(*each)]
-        infos.sort(key=lambda each: -each[0].last_created_at)
+        newest = {segment: self._newest(info, segment) for info, segment in infos}
+        infos.sort(key=lambda each: -newest[each[1]])
         found, fetched, until = list[Any](), dict[Segment, list[Any]](), -math.inf
         for asked, (info, segment) in enumerate(infos):
-            if info.last_created_at < self._floor:
+            if newest[segment] < self._floor:
                 break
-            ceiling = math.nextafter(info.last_created_at, math.inf)
+            ceiling = math.nextafter(newest[segment], math.inf)
             is_far = self._needs_bucket(segment) and segment not in fetched
             # It stops before the first stub too, since the caller may have enough without that.
             is_done = (
@@ -78,9 +79,13 @@ class Search:
                 return Listing(_summaries([j for j in found if j[0] >= ceiling]), (ceiling, ""))
             if is_far:
                 until = until if fetched else time.monotonic() + _STUBS_FOR_S
-                # As many as would fill the list, by what those before them gave.
-                count = len(fetched) * (self._limit - len(found)) // max(len(found), 1)
-                stubs = filter(self._needs_bucket, [each for _, each in infos[asked + 1 :]])
+                if len(found) < self._limit:
+                    # As many as would fill the list, by what those before them gave.
+                    count = len(fetched) * (self._limit - len(found)) // max(len(found), 1)
+                else:
+                    count = _STUBS_AT_ONCE
+                later = [each for _, each in infos[asked + 1 :] if newest[each] >= self._floor]
+                stubs = filter(self._needs_bucket, later)
                 wave = [segment, *islice(stubs, min(count, _STUBS_AT_ONCE - 1))]
                 answers = together(
                     [(partial(self._uploaded, s), s.uploaded().is_at_hand) for s in wave]
@@ -97,14 +102,31 @@ class Search:
         return Listing(_summaries(found), found[-1][:2] if len(found) == self._limit else None)
 
     def _may_have_any(self, info: Info, segment: Segment) -> bool:
-        if not (info.rows or self._needs_bucket(segment)):
+        if (
+            not (info.rows or self._needs_bucket(segment))
+            or self._newest(info, segment) == -math.inf
+        ):
             return False
         row, ended_s = self._expired[info.shard]
         is_kept = info.last_index > row and info.last_ended_s > ended_s
         return is_kept and info.first_created_at <= min(self._start[0], info.last_created_at)
 
     def _needs_bucket(self, segment: Segment) -> bool:
-        return bool(segment.info.uploads) and self._filters not in segment.empty_lists
+        known = self._known(segment)
+        return bool(segment.info.uploads) if known is None else known.needs_bucket
+
+    def _newest(self, info: Info, segment: Segment) -> float:
+        """None of its jobs on this list is newer.
+
+        A batch may end over hundreds of stubs, beside newer jobs. So each call keeps what it has
+        learned of them, and the next gets further.
+        """
+        known = self._known(segment)
+        return info.last_created_at if known is None else known.newest
+
+    def _known(self, segment: Segment) -> Listed | None:
+        known = segment.listed.get(self._filters)
+        return known if known is not None and self._start <= known.before else None
 
     def _uploaded(self, stub: Segment) -> list[Any]:
         """Enough of its uploads' jobs that no deletion hides."""
@@ -113,7 +135,7 @@ class Search:
         values = (
             *self._filters[:3],
             *self._start,
-            self._floor,
+            -math.inf,
             row,
             max(ended_s, uploaded.expired_s),
         )
@@ -123,10 +145,21 @@ class Search:
             if most - len(deleted) >= self._limit or len(jobs) < most:
                 break
             most = self._limit + 4 * len(deleted)
-        is_whole = self._floor <= info.first_created_at and info.last_created_at < self._start[0]
-        if len(deleted) == len(jobs) and is_whole and ended_s < info.first_ended_s:
-            stub.empty_lists = (self._filters, *stub.empty_lists)[:_EMPTY_LISTS_A_STUB]
-        return [job for job in jobs if job[6] not in deleted]
+        kept = [job for job in jobs if job[6] not in deleted]
+        if ended_s < info.first_ended_s:
+            own = stub.query(self._sql, *values[:-1], ended_s, 1) if info.rows else []
+            newest = max([job[0] for job in kept + own], default=-math.inf)
+            self._remember(stub, Listed(self._start, newest, bool(kept)))
+        return kept
+
+    def _remember(self, stub: Segment, found: Listed) -> None:
+        known = self._known(stub)
+        if stub.info.last_created_at < found.before[0]:
+            found = found._replace(before=(math.inf, ""))
+        elif known is not None and known.newest < found.before[0]:
+            found = found._replace(before=known.before)
+        others = [each for each in stub.listed.items() if each[0] != self._filters]
+        stub.listed = dict([(self._filters, found), *others][:_LISTS_A_STUB])
 
 
 def _summaries(found: list[Any]) -> list[JobSummary]:

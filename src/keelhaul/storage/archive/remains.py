@@ -82,7 +82,9 @@ class PagedRemains:
                 if not leap:
                     rows = [row for row in run.rows if row.index <= through]
                     yield run._replace(rows=rows, through=(after := min(run.through, through)))
-                    size = min(2 * size + 4096, _PAGE_BYTES)
+                    # An empty run usually ends just before a damaged row.
+                    if rows:
+                        size = min(2 * size + 4096, _PAGE_BYTES)
                 skipped = leap = 0
 
     def _page(self, shard: int, after: int, size: int) -> RowRange:

@@ -8,11 +8,12 @@ make either again.
 import math
 import re
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import lru_cache
 from itertools import compress
 from pathlib import Path
+from types import MappingProxyType
 from typing import Any
 
 import msgspec
@@ -27,7 +28,7 @@ from keelhaul.storage.archive import frames, index, tally, text
 from keelhaul.storage.archive.directory import NUMBER_MASK
 from keelhaul.storage.archive.image import Image, write_image
 from keelhaul.storage.archive.index import Address, Index, Loss, MemoryIndex
-from keelhaul.storage.archive.stub import Stub, UploadedRows, decode_stub, unpack_terms
+from keelhaul.storage.archive.stub import Listed, Stub, UploadedRows, decode_stub, unpack_terms
 from keelhaul.storage.archive.text import Ending, Extent
 from keelhaul.storage.errors import BucketError, Damaged
 
@@ -125,9 +126,8 @@ class Segment:
     keys: set[bytes] | None = None
     # Whether it is a stub, and has been found unable to say which keys its uploads hold.
     lacks_terms = False
-    # The filters for which a stub's uploads have no job left. The directory still leads here, so
-    # each call that deletes a tag would otherwise ask the bucket for all that the last had deleted.
-    empty_lists: tuple[object, ...] = ()
+    # By their filters: what the last lists have learned of a stub, to spare later ones the bucket.
+    listed: Mapping[object, Listed] = MappingProxyType({})
     _journal_bytes = _weight = 0
     _due_at = math.inf
     _has_dropped = False

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar, copy_context
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -41,6 +41,17 @@ class Stub(msgspec.Struct, frozen=True, array_like=True):
     # Either is None if it must be made again from the bucket, as when a peer copies part of a stub.
     tally: bytes | None
     terms: bytes | None
+
+
+class Listed(NamedTuple):
+    """Of the jobs in a stub that pass some filters, and come before `before`."""
+
+    # A time of creation, and a job's id.
+    before: tuple[float, str]
+    # When the newest was created.
+    newest: float
+    # Whether any of them is in its uploads.
+    needs_bucket: bool
 
 
 encode_stub = msgspec.msgpack.Encoder().encode
