@@ -10,6 +10,7 @@ import pytest
 from simulation.checks import Violation
 from simulation.planted import Bug, planted
 from simulation.script import Script
+from support.open_bugs import open_bug
 
 
 def go_on(cluster, *numbers, vouched=False):
@@ -27,10 +28,14 @@ def waits_until(cluster, numbers, absent):
     go_on(cluster, absent)
 
 
-def loses_a_commit(cluster, *numbers):
+def keeps_its_commits(cluster, *numbers):
     """No node in reach knows of it, and these must serve in the run in which it was never sent."""
-    with pytest.raises(Violation):
+    try:
         go_on(cluster, *numbers)
+    except TimeoutError:
+        pass  # Waiting would be safe.
+    except Violation as violation:
+        pytest.fail(f"a commit was lost: {violation}")
 
 
 def committed_without(cluster, number):
@@ -45,6 +50,15 @@ def join(cluster, *numbers):
     for link in set(cluster.links_between(cluster.pick(*numbers), cluster.pick(*numbers))):
         while link.cuts:
             cluster.network.mend(link)
+
+
+@open_bug("C13", "the majority waits")
+def test_a_bare_majority_of_three_goes_on_after_two_crashes():
+    cluster = Script(3, shards=1)
+    for node in cluster.pick(0, 1):
+        cluster.kill(node)
+    cluster.start(cluster.nodes[1])
+    assert cluster.within(15, cluster.is_led), "the majority waits"
 
 
 def test_a_bare_majority_of_three_waits_after_two_crashes():
@@ -146,27 +160,30 @@ def test_a_vouch_for_the_three_intact_disks_ends_that_wait():
     assert cluster.within(15, lambda: cluster.nodes[0].up)
 
 
-def test_two_old_disks_of_four_can_lose_a_commit():
+@open_bug("L11", "a commit was lost")
+def test_two_old_disks_of_four_lose_no_commit():
     cluster = Script(4, shards=1)
     backups = committed_without(cluster, 3)
     cluster.kill(cluster.nodes[0])
     for number in 1, 2:
         cluster.restore_disk(cluster.nodes[number], backups[number])
     join(cluster, 1, 2, 3)
-    loses_a_commit(cluster, 1, 2)
+    keeps_its_commits(cluster, 1, 2)
 
 
-def test_an_old_disk_and_an_empty_one_of_three_can_lose_a_commit():
+@open_bug("L11", "a commit was lost")
+def test_an_old_disk_and_an_empty_one_of_three_lose_no_commit():
     cluster = Script(3, shards=1)
     cluster.wait(1)
     backups = committed_without(cluster, 2)
     cluster.restore_disk(cluster.nodes[0], backups[0])
     cluster.empty_disk(cluster.nodes[1])
     join(cluster, 0, 1, 2)
-    loses_a_commit(cluster, 0, 1)
+    keeps_its_commits(cluster, 0, 1)
 
 
-def test_a_machine_that_is_resumed_from_a_snapshot_with_its_memory_can_lose_a_commit():
+@open_bug("L11", "a commit was lost")
+def test_a_machine_that_is_resumed_from_a_snapshot_with_its_memory_loses_no_commit():
     cluster = Script(3, shards=1)
     process = cluster.nodes[1].process
     snapshot = deepcopy(process.replica)
@@ -174,4 +191,4 @@ def test_a_machine_that_is_resumed_from_a_snapshot_with_its_memory_can_lose_a_co
     cluster.kill(cluster.nodes[0])
     process.replica = snapshot
     join(cluster, 1, 2)
-    loses_a_commit(cluster)
+    keeps_its_commits(cluster)

@@ -9,6 +9,7 @@ from simulation.agents import AgentWorkload
 from simulation.cluster import Cluster
 from simulation.script import Script
 from simulation.tuning import Setup
+from support.open_bugs import open_bug
 
 FSYNC_S = 1.4
 
@@ -44,7 +45,7 @@ def test_the_fail_over_and_a_request_take_under_10_s(shards, is_steady, slow_fir
     assert cluster.within(left_s - 0.1, lambda: all(done() for done in proposals))
 
 
-@pytest.mark.xfail(strict=True, reason="B8: they take up to four writes in a row")
+@open_bug("B8", "took over 10 s")
 def test_the_fail_over_and_a_request_take_under_10_s_if_every_write_takes_three():
     cluster = Script(3, shards=1)
     for node in cluster.nodes:
@@ -53,8 +54,8 @@ def test_the_fail_over_and_a_request_take_under_10_s_if_every_write_takes_three(
     cluster.wait(1)
     cluster.kill(cluster.nodes[0])
     until = cluster.timeline.now + 10
-    assert cluster.within(10, cluster.is_led)
-    assert cluster.within(until - cluster.timeline.now, cluster.propose(0))
+    assert cluster.within(10, cluster.is_led), "the fail-over took over 10 s"
+    assert cluster.within(until - cluster.timeline.now, cluster.propose(0)), "they took over 10 s"
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -6,6 +6,7 @@ import time
 
 import pytest
 from support.machines import Machines, machines_in
+from support.open_bugs import open_bug
 from support.reconfiguring import change_to, reconfigure, statuses, why_unready
 from support.recovering import recover
 from support.waiting import repeating, within
@@ -175,7 +176,8 @@ def test_no_later_partition_leads_alone_after_a_growth_that_it_lacks(tmp_path, w
         assert statuses(m, "n1", jobs) == {200}
 
 
-nobody_knows = pytest.mark.xfail(strict=True, reason="It is just like a restart before the growth.")
+# To the founder it is just like a restart before the growth.
+nobody_knows = open_bug("L53", "a job was denied")
 
 
 @pytest.mark.heavy
@@ -197,7 +199,8 @@ def test_a_disk_and_a_file_from_before_growth_deny_no_job(tmp_path, founders, ot
         with repeating(lambda: statuses(m, "n1", jobs), pause_s=0.05) as reads:
             m.start(*m.founders, file=m.root / "keelhaul.toml")
             within(20, lambda: m.is_ready("n1"))
-        assert statuses(m, "n1", jobs).union(*(seen for *_, seen in reads)) <= {0, 200, 503}
+        found = statuses(m, "n1", jobs).union(*(seen for *_, seen in reads))
+        assert found <= {0, 200, 503}, "a job was denied"
 
 
 def test_a_sole_voter_goes_on_once_every_node_of_its_file_has_answered(tmp_path):

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.machines import machines_in
+from support.open_bugs import open_bug
 from support.relay import Wire
 from support.waiting import within
 
@@ -81,7 +82,7 @@ def test_a_wait_outlasts_a_large_job_that_is_slow_to_leave_the_leader(tmp_path):
 
 @pytest.mark.heavy
 # Not strict, since the chat ends close to the limit, and sometimes within it.
-@pytest.mark.xfail(reason="C54: news of the end takes over 4 s, and the read then takes as long")
+@open_bug("C54", "the chat ended late", always=False)
 def test_a_chat_ends_within_10_s_of_a_job_whose_end_is_heard_late(tmp_path):
     with machines_in(tmp_path, 3, relays=True) as machines, ThreadPoolExecutor() as threads:
         node, leader = machines.follower(), machines.leader()
@@ -92,4 +93,4 @@ def test_a_chat_ends_within_10_s_of_a_job_whose_end_is_heard_late(tmp_path):
         assert machines.call(leader, f"/v1/jobs/{job['id']}/cancel", {})[0] == 200
         ended_at = time.monotonic()
         reply.result()
-        assert time.monotonic() - ended_at < 10
+        assert time.monotonic() - ended_at < 10, "the chat ended late"

@@ -13,6 +13,7 @@ import pytest
 import uvloop
 from support.local_cluster import running_cluster
 from support.machines import machines_in
+from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster, split_address
 from keelhaul.local.fetch import fetch
@@ -132,7 +133,7 @@ async def test_idle_nodes_140_ms_apart_take_300_jobs_a_second(tmp_path):
 
 
 # Not strict, since it passes if no submit is under way at that moment.
-@pytest.mark.xfail(reason="C82: submits that are sent as the starvation begins may run out of time")
+@open_bug("C82", "submits ran out of time", always=False)
 @pytest.mark.filterwarnings("ignore::ResourceWarning")
 def test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly(tmp_path):
     async def flood_all():
@@ -154,4 +155,5 @@ def test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly(tmp_path):
             for thread in os.listdir(f"/proc/{child.pid}/task"):
                 os.sched_setaffinity(int(thread), [max(os.sched_getaffinity(0))])
         statuses = Counter(status for status, _ in uvloop.run(flood_all()))
-    assert statuses[202] and not statuses[504], statuses
+    assert statuses[202], statuses
+    assert not statuses[504], f"submits ran out of time: {statuses}"

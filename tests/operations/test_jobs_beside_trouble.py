@@ -9,6 +9,7 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 from support.machines import Machines, job, machines_in, unique_answer
+from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HANG, HEAD, delta, finish, framed
 from support.waiting import repeating, within
 
@@ -146,7 +147,7 @@ def test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model(
 
 # Not strict, since this batch is near that limit, and a fast machine ends it in time.
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="J10: each time-out takes a record, and a leader makes 21,000 a second.")
+@open_bug("J10", "time-outs are late", always=False)
 async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off(tmp_path):
     async def submit(session, numbers):
         for _ in numbers:
@@ -163,7 +164,9 @@ async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off
             await asyncio.gather(*(submit(session, numbers) for _ in range(48)))
         # A submission's way to the leader is allowed half a second.
         await asyncio.sleep(cut_off_at + 10.5 - time.monotonic())
-        assert m.call("n1", "/v1/jobs?status=accepted&limit=1")[1]["jobs"] == []
+        assert m.call("n1", "/v1/jobs?status=accepted&limit=1")[1]["jobs"] == [], (
+            "time-outs are late"
+        )
 
 
 @pytest.mark.parametrize(("padding", "words"), [(166_000, 1), (0, 145_000)])
