@@ -17,7 +17,6 @@ from pydantic_ai.models.openai import OpenAIChatModel, OpenAIResponsesModel
 from pydantic_ai.providers.anthropic import AnthropicProvider
 from pydantic_ai.providers.openai import OpenAIProvider
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, answering, delta, finish, streamed, usage
 
 
@@ -69,7 +68,6 @@ def check(url, protocol, is_streamed):
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])
-@open_bug("W123", "Expected the cut call not to run, but it cleared the")
 def test_a_cut_call_in_a_message_is_not_run(url, is_streamed):
     check(url, AnthropicModel, is_streamed)
 

@@ -3,7 +3,6 @@ body may have 8 MiB, and a process keeps 192 MiB for uploads (docs/api.md, "Limi
 """
 
 from support.bystander import CAP_MIB, capped_machines
-from support.open_bugs import open_bug
 
 
 def check(tmp_path, name, description):
@@ -18,7 +17,6 @@ def check(tmp_path, name, description):
         )
 
 
-@open_bug("S98", "expected an answer or a refusal for a body of 1.2 MB")
 def test_a_long_namespace_name_leaves_the_node_up(tmp_path):
     check(tmp_path, "n" * 1_000_000, "Tools")
 

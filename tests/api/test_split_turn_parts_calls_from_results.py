@@ -7,7 +7,6 @@ which W10 fixed for responses.
 
 import anthropic
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import answering, reply
 
 BLOCKS = [
@@ -56,7 +55,6 @@ def check(tmp_path, turns):
     )
 
 
-@open_bug("W125", "Expected an answer, but got")
 def test_a_turn_may_come_as_one_message_for_each_block(tmp_path):
     check(tmp_path, [[block] for block in BLOCKS])
 

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster, Key, split_address
 
@@ -35,7 +34,6 @@ def check(folder, lines):
         assert grown < 192, f"500 connections with no key should hold under 192 MiB, not {grown}"
 
 
-@open_bug("S99", "500 connections with no key should hold under 192 MiB")
 def test_headers_that_never_end_are_bounded(tmp_path):
     check(tmp_path, 120)
 

@@ -3,7 +3,6 @@ its base", and `keelhaul check` tests that every server has it (docs/trying-a-mo
 """
 
 from support.model_servers import answer, listing, model, provider, sglang
-from support.open_bugs import open_bug
 from support.site import Site, endings
 
 BASE_TEXT = "text of qwen with no adapter"
@@ -15,7 +14,6 @@ def adapter_jobs(site, server, adapter_id, **base):
     return site.check().returncode, endings(site.run_jobs(10, models=["legal"]))
 
 
-@open_bug("W128", "expected no text of the base, got")
 def test_an_adapter_named_as_sglang_lists_it_never_gets_the_bases_text(tmp_path):
     with Site(tmp_path) as site:
         code, ended = adapter_jobs(
@@ -24,7 +22,6 @@ def test_an_adapter_named_as_sglang_lists_it_never_gets_the_bases_text(tmp_path)
     assert not ended[BASE_TEXT], f"expected no text of the base, got {ended}; check exited {code}"
 
 
-@open_bug("W128", "expected no text of the base, got")
 def test_a_server_that_lacks_the_adapter_does_not_answer_for_it(tmp_path):
     """As llama.cpp without `--alias`: it lists its file, and answers under that for any id."""
     with Site(tmp_path) as site:

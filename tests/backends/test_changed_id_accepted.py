@@ -3,7 +3,6 @@
 from support.job_calls import accept, ended
 from support.machines import Machines
 from support.model_servers import many_servers
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, event, finish, streamed
 
 from keelhaul.config.schema import Model
@@ -34,7 +33,6 @@ def check(folder, swapped):
         assert not wrong, f"{wrong} of 10 jobs have another model's text; {m.warnings('n1')}"
 
 
-@open_bug("W130", "of 10 jobs have another model's text")
 def test_an_id_that_every_server_changes_needs_consent(tmp_path):
     check(tmp_path, "ab")
 

@@ -6,7 +6,6 @@ import time
 
 import pytest
 from support.model_servers import answer, chats, listing, model, provider
-from support.open_bugs import open_bug
 from support.site import KEYS, Site, endings
 
 from keelhaul.config.schema import Key
@@ -41,7 +40,6 @@ def jobs_after_a_swap(folder, *, applies_first):
         return endings(site.run_jobs(40, min_model="large"))
 
 
-@open_bug("W129", "expected only the large model's text, got")
 def test_an_earlier_apply_does_not_accept_a_later_swap(tmp_path):
     ended = jobs_after_a_swap(tmp_path, applies_first=True)
     assert ended == {"text of large": 40}, f"expected only the large model's text, got {ended}"

@@ -3,7 +3,6 @@ answer from another model is refused, and "a gateway may take ids that it does n
 """
 
 from support.model_servers import PAID, answer, chats, listing, model, provider
-from support.open_bugs import open_bug
 from support.site import Site, endings
 
 
@@ -26,7 +25,6 @@ def hosted_jobs(folder, catalogue):
         return endings(site.run_jobs(10, models=["hosted"])), len(chats(api))
 
 
-@open_bug("J87", "expected 10 answers, got")
 def test_a_provider_that_also_offers_our_small_model_still_runs_steps(tmp_path):
     ended, paid = hosted_jobs(tmp_path, ["org/small", "org/medium", "org/large"])
     assert ended == {"text of hosted": 10}, f"expected 10 answers, got {ended}; paid for {paid}"

@@ -2,7 +2,6 @@
 
 from support.job_calls import accept, ended
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 TOOLS = [{"type": "function", "function": {"name": "look", "parameters": {"type": "object"}}}]
 STEPS = [
@@ -23,7 +22,6 @@ def check(folder, **fields):
         return status
 
 
-@open_bug("W127", "the append got")
 def test_a_tools_result_is_refused_or_used(tmp_path):
     check(tmp_path)
 

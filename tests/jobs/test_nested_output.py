@@ -7,7 +7,6 @@ from collections import Counter
 
 import pytest
 from support.bystander import capped_machines
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy]
 
@@ -30,7 +29,6 @@ def check(tmp_path, output):
         )
 
 
-@open_bug("S96", "expected only that job to fail, but the nodes left", always=False)
 def test_one_job_with_a_nested_output_stops_no_node(tmp_path):
     check(tmp_path, "[" * 500_000 + "]" * 500_000)
 

@@ -13,7 +13,6 @@ import json
 from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, answering, delta, finish, streamed
 
 TOOLS = [{"type": "function", "function": {"name": "run_tests", "parameters": {"type": "object"}}}]
@@ -60,7 +59,6 @@ def run(folder, call_id):
     assert seen == RESULTS, f"The model should be told {RESULTS}, but was told {seen}: {messages}"
 
 
-@open_bug("W122", "The model should be told")
 def test_each_result_follows_its_own_call(tmp_path):
     run(tmp_path, lambda _: "call_0")
 

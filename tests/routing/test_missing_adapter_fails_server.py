@@ -3,7 +3,6 @@
 """
 
 from support.model_servers import answer, listing, model, provider, refusal, sglang
-from support.open_bugs import open_bug
 from support.site import Site, endings
 
 
@@ -33,7 +32,6 @@ def states_after_adapter_jobs(folder, status):
     return seen, [alert["message"] for alert in alerts if alert["severity"] == "page"]
 
 
-@open_bug("J88", "expected every server to stay up, got", always=False)
 def test_sglangs_400_for_a_missing_adapter_leaves_the_server_in_service(tmp_path):
     states, pages = states_after_adapter_jobs(tmp_path, 400)
     assert states == {"up"}, f"expected every server to stay up, got {states} and pages {pages}"

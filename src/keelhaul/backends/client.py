@@ -119,7 +119,7 @@ class ModelClient:
         stream.watch(draft)
 
     def _open(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> None:
-        listed_id = self._listings.other_model(attempt.server, model)
+        listed = self._listings.other_model(attempt.server, model)
         interval = None
         if model.cost is not None:
             self.bills[attempt] = None
@@ -135,7 +135,7 @@ class ModelClient:
             dialect,
             self._on_outcome,
             self.may_send,
-            listed_id,
+            listed,
             interval,
         )
         self._streams[attempt] = stream

@@ -11,7 +11,7 @@ from keelhaul.backends.client import ModelClient
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.listings import other_model
+from keelhaul.backends.listings import OtherModel, other_model
 from keelhaul.backends.llama_cpp import OwnApi
 from keelhaul.backends.ollama import loaded_context
 from keelhaul.backends.pool import ConnectionPool, route
@@ -65,7 +65,7 @@ class _Inspector:
         self._timeout_s = timeout_s
         self._turns = asyncio.Semaphore(AT_ONCE)
         self._pool = ConnectionPool()
-        self._listed: dict[tuple[str, str], str | None] = {}
+        self._listed: dict[tuple[str, str], OtherModel | None] = {}
         self._samples: dict[Attempt, asyncio.Future[Completion | Failure]] = {}
         self._client = ModelClient(self._settle, self._settle)
 
@@ -135,6 +135,10 @@ class _Inspector:
 
     async def _check_sample(self, model: Model, finding: Finding) -> None:
         """Sends a real request, because a wrong key can pass every health check."""
+        listed = self._listed.get((finding.url, model.name))
+        if listed is not None and listed.objection is not None:
+            finding.errors.append(f'would answer as "{listed.id}", since {listed.objection}')
+            return
         if model.cost is not None:
             finding.warnings.append("was sent no trial request, since that would cost money")
             return
@@ -149,8 +153,9 @@ class _Inspector:
             _check_completion(model, outcome, finding)
             if model.quality == "url" and not await self._gets_score(model, finding.url, outcome):
                 finding.warnings.append("got no score from quality_url")
-            if (name := outcome.model_id) in (None, model.model or model.name):
-                name = self._listed.get((finding.url, model.name)) or name
+            name = outcome.model_id
+            if listed is not None and name in (None, model.asked_for):
+                name = listed.id
             if name is not None and not ModelIds().accepts(model, finding.url, name, self._models):
                 finding.errors.append(f'answers as "{name}", which is another of the models')
         else:

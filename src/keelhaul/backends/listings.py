@@ -9,6 +9,7 @@ import logging
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 
@@ -25,6 +26,8 @@ _REFRESH_S, _TRUSTED_S = 2.0, 5.0
 _MAX_NAME_CHARS = 256
 # A longer list is a gateway's, with many models.
 _MOST_PARSED_BYTES = 256 << 10
+# The owners, as their lists give them, of servers that may answer for an id which they lack.
+_TAKE_ANY_ID = ("sglang", "llamacpp", None)
 
 logger = logging.getLogger(__name__)
 
@@ -33,40 +36,65 @@ class _Card(msgspec.Struct):
     id: str
     # Set for an adapter.
     parent: str | None = None
+    owned_by: object = None
 
 
 class _Listing(msgspec.Struct):
     data: list[_Card]
 
 
-def other_model(listing: bytes, model: Model, configured: Iterable[Model]) -> str | None:
-    """What a server that does not list this model runs: its only one, or another of ours.
+class OtherModel(NamedTuple):
+    """What a server's list says that it runs, in place of the model that is asked for."""
 
-    A gateway lists many models, and may take ids that it does not list.
-    """
+    id: str
+    # Set if no reply can be from the right model, whatever id it has.
+    objection: str | None = None
+
+
+def other_model(listing: bytes, model: Model, configured: Iterable[Model]) -> OtherModel | None:
     if len(listing) > _MOST_PARSED_BYTES:
         return None
     try:
         cards = msgspec.json.decode(listing, type=_Listing).data
     except (ValueError, msgspec.DecodeError, RecursionError):
         return None
-    asked = model.model or model.name
+    asked = model.asked_for
+    stem, _, tag = asked.partition(":")
+    ours = {each.name: each.asked_for for each in configured}
     # Ollama adds its default tag, and SGLang is asked for an adapter as `base:adapter`.
-    names = asked, f"{asked}:latest", asked.partition(":")[2]
-    bases = [card.id for card in cards if card.parent in (None, card.id)]
-    if any(card.id in names for card in cards):
+    if card := next((c for c in cards if c.id in (asked, f"{asked}:latest", tag)), None):
+        return _misapplied_adapter(card, model, ours)
+    bases = [card for card in cards if card.parent in (None, card.id)]
+    if len(bases) == 1:
+        objection = None if model.base is None else "the server does not list the adapter"
+        return OtherModel(_short(bases[0].id), objection)
+    # A gateway takes ids that it does not list, such as one whose tag picks a route.
+    if model.cost is not None or (model.base is None and any(c.id == stem for c in bases)):
         return None
-    if len(bases) > 1:
-        ours = {each.model or each.name for each in configured}
-        bases = [base for base in bases if base in ours]
-    return storable(bases[0][:_MAX_NAME_CHARS]) if bases else None
+    ids = (card.id for card in bases if card.id in ours.values() and card.owned_by in _TAKE_ANY_ID)
+    return next((OtherModel(_short(each)) for each in ids), None)
+
+
+def _misapplied_adapter(card: _Card, model: Model, ours: dict[str, str]) -> OtherModel | None:
+    """`ours` has the id that each configured model is asked for, by its name."""
+    if card.parent is None or card.parent == card.id:
+        return None
+    if card.owned_by == "sglang" and card.id == model.asked_for:
+        return OtherModel(_short(card.parent), 'SGLang needs the adapter\'s model = "BASE:ADAPTER"')
+    if model.base is not None and card.parent in {*ours.values()} - {ours.get(model.base)}:
+        return OtherModel(_short(card.parent), "the server has the adapter on another model")
+    return None
+
+
+def _short(model_id: str) -> str:
+    return storable(model_id[:_MAX_NAME_CHARS])
 
 
 @dataclass(slots=True)
 class _Server:
     listing: bytes = b""
     # `other_model` of that, by the id that is asked for.
-    others: dict[str, str | None] = field(default_factory=dict)
+    others: dict[str, OtherModel | None] = field(default_factory=dict)
     checked_at: float = -math.inf
     # The connection that the list came on. While that is open, the same process has the address.
     witness: Connection | None = None
@@ -97,7 +125,7 @@ class Listings:
         else:
             then()
 
-    def other_model(self, url: str, model: Model) -> str | None:
+    def other_model(self, url: str, model: Model) -> OtherModel | None:
         if (server := self._servers.get(url)) is None:
             return None
         if (asked := model.model or model.name) not in server.others:

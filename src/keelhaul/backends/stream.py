@@ -13,6 +13,7 @@ from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.intervals import OVERDUE_S, Intervals
+from keelhaul.backends.listings import OtherModel
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
 from keelhaul.config.schema import Model
@@ -38,7 +39,7 @@ class Stream(Exchange):
         "_chars",
         "_gathers",
         "_intervals",
-        "_listed_id",
+        "_listed",
         "_may_send",
         "_on_outcome",
         "_sent_at",
@@ -62,11 +63,11 @@ class Stream(Exchange):
         dialect: Dialect,
         on_outcome: Callable[["Stream", Outcome], None],
         may_send: Callable[[Attempt], bool],
-        listed_id: str | None,
+        listed: OtherModel | None,
         interval: int | None,
     ) -> None:
-        """`listed_id` is the model that the server lists, if that is not the one asked for."""
-        self._listed_id = listed_id
+        """`listed` is the model that the server lists, if that is not the one asked for."""
+        self._listed = listed
         self._chars = 0
         # The answer's counts of chunks with no text, and when they last rose.
         self._blanks = 0, 0, -math.inf
@@ -163,8 +164,7 @@ class Stream(Exchange):
         if connection.status == 200:
             try:
                 self._answer.read(connection.body, stop_loops=self.attempt.stop_loops)
-                if self.interval is not None:
-                    self._require_no_reasoning()
+                self._require_sound_source()
             except AttemptError as error:
                 self._end(error)
             else:
@@ -192,19 +192,20 @@ class Stream(Exchange):
             self._answer.read_last(connection.body)
         else:
             self._answer.read(connection.body)
-        if self.interval is not None:
-            self._require_no_reasoning()
+        self._require_sound_source()
         self._note_progress(connection)
         if cause is not None and not self._answer.has_ended:
             raise AttemptError(Fault.DISCONNECTED, f"{cause} before the stream ended")
         completion = self._answer.completion()
         self._observe_pace(connection, completion)
-        if self._listed_id:
+        if self._listed:
             return replace(completion, model_id=self._true_id(self._answer.model_id))
         return completion
 
-    def _require_no_reasoning(self) -> None:
-        if self._answer.has_reasoning:
+    def _require_sound_source(self) -> None:
+        if self._listed is not None and self._listed.objection is not None:
+            raise AttemptError(Fault.WRONG_MODEL, self._listed.objection)
+        if self.interval is not None and self._answer.has_reasoning:
             cause = "the server parsed reasoning from long events, which can spoil an answer"
             raise AttemptError(Fault.UNUSABLE, cause, "stream_interval", is_blameless=True)
 
@@ -225,7 +226,7 @@ class Stream(Exchange):
         if chars > self._chars or self._has_held_tokens(connection):
             self._chars, attempt.streamed_chars = chars, max(chars, attempt.streamed_chars + 1)
             model_id = self._answer.model_id
-            attempt.model_id = self._true_id(model_id) if self._listed_id else model_id
+            attempt.model_id = self._true_id(model_id) if self._listed else model_id
             attempt.last_heard_at = connection.heard_at
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at
@@ -256,7 +257,7 @@ class Stream(Exchange):
     def _true_id(self, model_id: str) -> str:
         """An id that only repeats the request's proves nothing."""
         is_echo = model_id in ("", self.model.model or self.model.name)
-        return self._listed_id if is_echo and self._listed_id else model_id
+        return self._listed.id if is_echo and self._listed else model_id
 
     def _read_lazily(self, connection: Connection) -> None:
         """Only the first token needs an exact time."""

@@ -4,7 +4,7 @@ Every process has a copy, which all its routers use. It commits what they add, a
 the settings, and merges in what the others have committed.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection
 
 import msgspec
 from msgspec.structs import replace
@@ -16,19 +16,24 @@ _MOST_FORMER_SERVERS = 10_000
 
 # The id that is asked for, and the server's URL.
 _Key = tuple[str, str]
+# In place of a URL. That entry has the new id that the operator last accepted for the model.
+_ANY_SERVER = "*"
 
 
 class _Seen(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
     """What one server has answered as. Of two versions, the greater stands."""
 
-    # The table's count of reloads when `first` was taken.
+    # The table's count of reloads at its last change.
     reloads: int
     version: int = 0
-    # These are empty until it has answered, and `accepted` until an answer was accepted.
+    # The id that it must give. These are empty until it has answered, and `accepted` until an
+    # answer was accepted.
     first: str = ""
     accepted: str = ""
     latest: str = ""
-    is_down: bool = False
+
+
+_UNSEEN = _Seen(0)
 
 
 class IdTable(msgspec.Struct, frozen=True, array_like=True):
@@ -44,56 +49,39 @@ class ModelIds:
         # In the order of their last changes.
         self._servers: dict[_Key, _Seen] = {}
 
-    def note_reload(self) -> None:
-        """The operator says that servers may have changed, so each one's next id is its name."""
+    def note_reload(self, models: Collection[Model]) -> None:
+        """The operator accepts the changes that have been seen, and no later ones."""
         self._reloads += 1
         self.own_changes += 1
+        # Nodes of 0.6.0 would take any id from a server whose entry is older than a reload.
+        for key in list(self._servers):
+            self._update(key)
+        for model in models:
+            for url in model.servers:
+                seen = self._seen(model, url)
+                is_anothers = _is_asked_for(seen.latest, models)
+                # One that has only ever answered as another model is in the wrong list.
+                if seen.latest != seen.first and (seen.accepted or not is_anothers):
+                    self._accept((model.asked_for, url), seen.latest)
+                    if not is_anothers:
+                        self._accept((model.asked_for, _ANY_SERVER), seen.latest)
 
-    def accepts(self, model: Model, url: str, model_id: str, models: Iterable[Model]) -> bool:
-        """Notes the id of a reply. False if the server gave another before.
-
-        One that has only ever given the id of another of `models` is in the wrong list, which no
-        reload changes.
-        """
-        seen = self._seen(model, url)
-        if not seen.first:
-            known = self._servers.get((model.asked_for, url))
-            is_new = known is None or not known.accepted
-            if (
-                is_new
-                and model_id != model.asked_for
-                and any(model_id == m.asked_for for m in models)
-            ):
-                self._update(model, url, first=model.asked_for, latest=model_id)
-                return False
-            self._update(model, url, first=model_id, accepted=model_id, latest=model_id)
-            return True
-        if model_id == seen.first and not seen.accepted:
-            self._update(model, url, accepted=model_id)
-        if seen.latest != model_id or seen.is_down:
-            self._update(model, url, latest=model_id)
-        return model_id in (seen.first, seen.accepted)
-
-    def accept_if_unanimous(
-        self, model: Model, url: str, others: Sequence[Model], is_down: Mapping[str, bool]
-    ) -> bool:
-        """Accepts the server's latest id if all the model's live servers give it.
-
-        `is_down` is for the servers that the caller watches. The rest are as their routers said.
-        """
-        for each, down in is_down.items():
-            if self._seen(model, each).is_down != down:
-                self._update(model, each, is_down=down)
-        model_id = self._seen(model, url).latest
-        serving = set(model.servers) - set(model.draining)
-        live = {url, *[each for each in serving if not self._seen(model, each).is_down]}
-        if model_id in [other.asked_for for other in others]:
+    def accepts(self, model: Model, url: str, model_id: str, models: Collection[Model]) -> bool:
+        """Notes the id of a reply. False if anything shows that another model wrote it."""
+        if self._lacks_adapter(model, url, model_id, models):
             return False
-        if any(self._seen(model, each).latest != model_id for each in live):
-            return False
-        for each in sorted(live):
-            self._update(model, each, accepted=model_id)
-        return True
+        key, seen = (model.asked_for, url), self._seen(model, url)
+        if seen.accepted and model_id == seen.first:
+            is_its_own = True
+        elif seen.accepted:
+            is_its_own = self._has_consent(model, model_id)
+        else:
+            is_its_own = not self._is_anothers(model, model_id, models)
+        if is_its_own and not model_id == seen.first == seen.accepted == seen.latest:
+            self._accept(key, model_id)
+        elif model_id != seen.latest:
+            self._update(key, first=seen.first or model.asked_for, latest=model_id)
+        return is_its_own
 
     def change(self, model: Model, url: str) -> tuple[str, str] | None:
         """The id that the server gave at first and the one that it gives now, if they differ."""
@@ -122,16 +110,50 @@ class ModelIds:
             for key in former[:-_MOST_FORMER_SERVERS]:
                 del self._servers[key]
 
-    def _seen(self, model: Model, url: str) -> _Seen:
-        known = self._servers.get((model.asked_for, url))
-        return known if known and known.reloads == self._reloads else _Seen(self._reloads)
+    def _has_consent(self, model: Model, model_id: str) -> bool:
+        """In a rolling change, consent to one server's new id covers the servers that follow."""
+        return self._seen(model, _ANY_SERVER).first == model_id
 
-    def _update(self, model: Model, url: str, *, is_down: bool = False, **ids: str) -> None:
-        seen = self._seen(model, url)
-        seen = replace(seen, version=seen.version + 1, is_down=is_down, **ids)
-        self._put((model.asked_for, url), seen)
+    def _is_anothers(self, model: Model, model_id: str, models: Collection[Model]) -> bool:
+        """An entry with no `model` is known only by the ids that its servers have given."""
+        if model_id == model.asked_for or self._has_consent(model, model_id):
+            return False
+        if _is_asked_for(model_id, models):
+            return True
+        unnamed = [other for other in models if other.model is None]
+        is_taken = any(self._has_given(other, model_id) for other in unnamed)
+        return is_taken and not self._has_given(model, model_id)
+
+    def _has_given(self, model: Model, model_id: str) -> bool:
+        # An adapter's reply may have its base's id.
+        return model.base is None and any(
+            self._seen(model, url).accepted == model_id for url in model.servers
+        )
+
+    def _lacks_adapter(
+        self, model: Model, url: str, model_id: str, models: Collection[Model]
+    ) -> bool:
+        """Whether the server answers for an adapter under the id that it gives for the base."""
+        base = next((other for other in models if other.name == model.base), None)
+        if base is None:
+            return False
+        return model_id != model.asked_for and model_id == self._seen(base, url).latest
+
+    def _seen(self, model: Model, url: str) -> _Seen:
+        return self._servers.get((model.asked_for, url), _UNSEEN)
+
+    def _accept(self, key: _Key, model_id: str) -> None:
+        self._update(key, first=model_id, accepted=model_id, latest=model_id)
+
+    def _update(self, key: _Key, **ids: str) -> None:
+        seen = self._servers.get(key, _UNSEEN)
+        self._put(key, replace(seen, reloads=self._reloads, version=seen.version + 1, **ids))
         self.own_changes += 1
 
     def _put(self, key: _Key, seen: _Seen) -> None:
         self._servers.pop(key, None)
         self._servers[key] = seen
+
+
+def _is_asked_for(model_id: str, models: Collection[Model]) -> bool:
+    return any(model_id == model.asked_for for model in models)

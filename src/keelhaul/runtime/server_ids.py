@@ -50,7 +50,7 @@ class ServerIds:
 
     def _accept_new_ids(self) -> None:
         self.take_committed()
-        self._ids.note_reload()
+        self._ids.note_reload(with_adapters_filled_in(self._config().models))
 
     def _body(self) -> bytes:
         self.take_committed()

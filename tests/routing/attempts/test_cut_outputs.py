@@ -169,7 +169,8 @@ def test_a_router_that_takes_over_knows_what_each_server_answered_as(reloads, ou
     heir.router.state.model_ids.merge(table.table())
     ids["only-0"] = "other"
     if reloads:
-        table.note_reload()
+        assert {holder.result().output for _ in range(20)} == {"same"}
+        table.note_reload(holder.models)
         heir.router.state.model_ids.merge(table.table())
     heir.router.hold(heir.now, heir.models, dict.fromkeys(ids, 4))
     assert {heir.result().output for _ in range(20)} == outputs
@@ -186,21 +187,20 @@ def test_a_server_that_changes_its_model_is_not_believed_until_a_reload():
     pool.router.hold(pool.now, one_model(), dict.fromkeys(ids, 4))
     pool.run(10)
     assert {pool.result().output for _ in range(20)} == {"alias-2"}
-    pool.router.state.model_ids.note_reload()
+    pool.router.state.model_ids.note_reload(pool.models)
     pool.run(10)
     assert "other" in {pool.result().output for _ in range(40)}
     assert pool.load("only-0").changed_id is None
 
 
-@pytest.mark.parametrize(("new_id", "outcome"), [("large-2", "large-2"), ("small", None)])
-def test_an_id_that_all_of_a_models_servers_give_is_accepted_unless_it_is_anothers(new_id, outcome):
+@pytest.mark.parametrize("new_id", ["large-2", "small"])
+def test_an_id_that_all_of_a_models_servers_give_still_needs_consent(new_id):
     ids = {f"large-{n}": "large" for n in range(12)}
     pool, step = Pool(models(12), naming(ids)), StepRequest(min_model="large")
     for _ in range(200):
         pool.result(step=step)
     ids.update(dict.fromkeys(ids, new_id))
-    result = pool.result(step=step)
-    assert result.output == outcome if outcome else result == "unusable_output"
+    assert pool.result(step=step) == "unusable_output"
     assert pool.load("large-0").changed_id == ("large", new_id)
 
 
@@ -326,6 +326,7 @@ def test_a_router_does_not_accept_an_id_that_only_its_own_servers_give():
     ids["only-0"] = "new"
     assert pools[0].result() == "unusable_output"
     ids["only-1"] = "new"
+    pools[0].router.state.model_ids.note_reload(pools[0].models)
     assert [pool.result().output for pool in reversed(pools)] == ["new", "new"]
 
 
@@ -335,7 +336,7 @@ def test_no_reload_makes_a_misplaced_servers_first_id_its_own():
     for _ in range(3):
         assert {pool.result(step=step).output for _ in range(20)} == {"large"}
         assert pool.load("large-1").changed_id == ("large", "small")
-        pool.router.state.model_ids.note_reload()
+        pool.router.state.model_ids.note_reload(pool.models)
         pool.run(5)
     ids["large-1"] = "large-v2"
     assert "large-v2" in {pool.result(step=step).output for _ in range(20)}

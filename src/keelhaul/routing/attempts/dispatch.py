@@ -282,6 +282,9 @@ class Dispatcher:
 
     def withdraw(self, step: Step) -> None:
         ticket, step.ticket = step.ticket, None
+        if self.canaries.next_up:
+            # It may be next at one server, and then be sent to another without ever waiting.
+            self.canaries.withdraw(step)
         if ticket is not None:
             ticket.step = None
             if ticket.choice is not None:
@@ -289,8 +292,6 @@ class Dispatcher:
             elif step in self._state.shared_queue.places:
                 self._state.shared_queue.leave(step)
             else:
-                if self.canaries.next_up:
-                    self.canaries.withdraw(step)
                 self._state.stranded.pop(step, None)
                 self._state.slow_checks.leave(step)
                 self._state.backlog_of(step.job.task).unpark(step.job)

@@ -54,10 +54,5 @@ def _check_cut(run: Run, completion: Completion) -> Failure | None:
 
 def _accepts_id(run: Run, model_id: str, state: RouterState) -> bool:
     """A server's first id is its name for the model. Another means that the model has changed."""
-    model, ids = run.choice.model, state.model_ids
-    config = run.config or model.config
-    if ids.accepts(config, run.server, model_id, state.permits.models):
-        return True
-    others = [other for other in state.permits.models if other.name != run.model]
-    is_down = {s.url: s.down_at is not None and s is not run.host for s in model.servers}
-    return ids.accept_if_unanimous(config, run.server, others, is_down)
+    config = run.config or run.choice.model.config
+    return state.model_ids.accepts(config, run.server, model_id, state.permits.models)

@@ -35,8 +35,9 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
     if failure.is_blameless:
         return
     step, server, fault = run.step, run.host, failure.fault
-    if run.is_adapted and fault in (Fault.DENIED, Fault.WRONG_MODEL):
-        # A server that lacks one adapter still serves its base and the others.
+    if run.is_adapted and fault in (Fault.DENIED, Fault.REJECTED, Fault.WRONG_MODEL):
+        # A server that lacks one adapter still serves its base and the others. vLLM then answers
+        # 404, and SGLang 400.
         return
     if run.last_heard_at is None and fault in _BREAKDOWNS:
         for loser, loss in server.lost.items():
