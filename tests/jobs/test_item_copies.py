@@ -7,7 +7,6 @@ import json
 
 import pytest
 from support.bystander import CAP_MIB, capped_machines
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy]
 
@@ -36,7 +35,6 @@ def check(tmp_path, source):
         )
 
 
-@open_bug("S97", "expected four jobs of 1 MB to be held or refused, but")
 def test_jobs_of_one_megabyte_do_not_take_gigabytes(tmp_path):
     check(tmp_path, "large")
 
@@ -70,7 +68,6 @@ def check_three(tmp_path, source):
         )
 
 
-@open_bug("S97", "expected one job of 7 MB to run or fail, but nodes")
 def test_one_job_does_not_take_down_the_cluster(tmp_path):
     check_three(tmp_path, "large")
 

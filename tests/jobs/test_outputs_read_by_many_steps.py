@@ -49,3 +49,17 @@ def test_only_a_top_level_member_is_found_whatever_its_name():
     output, parsed = json.dumps(members), JsonOutputs()
     assert {name: json.loads(parsed.member(output, name)) for name in members} == members
     assert parsed.member(output, "b") is None
+
+
+def test_items_are_kept_once_however_many_names_their_output_has():
+    always = SkipIf("a", "a", contains="x")
+    aliases = [StepRequest(name=f"b{n}", needs=("a",), skip_if=always) for n in range(10)]
+    readers = [
+        StepRequest(needs=(each.name,), for_each=ForEach(step=each.name)) for each in aliases
+    ]
+    request = JobRequest("In", (StepRequest(name="a"), *aliases, *readers))
+    job = JobProgress(request, [StepResult(json.dumps(["x" * 1000]), "", None, 0, "stop", 0)])
+    for step in job.ready():
+        job.commit(step, job.inputs(step).skipped_result())
+    items = [job.inputs(step).item for step in job.ready()]
+    assert len(items) == 10 and all(item is items[0] for item in items)

@@ -8,7 +8,6 @@ import random
 import urllib.request
 
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, delta, finish, streamed
 from support.waiting import within
 
@@ -38,7 +37,6 @@ def run(folder, field):
         )
 
 
-@open_bug("C107", "The limit is 40 MiB, but the job is")
 def test_reasoning_beside_tool_calls_counts_toward_the_limit(tmp_path):
     run(tmp_path, "reasoning_content")
 

@@ -62,7 +62,8 @@ class JobProgress:
         self._items_left: dict[int, int] = {}
         # The items that came from steps' outputs. The graph counts the other items, and rounds.
         self._parts = 0
-        # By step and field: the items found there, which any number of steps may share.
+        # By output and field: the items found there, which any number of steps may share. Skipped
+        # steps can give one output many names.
         self._found_items: dict[tuple[str, str | None], Items] = {}
         self._parsed = JsonOutputs()
         # By a tool call's id: what has committed it, and what an executor has chosen it for.
@@ -292,7 +293,7 @@ class JobProgress:
             if asked.step is None:
                 self._items[index] = items_of(asked, "", self._parsed)
             elif (source := self.finished.get(self.graph.places[asked.step])) is not None:
-                if (place := (asked.step, asked.field)) not in self._found_items:
+                if (place := (source.output, asked.field)) not in self._found_items:
                     self._found_items[place] = items_of(asked, source.output, self._parsed)
                 self._items[index] = self._found_items[place]
         return self._items.get(index)

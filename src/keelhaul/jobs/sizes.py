@@ -24,7 +24,8 @@ _to_json = msgspec.json.Encoder().encode
 
 def shown_bytes(result: StepResult) -> int:
     calls = len(_to_json(result.tool_calls)) if result.tool_calls else 0
-    return len(_to_json(result.output)) + calls
+    reasoning = len(_to_json(result.reasoning)) if result.reasoning else 0
+    return len(_to_json(result.output)) + calls + reasoning
 
 
 def too_many_values() -> Problem:
