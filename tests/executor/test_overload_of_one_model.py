@@ -16,7 +16,6 @@ from dataclasses import dataclass, field
 import aiohttp
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy]
 
@@ -123,7 +122,6 @@ def overload(folder, models, bounds):
     )
 
 
-@open_bug("C103", "expected most admitted jobs to be on time and the rest", always=False)
 def test_jobs_bound_to_one_model_are_refused_and_not_left_to_starve(tmp_path):
     overload(tmp_path, TWO, {"max_model": "small"})
 
