@@ -11,7 +11,6 @@ import pytest
 from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said, taking
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster
 
@@ -60,7 +59,6 @@ def run(folder, partitions, side_requests=True):
         )
 
 
-@open_bug("S77", "Only `private` may see the second step, but `hosted`", always=False)
 def test_a_confined_step_reaches_no_other_model(tmp_path):
     run(tmp_path, partitions=2)
 

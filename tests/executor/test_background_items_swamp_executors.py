@@ -14,7 +14,6 @@ import pytest
 from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
 
 pytestmark = [pytest.mark.heavy]
@@ -66,7 +65,6 @@ def run(folder, step):
         assert runs == [1] * len(essays), f"Each normal step should run once. {facts}"
 
 
-@open_bug("C106", "Each normal step should run once", always=False)
 def test_background_jobs_with_items_restart_no_normal_step(tmp_path):
     run(tmp_path, {"needs": [], "for_each": {"items": ITEMS}})
 

@@ -8,7 +8,6 @@ import pytest
 from support.job_calls import accept, ended, job_in
 from support.machines import machines_in
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -44,7 +43,6 @@ def check(folder, *, is_busy):
         )
 
 
-@open_bug("S77", "every job had ended, yet the slot stayed taken for", always=False)
 def test_a_side_request_that_outlasts_its_job_frees_its_slot(tmp_path):
     check(tmp_path, is_busy=True)
 

@@ -26,7 +26,7 @@ from keelhaul.routing.interface import Attempt, Task
 # A step that has a draft would lose it in a move, so the router gets this long to commit it.
 _DRAFT_KEPT_S = 2.0
 # Each request has a copy of its job's text, so a large job runs fewer steps at once.
-_MOST_BRANCHES, _BRANCHES_BYTES = 512, 256 << 20
+MOST_BRANCHES, _BRANCHES_BYTES = 512, 256 << 20
 # A failed job's record holds these.
 _MOST_SPANS = 128
 
@@ -79,6 +79,8 @@ class RunningJob:
     # The steps that are ready: those that have a branch, and those that have none yet.
     branches: dict[StepId, Branch] = field(default_factory=dict)
     unstarted: deque[StepId] = field(default_factory=deque)
+    # See `Branching`.
+    counted_branches: int = 0
     # The failures that its steps have had on other executors.
     inherited: dict[StepId, RetrySpent] = field(default_factory=dict)
     # The branches whose outputs the leader has yet to confirm, by attempt.
@@ -163,7 +165,7 @@ class RunningJob:
         """For a router to learn from."""
         return Task(self.id, self.request, self.accepted_at, self.progress)
 
-    def branch_out(self, now: float, most: int = _MOST_BRANCHES) -> list[Branch]:
+    def branch_out(self, now: float, most: int = MOST_BRANCHES) -> list[Branch]:
         """Give branches to the ready steps that have none, and return those."""
         branches = list[Branch]()
         if len(self.branches) + len(self.unstarted) > 1:

@@ -216,7 +216,8 @@ class Process(ABC):
 
     def _items_in_hand(self, api: ApiServer) -> int:
         executors = self.service.worker.executors.values() if self.service.worker else ()
-        return len(api.shared.waiting) + sum(len(executor.core.runs) for executor in executors)
+        steps = sum(len(each.core.runs) + each.core.branching.count for each in executors)
+        return len(api.shared.waiting) + steps
 
     def _bytes_in_hand(self, api: ApiServer) -> int:
         capacity, worker = api.shared.capacity, self.service.worker

@@ -1,0 +1,21 @@
+"""Jobs with many items, more than an executor gives branches to at once."""
+
+from support.scripted_partition import ScriptedPartition, pool
+
+from keelhaul.executor import branching
+from keelhaul.jobs.request import ForEach, StepRequest
+
+WIDE = StepRequest(for_each=ForEach(items=tuple(range(20))))
+
+
+def test_branches_are_limited_and_shared_and_every_item_still_runs(monkeypatch):
+    monkeypatch.setattr(branching, "_MOST_NORMAL", 50)
+    partition = ScriptedPartition(pool((4, 128)))
+    executor = partition.add_executor()
+    jobs = [partition.submit(step=WIDE, tenant="batch") for _ in range(10)]
+    assert len(executor.attempts) == 10 + 40
+    jobs.append(partition.submit(step=WIDE, tenant="other"))
+    assert len(executor.attempts) == 10 + 40 + 20
+    partition.run(5, answering=True)
+    assert {partition.state(job).status for job in jobs} == {"completed"}
+    assert (len(partition.sent), executor.branching.count) == (11 * 20, 0)
