@@ -7,6 +7,7 @@ import pytest
 from keelhaul.admission.account import Account
 from keelhaul.admission.controller import Controller, Demand, Storage
 from keelhaul.admission.load import LoadSignal
+from keelhaul.jobs.growth_order import Standing
 
 TICK_S = 0.05
 SOUND = Storage("", False, 0)
@@ -264,3 +265,18 @@ def test_a_flood_of_sessions_later_calls_is_held_too():
         for _ in range(25):
             worker.hold("a", worker.controller.refusal("a", SOUND, begun) is None)
     assert max(counts) < 1400 and mean(counts[-200:]) < 700
+
+
+def test_one_tenants_open_jobs_neither_pass_its_share_nor_shut_others_out():
+    worker, limit = Worker(), 1280 << 20
+
+    def admits(tenant, standing=None):
+        return worker.controller.refusal(tenant, SOUND, Demand(True, standing)) is None
+
+    worker.account.add("a")
+    while admits("a", Standing(is_leading=True)):
+        worker.account.grow("a", limit // 1000)
+    assert worker.account.text_bytes["a"] / limit == pytest.approx(0.8, abs=0.002)
+    while admits("b"):
+        worker.account.add("b", limit // 1000)
+    assert 0.1 < worker.account.text_bytes["b"] / limit < 0.2 and not admits("a")

@@ -12,7 +12,6 @@ from collections import Counter
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.relay import Wire
 from support.waiting import repeating
 
@@ -74,7 +73,6 @@ def assert_only_busy(large, small, elections):
     )
 
 
-@open_bug("C105", "expected only success or `busy`; the flood got", always=False)
 def test_a_flood_of_appends_gets_busy(tmp_path):
     assert_only_busy(*flood(tmp_path, as_appends=True))
 

@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.waiting import within
 
 NODES = ["n1", "n2", "n3"]
@@ -45,7 +44,6 @@ def check(folder, offset):
         assert kept == 10, f"all 10 later jobs should stay, and {kept} did; the late try got {late}"
 
 
-@open_bug("L83", "all 10 later jobs should stay, and")
 def test_a_late_erase_spares_later_jobs_after_a_clock_was_three_days_fast(tmp_path):
     check(tmp_path, "+3d")
 

@@ -12,7 +12,6 @@ from itertools import takewhile
 import pytest
 from support.job_calls import accept, send
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy]
 
@@ -67,7 +66,6 @@ def check(folder, *, appends):
     assert others == 40
 
 
-@open_bug("S102", "of 40 open jobs in")
 def test_a_tenants_open_jobs_cannot_grow_past_its_share(tmp_path):
     check(tmp_path, appends=True)
 

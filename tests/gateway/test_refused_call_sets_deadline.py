@@ -4,7 +4,6 @@ import time
 
 from support.job_calls import accept, ended, send
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cost
 
@@ -26,7 +25,6 @@ def check(folder, *, sends_refused_call):
         assert seen == (first["deadline_s"], None), f"no accepted call gave a deadline, yet {seen}"
 
 
-@open_bug("W141", "no accepted call gave a deadline, yet")
 def test_a_refused_call_gives_its_session_no_deadline(tmp_path):
     check(tmp_path, sends_refused_call=True)
 

@@ -4,7 +4,6 @@ import time
 
 from support.job_calls import accept, ended
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 STEPS = [{"instruction": "Answer."}]
 HEADERS = {"Keelhaul-Session": "s", "Keelhaul-Deadline": "60"}
@@ -21,7 +20,6 @@ def check(folder, *, stops_leader):
         assert left_s <= 50, f"over 10 s of 60 have gone, yet the call was given {left_s} s"
 
 
-@open_bug("W141", "over 10 s of 60 have gone, yet the call was given")
 def test_a_sessions_deadline_outlasts_a_change_of_leader(tmp_path):
     check(tmp_path, stops_leader=True)
 

@@ -11,7 +11,9 @@ JOB = SimpleNamespace(tenant="a", body=bytes(256 << 10))
 
 async def test_a_burst_on_fast_links_takes_a_few_commits():
     window, rounds, saved = TextWindow(lambda: 100), 0, asyncio.Event()
-    burst = asyncio.gather(*(window.admit(JOB, saved.wait, None) for _ in range(250)))
+    burst = asyncio.gather(
+        *(window.admit("a", len(JOB.body), saved.wait, None) for _ in range(250))
+    )
     while not burst.done():
         for _ in range(5):
             await asyncio.sleep(0)
@@ -27,7 +29,10 @@ async def test_what_slow_links_cannot_take_is_refused_unless_it_is_a_repeat(monk
 
     def admit(is_repeat):
         return window.admit(
-            JOB, lambda: asyncio.sleep(0.01, "job"), lambda: asyncio.sleep(0, is_repeat)
+            "a",
+            len(JOB.body),
+            lambda: asyncio.sleep(0.01, "job"),
+            lambda: asyncio.sleep(0, is_repeat),
         )
 
     replies = await asyncio.gather(*map(admit, [False] * 6 + [True]), return_exceptions=True)

@@ -15,7 +15,6 @@ from itertools import cycle
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.relay import Wire
 from support.waiting import repeating
 
@@ -65,7 +64,6 @@ def assert_only_busy(replies, elections):
     )
 
 
-@open_bug("C104", "expected 202 or `busy`, got", always=False)
 def test_a_flood_of_text_gets_busy_after_a_growth(tmp_path):
     assert_only_busy(*flood(tmp_path, first=1))
 

@@ -12,7 +12,6 @@ import time
 import openai
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
 from support.waiting import within
 
@@ -93,7 +92,6 @@ def stream_through(tmp_path, fault, *, returns):
 
 
 @pytest.mark.parametrize("fault", ["pause", "cut"])
-@open_bug("W139", "Expected the whole answer, since the process that", always=False)
 def test_a_node_that_returns_does_not_end_a_sound_stream(tmp_path, fault):
     stream_through(tmp_path, fault, returns=True)
 

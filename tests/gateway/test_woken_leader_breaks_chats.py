@@ -13,7 +13,6 @@ import time
 import pytest
 from support.job_calls import LiveChat
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -45,7 +44,6 @@ def chats_through(tmp_path, fault):
         )
 
 
-@open_bug("W139", "streams broke", always=False)
 def test_live_chats_survive_a_leader_that_is_paused_for_five_seconds(tmp_path):
     def pause(machines, leader):
         machines.pause(leader)

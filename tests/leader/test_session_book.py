@@ -63,6 +63,32 @@ def test_first_calls_that_come_together_share_a_deadline_but_have_not_begun():
     assert (second.deadline_s, second.has_begun, second.is_contended) == (10, False, True)
 
 
+def test_a_call_waits_for_the_verdict_on_one_that_offers_another_deadline():
+    book = SessionBook()
+    first = book.join(0, "t", "s", 10, None)
+    assert [book.is_undecided("t", "s", each) for each in (10, 99, None)] == [False, True, True]
+    book.report(1, "t", "s", CallReport(first.serial, False, "", 0, "", {}, 10))
+    assert not book.is_undecided("t", "s", 99)
+    assert call(book, 1, deadline_s=99).deadline_s == 99
+
+
+def test_a_refused_call_gives_a_begun_session_no_deadline():
+    book = SessionBook()
+    call(book, 0)
+    call(book, 1, deadline_s=1, refused=True)
+    assert call(book, 2).deadline_s is None
+
+
+def test_a_new_term_forgets_sessions_and_says_for_a_while_that_they_may_have_begun():
+    book = SessionBook()
+    call(book, 0, deadline_s=10)
+    book.begin(1, term=2)
+    standing = book.join(2, "t", "s", None, None)
+    assert (standing.deadline_s, standing.may_be_inherited) == (None, True)
+    assert book.join(400, "t", "long", 900, None).may_be_inherited
+    assert not book.join(400, "t", "short", 10, None).may_be_inherited
+
+
 def test_a_call_knows_those_before_it():
     book = SessionBook()
     for number in range(40):

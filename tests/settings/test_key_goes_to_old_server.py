@@ -7,7 +7,6 @@ import time
 import pytest
 from msgspec.structs import replace
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import CLUSTER, Site
 from support.waiting import within
 
@@ -75,7 +74,6 @@ def move_a_model_with_one_slot(tmp_path, partitions):
         assert not leaked, f"expected no new step at the removed server, got {leaked}"
 
 
-@open_bug("S75", "expected no request with the new key at the old server")
 def test_a_moved_models_new_key_does_not_go_to_its_old_server(tmp_path):
     move_a_model(tmp_path, is_request_open=True)
 
@@ -84,7 +82,6 @@ def test_control_with_no_request_open_during_the_move(tmp_path):
     move_a_model(tmp_path, is_request_open=False)
 
 
-@open_bug("S75", "expected no request with the hosted model's key at the")
 def test_the_key_of_a_model_that_takes_a_former_name_stays_with_its_servers(tmp_path):
     hand_a_name_over(tmp_path, "large")
 
@@ -93,7 +90,6 @@ def test_control_with_a_name_that_was_never_used(tmp_path):
     hand_a_name_over(tmp_path, "hosted")
 
 
-@open_bug("S75", "expected no new step at the removed server, got")
 def test_a_step_that_waits_for_a_shared_slot_does_not_go_to_the_old_server(tmp_path):
     move_a_model_with_one_slot(tmp_path, partitions=4)
 

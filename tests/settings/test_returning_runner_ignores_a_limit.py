@@ -10,7 +10,6 @@ import time
 
 import pytest
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import NODES, Site
 from support.waiting import repeating
 
@@ -52,7 +51,6 @@ def confine_tenants(tmp_path, *, is_applied_during_the_cut):
         assert not any(leaks), f"expected no request at the forbidden model, got by round: {leaks}"
 
 
-@open_bug("S78", "expected no request at the forbidden model, got by", always=False)
 def test_a_runner_that_returns_from_a_cut_keeps_to_a_new_limit(tmp_path):
     confine_tenants(tmp_path, is_applied_during_the_cut=True)
 

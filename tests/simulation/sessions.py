@@ -5,6 +5,7 @@ from types import SimpleNamespace
 from keelhaul.api.session_headers import SessionHeaders
 from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.gateway import naming, session_calls
+from keelhaul.gateway.session_recall import SessionRecall
 from keelhaul.peers.requests import Read
 from simulation.checks import require
 from simulation.clients import JobWorkload
@@ -48,7 +49,12 @@ class SessionWorkload(JobWorkload):
         def read(job_id, tenant):
             return front.read(Read(naming.key_hash_of_id(job_id), job_id, tenant))
 
-        return await session_calls.submit_call(request, check_and_submit, ask_home, read)
+        async def no_calls(tenant, name):
+            """Stored jobs are dated by the wall clock, which is not simulated."""
+            return []
+
+        recall = SessionRecall(no_calls)
+        return await session_calls.submit_call(request, check_and_submit, ask_home, read, recall)
 
     def _check_stamp(self, call, session):
         jobs = self._promises.jobs.values()

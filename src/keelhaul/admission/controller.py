@@ -16,7 +16,7 @@ import math
 from typing import NamedTuple
 
 from keelhaul.admission.account import Account
-from keelhaul.admission.fair_share import is_within_share
+from keelhaul.admission.fair_share import MOST_FOR_ONE, is_within_share
 from keelhaul.admission.load import AIM_S, MOST_LATE_S, SPARE_BELOW_S
 from keelhaul.admission.refusal import Refusal
 from keelhaul.clock import PauseAwareClock
@@ -100,10 +100,14 @@ class Demand(NamedTuple):
     standing: Standing | None = None
     continues_a_session: bool = False
 
-    def fits(self, held: float, used: float) -> bool:
-        """`held` and `used` are the parts of a limit that the tenant and all tenants have."""
+    def fits(self, held: float, used: float, most_held: float = 0.0) -> bool:
+        """These are the parts of a limit that the tenant, all tenants and the largest one have."""
         if (standing := self.standing) is None:
-            part = _NEW_OPEN_PART if self.stays_open else 1.0
+            if not self.stays_open or used >= 1:
+                return used < 1 and is_within_share(held, 1 - used)
+            part = _NEW_OPEN_PART
+            # What one tenant's jobs have grown by must not take the room for others' new ones.
+            used -= max(most_held - MOST_FOR_ONE * part, 0.0)
         elif standing.is_first_of_all:
             return True
         elif standing.is_first_of_tenant:
@@ -112,6 +116,9 @@ class Demand(NamedTuple):
             part = _LEADING_PART
         else:
             part = _FINISHING_PART if standing.is_behind_idle or not self.stays_open else 1.0
+        # For one tenant the parts are scaled down, so that even its leading jobs stop at its share.
+        if standing is not None and held > MOST_FOR_ONE * part / _LEADING_PART:
+            return False
         return used < part and is_within_share(held, part - used)
 
 
@@ -153,15 +160,24 @@ class Controller:
         return _MOST_BACKGROUND_DELAY_S * min(max(shortage, 0.0), 1.0)
 
     def background_refusal(
-        self, storage: Storage, own_bytes: int, all_bytes: int, demand: Demand = _NEW_JOB
+        self,
+        storage: Storage,
+        own_bytes: int,
+        all_bytes: int,
+        demand: Demand = _NEW_JOB,
+        most_bytes: int = 0,
     ) -> Refusal | None:
-        """The sizes are of the tenant's unfinished background jobs, and of everyone's."""
+        """The sizes are of the tenant's unfinished background jobs, and of everyone's.
+
+        `most_bytes` is what the largest tenant has of them.
+        """
         if storage.trouble:
             return Refusal(storage.trouble, 10.0)
         is_new = demand.standing is None
         if storage.is_congested or (is_new and storage.packed_bytes >= _PACKED_BYTES):
             return Refusal("Too much text is already in flight.", 2.0)
-        if not demand.fits(own_bytes / _BACKGROUND_BYTES, all_bytes / _BACKGROUND_BYTES):
+        held, used, most_held = (n / _BACKGROUND_BYTES for n in (own_bytes, all_bytes, most_bytes))
+        if not demand.fits(held, used, most_held):
             is_shared = own_bytes < all_bytes < _BACKGROUND_BYTES
             return Refusal("Too many background jobs are waiting.", 30.0, over_share=is_shared)
         # Background jobs are refused at the first lateness, so that normal jobs need not be.
@@ -209,10 +225,12 @@ class Controller:
         if not storage.is_congested:
             if demand.fits(held, used):
                 return None
-            if held < _LITTLE and total:
-                shares = map(share_of, account.jobs)
-                if sum(share for share in shares if share < _LITTLE) < _KEPT_FOR_LITTLE:
-                    return None
+            shares = [share_of(name) for name in account.jobs]
+            if demand.fits(held, used, max(shares, default=0.0)):
+                return None
+            little = sum(share for share in shares if share < _LITTLE)
+            if held < _LITTLE and total and little < _KEPT_FOR_LITTLE:
+                return None
         if storage.is_congested or not demand.fits(0.0, used):
             return Refusal("Too much text is already in flight.", 2.0)
         return Refusal("Too much text of this tenant's is in flight.", 2.0, over_share=True)

@@ -8,6 +8,7 @@ which is known as a dynamic threshold.
 from collections.abc import Hashable
 
 _HELD_FOR_EACH_FREE = 4
+MOST_FOR_ONE = _HELD_FOR_EACH_FREE / (_HELD_FOR_EACH_FREE + 1)
 
 
 def is_within_share(held: float, free: float) -> bool:

@@ -32,6 +32,7 @@ from keelhaul.gateway.results import Results
 from keelhaul.gateway.text_window import TextWindow
 from keelhaul.gateway.traffic import read_traces
 from keelhaul.jobs.problem import TURNED_AWAY, Lag, Problem, outgrown
+from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import AllowedAppend, JobRequest
 from keelhaul.jobs.view import Rendered
 from keelhaul.leader.leader import Leader
@@ -140,6 +141,8 @@ class JobPath:
                 return await self._caller.call(request.request, object, in_time(), once=True)
             case requests.Accept():
                 return await (self._accept_at_once(request) or self._accept(request))
+            case requests.AddSteps():
+                return await self._add_steps(request)
             case requests.ReadTiming():
                 return await self.front.timing(request.job)
             case requests.Delete():
@@ -177,8 +180,13 @@ class JobPath:
             accept = replace(accept, shard=shard_of(record.key_hash, shards))
         if len(record.body) < TextWindow.SMALL_BYTES:
             return self._leading.serve(accept)
-        is_repeat = partial(self.front.is_taken, record.key_hash)
-        return self._new_text.admit(record, partial(self._leading.serve, accept), is_repeat)
+        is_repeat = partial(self.front.is_taken, record.key_hash, generation_of_id(record.job_id))
+        commit = partial(self._leading.serve, accept)
+        return self._new_text.admit(record.tenant, len(record.body), commit, is_repeat)
+
+    def _add_steps(self, request: requests.AddSteps) -> Awaitable[object]:
+        commit = partial(self._leading.serve, request)
+        return self.front.append_within(self._new_text, request, commit)
 
     async def _note_late_cancel(self, stop: requests.Stop) -> None:
         """Two nodes keep it, so that it outlives either."""

@@ -41,17 +41,20 @@ from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
 from keelhaul.gateway.secret_check import SecretCheck
 from keelhaul.gateway.session_calls import submit_call
+from keelhaul.gateway.session_recall import SessionRecall
 from keelhaul.gateway.summing import add_up, report_rows
-from keelhaul.gateway.traffic import TrafficSampler, pool_of
+from keelhaul.gateway.traffic import Traced, TrafficSampler, pool_of
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
 from keelhaul.jobs.problem import OUTGROWN, Problem, in_doubt, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
+from keelhaul.jobs.sessions import session_tag
 from keelhaul.jobs.spans import Timing
 from keelhaul.jobs.tag_bounds import TagBound
 from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
+from keelhaul.leader.sessions import KEPT_S
 from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.membership.waiting import Waiting
 from keelhaul.peers import requests
@@ -67,6 +70,7 @@ _FEED_MOST_S = 7.5
 _SLOW_FEED = "The feed could not be read in time."
 # News of more partitions reaches every sound process well within this time.
 _NEWS_S = 2.0
+_CALLS_RECALLED = 4
 _PAGE_WITH_ANY_TIMES: Any = TimedPage | list[JobSummary]
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
@@ -85,6 +89,7 @@ class NodeService(Generic[_Worker]):
         self.waiting: Waiting | None = None
         self.worker: _Worker | None = None
         self._intake = Intake(lambda: self.worker.load.turn_s if self.worker else 0.0)
+        self._recall = SessionRecall(self._latest_calls)
         self._cpu_at_start = CpuQueue()
         self._secrets = SecretCheck(partial(self.reports, whole_cluster=True))
 
@@ -105,7 +110,16 @@ class NodeService(Generic[_Worker]):
         name = hash_key(layout.key_id, request.tenant or DEFAULT_TENANT, request.session.id)
         ask_home = partial(self._ask, partition_of(name, partitions), result=object)
         submit = partial(self._submit, key=key, follows=follows, context=context)
-        return await submit_call(request, submit, ask_home, self.read)
+        return await submit_call(request, submit, ask_home, self.read, self._recall)
+
+    async def _latest_calls(self, tenant: str, session: str) -> list[Traced]:
+        def read(job: JobSummary) -> Awaitable[list[Traced]]:
+            partition, _ = self._locate(job.id, tenant)
+            return self._ask(partition, requests.ReadTraces([job.id]), list[Traced])
+
+        tag, since = session_tag(session), time.time() - KEPT_S
+        jobs = await self.list_jobs(tenant, None, None, _CALLS_RECALLED, tag, None, since)
+        return list(chain.from_iterable(await all_of([*map(read, jobs)])))
 
     async def _submit(
         self, request: JobRequest, key: str | None, follows: int, context: RequestContext

@@ -1,6 +1,6 @@
 """Submitting a call of a session, with what its home knows of the calls before it.
 
-No answer from the home is needed. Without one, the call runs as if it were the first.
+No answer from the home is needed. Without one, the call goes by what stored jobs say.
 """
 
 import asyncio
@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from keelhaul.gateway.session_recall import SessionRecall
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sessions import MAX_EARLIER_STEPS
@@ -27,6 +28,7 @@ async def submit_call(
     submit: Callable[[JobRequest], Awaitable[tuple[Rendered, bool]]],
     ask_home: Callable[[JoinSession | ReportCall], Awaitable[Any]],
     read: Callable[[str, str], Awaitable[Rendered]],
+    recall: SessionRecall,
 ) -> tuple[Rendered, bool]:
     assert request.session is not None
     tenant, name = request.tenant or DEFAULT_TENANT, request.session.id
@@ -62,7 +64,9 @@ async def submit_call(
                 await hear_of(standing.unread)
                 standing = await join(standing.idle_s(ended))
     except (Problem, TimeoutError):
-        standing = Standing(0, (), deadline_s)
+        standing = Standing(0, (), deadline_s, may_be_inherited=True)
+    if standing.may_be_inherited:
+        standing = await recall.restore(tenant, name, standing)
     await hear_of(standing.unread)
     request = standing.stamp(request, ended)
     try:

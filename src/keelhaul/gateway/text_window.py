@@ -21,11 +21,13 @@ _LEAST_BYTES = 1 << 20
 _QUEUE_S, _QUEUE_SYNCS = 1.0, 4
 # What a job must have left of the usual wait for a turn, since it has yet to be committed.
 _RESERVED_S = 2.5
+# An append passes two windows and takes two read indexes, which queue on the same links.
+_RESERVED_FOR_APPEND_S = 4.0
 _BACKED_UP = "Text is arriving faster than the nodes can copy it."
 
 
 class TextWindow:
-    # A job with less packed text needs no place, so it never waits behind a large one.
+    # A job or an append with less packed text needs no place, so it never waits behind a large one.
     SMALL_BYTES = 4 << 10
 
     def __init__(self, sync_s: Callable[[], float]) -> None:
@@ -59,14 +61,18 @@ class TextWindow:
 
     async def admit(
         self,
-        job: Accepted,
+        tenant: str,
+        size: int,
         commit: Callable[[], Awaitable[_T]],
         is_repeat: Callable[[], Awaitable[bool]],
+        *,
+        is_append: bool = False,
     ) -> _T:
-        size = len(job.body)
         self._resize(0)
         try:
-            await self._room.take(job.tenant, size, _RESERVED_S)
+            await self._room.take(
+                tenant, size, _RESERVED_FOR_APPEND_S if is_append else _RESERVED_S
+            )
         except Problem:
             if not await is_repeat():
                 raise busy(_BACKED_UP, 2.0, offers_wanted=FEWEST_OFFERS_WANTED) from None

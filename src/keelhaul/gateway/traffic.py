@@ -66,6 +66,8 @@ class Traced(msgspec.Struct, array_like=True):
     # For a call of a session with a deadline: its id and that deadline.
     session: tuple[str, float] | None
     continues_a_session: bool
+    # How long that session had run when the call came.
+    session_elapsed_s: float = 0.0
 
 
 async def read_traces(
@@ -99,7 +101,7 @@ def _traced(job: JobState) -> Traced:
         trace.timeout_s += job.appended_after_s
     if (call := job.request.session) is None or call.deadline_s is None:
         return Traced(trace, None, False)
-    return Traced(trace, (call.id, call.deadline_s), call.has_begun)
+    return Traced(trace, (call.id, call.deadline_s), call.has_begun, call.elapsed_s)
 
 
 def pool_of(

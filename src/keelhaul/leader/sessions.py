@@ -1,8 +1,8 @@
 """The sessions whose home is this partition, in its leader's memory.
 
 A call's job lives wherever its key says, so each call first asks its session's home how the session
-stands, and then reports what became of it. None of this is replicated: after a change of leader, a
-session's next call is taken for its first.
+stands, and then reports what became of it. None of this is replicated. After a change of leader, a
+session's next call looks for its deadline in the earlier calls' jobs.
 """
 
 import itertools
@@ -57,6 +57,8 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     # Whether another call is on its way to being accepted.
     is_contended: bool = False
     earlier: tuple[EarlierStep, ...] = ()
+    # Whether it is new to this leader, and may have begun under an earlier one.
+    may_be_inherited: bool = False
 
     def idle_s(self, ended: Mapping[str, Ended]) -> float:
         """`ended` lacks the unread calls that still run."""
@@ -106,6 +108,9 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
     depth: int
     kind: str
     ended: dict[str, Ended]
+    # The session's, as the call was stamped with them. Only one that counts may give a deadline.
+    deadline_s: float | None = None
+    elapsed_s: float = 0.0
 
     @classmethod
     def of(
@@ -113,8 +118,9 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
     ) -> "CallReport":
         """`job_id` is None if no job was created, and empty if that is unknown."""
         assert request.session is not None
-        kind = request.steps[-1].kind
-        return cls(serial, job_id is not None, job_id or "", request.session.depth, kind, ended)
+        call, kind = request.session, request.steps[-1].kind
+        times_s = call.deadline_s, call.elapsed_s
+        return cls(serial, job_id is not None, job_id or "", call.depth, kind, ended, *times_s)
 
 
 @dataclass(slots=True)
@@ -123,6 +129,8 @@ class _Session:
     began_at: float
     called_at: float
     deadline_s: float | None = None
+    # That of a call which has yet to be reported, while the session has none.
+    offered_deadline_s: float | None = None
     calls: int = 0
     # Those of them that are yet to be reported.
     pending: int = 0
@@ -147,6 +155,21 @@ class SessionBook:
         self._tenants: OrderedDict[str, OrderedDict[str, _Session]] = OrderedDict()
         self._count = 0
         self._serials = itertools.count(1)
+        self._term, self._term_began_at = 0, -math.inf
+
+    def begin(self, now: float, term: int) -> None:
+        """What it knew in an earlier term is stale, since others may have led in between."""
+        if term != self._term:
+            self._term, self._term_began_at = term, now
+            self._tenants.clear()
+            self._count = self.size = 0
+
+    def is_undecided(self, tenant: str, name: str, deadline_s: float | None) -> bool:
+        """Whether a call would now get its deadline from another, which may yet be refused."""
+        session = self._find(tenant, name)
+        if session is None or session.deadline_s is not None or not session.pending:
+            return False
+        return session.offered_deadline_s not in (None, deadline_s)
 
     def join(
         self, now: float, tenant: str, name: str, deadline_s: float | None, idle_s: float | None
@@ -163,15 +186,19 @@ class SessionBook:
         self._remove(tenant, name)
         if now - session.called_at > _REPORT_S:
             session.pending = 0
-        session.deadline_s = session.deadline_s or deadline_s
+        if not session.pending or session.offered_deadline_s is None:
+            session.offered_deadline_s = deadline_s
+        has_begun = session.calls > session.pending
+        lasts_s = IDLE_S if deadline_s is None else min(deadline_s + AFTER_DEADLINE_S, KEPT_S)
         standing = Standing(
             session.serial,
             session.unread_at(now),
-            session.deadline_s,
+            session.deadline_s or session.offered_deadline_s,
             now - session.began_at,
-            session.calls > session.pending,
+            has_begun,
             session.pending > 0,
             session.earlier,
+            not has_begun and now - self._term_began_at < max(lasts_s, IDLE_S),
         )
         session.calls, session.pending = session.calls + 1, session.pending + 1
         session.called_at = now
@@ -183,8 +210,16 @@ class SessionBook:
         if session is None or session.serial != report.serial:
             return
         self._remove(tenant, name)
+        if report.counts:
+            session.began_at = min(session.began_at, now - report.elapsed_s)
+            session.deadline_s = session.deadline_s or report.deadline_s
+        else:
+            if session.calls == session.pending:
+                session.began_at = now
+            if session.offered_deadline_s == report.deadline_s:
+                session.offered_deadline_s = None
+            session.calls -= 1
         session.pending = max(session.pending - 1, 0)
-        session.calls -= not report.counts
         if report.job_id:
             heard = [each.job_id for each in session.unread if each.job_id in report.ended]
             steps = [step for job_id in heard for step in report.ended[job_id].steps]
