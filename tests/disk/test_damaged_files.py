@@ -87,7 +87,7 @@ async def look_for_leftovers(
         archive.store([RowRange(0, rows, 30)])
         disk = WorkerDisk(folder.parent, archive, None, replica, None, is_only_copy, 1, recovered)
         archive.store(later)
-        await Leftovers(disk, thread).review(short_of_space=is_short)
+        await Leftovers(disk, thread, bucket=None).review(short_of_space=is_short)
     await thread.close()
 
 

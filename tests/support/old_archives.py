@@ -14,6 +14,8 @@ _PROGRAM = """
 import pathlib, sys, msgspec
 from keelhaul.storage.archive import Archive
 from keelhaul.jobs.coverage import RowRange
+if sys.argv[2:]:
+    sys.modules["keelhaul.storage.archive.writer"].FILE_BYTES = int(sys.argv[2])
 archive = Archive(pathlib.Path(sys.argv[1]))
 for name, *arguments in msgspec.msgpack.decode(sys.stdin.buffer.read()):
     if name == "store":
@@ -24,11 +26,13 @@ archive.close()
 """
 
 
-def written_by(version, folder, calls):
+def written_by(version, folder, calls, *, file_bytes=None):
     """Makes these calls of that release's archive, or of this one's if it is None."""
     if version is None:
         with closing(Archive(folder)) as archive:
             change(archive, calls)
         return
     command = [Path(release(version)[0]).with_name("python"), "-c", _PROGRAM, folder]
+    if file_bytes is not None:
+        command.append(str(file_bytes))
     subprocess.run(command, input=msgspec.msgpack.encode(calls), check=True)

@@ -4,12 +4,9 @@ What made one unreadable may have passed, and may have struck every node at once
 """
 
 import asyncio
-import heapq
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
-from itertools import groupby
-from operator import attrgetter
 from pathlib import Path
 
 from keelhaul.consensus.lineage import NO_END
@@ -21,14 +18,13 @@ from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.any_format import remains_of
 from keelhaul.storage.archive import Archive
-from keelhaul.storage.archive.remains import Remains
+from keelhaul.storage.archive.remains import Remains, UnreadManifest, best_of
 from keelhaul.storage.errors import Damaged
 
 _ROUND_S = 1.0
 # A try reads those files whole, so the pause between tries is this many times a try.
 _RESTING = 10
 _BATCH_ROWS, _BATCH_BYTES = 2048, 4 << 20
-_index = attrgetter("index")
 
 
 class Sources(ExitStack):
@@ -37,15 +33,14 @@ class Sources(ExitStack):
     def __init__(self, archive: Archive, folders: Sequence[Path]) -> None:
         super().__init__()
         self._archive, self._folders = archive, folders
-        self._remains: list[Remains] = [*archive.strays()]
+        self._remains: list[Remains] = [*archive.strays(), *archive.tails()]
+        self._remains += map(UnreadManifest, archive.unread_manifests())
         self._remains += [each for folder in folders for each in remains_of(folder, self)]
 
     def can_be_read(self) -> bool:
         paths = [stray.path for stray in self._archive.strays()]
         paths = [each for path in paths for each in path.parent.glob(f"{path.stem}.*")]
-        for pattern in "catalog*", "rows/*", "segments/*":
-            paths += [path for folder in self._folders for path in folder.glob(pattern)]
-        return files.can_be_read(paths)
+        return files.can_be_read(paths + stored_files(self._folders))
 
     def furthest(self, shard: Shard) -> Coverage:
         """How far they have rows of the shard's history, and the latest term of those."""
@@ -70,8 +65,7 @@ class Sources(ExitStack):
             for end in [min(through, _end_of(remains.held(shard.number), shard))]
             for rows in remains.rows(shard.number, after, end)
         ]
-        for _, versions in groupby(heapq.merge(*found, key=_index), _index):
-            yield min(versions, key=attrgetter("is_lost"))
+        return best_of(found)
 
     def give_up(self, shard: Shard, end: int, term: int) -> None:
         """Closes the gaps through `end` with whatever they have."""
@@ -86,6 +80,16 @@ class Sources(ExitStack):
             yield from _covering(gap, self.rows(shard, after, through))
 
 
+def stored_files(folders: Sequence[Path]) -> list[Path]:
+    """Those that hold or find the rows of these archives, in any disk format."""
+    patterns = "catalog*", "progress", "rows/*", "segments/*"
+    return [path for folder in folders for pattern in patterns for path in folder.glob(pattern)]
+
+
+def pause_after(try_s: float) -> float:
+    return min(_RESTING * try_s, 60.0)
+
+
 def set_aside_beside(folder: Path) -> list[Path]:
     """The archives of an earlier disk format that were found damaged."""
     return sorted(folder.parent.glob(f"{folder.name}*.damaged-*"))
@@ -95,7 +99,7 @@ async def keep_filling(
     folder: Path, archive: Archive, archiver: Archiver, shards: list[Shard], thread: DiskThread
 ) -> None:
     now = asyncio.get_running_loop().time
-    while archive.strays() or set_aside_beside(folder):
+    while archive.strays() or archive.unread_manifests() or set_aside_beside(folder):
         began = now()
         with suppress(OSError, Damaged):
             if any(shard.archived.gaps for shard in shards):
@@ -108,7 +112,7 @@ async def keep_filling(
                                 break
                 finally:
                     thread.run(sources.close)
-        await asyncio.sleep(_ROUND_S + min(_RESTING * (now() - began), 60.0))
+        await asyncio.sleep(_ROUND_S + pause_after(now() - began))
 
 
 def _end_of(held: Coverage, shard: Shard) -> int:

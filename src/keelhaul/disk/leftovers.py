@@ -1,18 +1,29 @@
-"""Removes the files that were set aside as damaged, which may hold the text of deleted jobs."""
+"""Removes the files that were set aside as damaged, which may hold the text of deleted jobs.
 
+One goes only after the archive has been read back in its place. Whatever that lacks is mended from
+it first.
+"""
+
+import asyncio
 import shutil
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from keelhaul.disk.bucket_link import BucketLink
+from keelhaul.disk.gaps import pause_after, stored_files
 from keelhaul.disk.opening import WorkerDisk
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.row import Row
-from keelhaul.storage.any_format import read_only
-from keelhaul.storage.errors import Damaged, is_damage
+from keelhaul.storage import files
+from keelhaul.storage.any_format import read_only, remains_of
+from keelhaul.storage.archive.read_back import ReadBack
+from keelhaul.storage.archive.remains import Stray, best_of
+from keelhaul.storage.errors import Damaged, InBucket, StorageError, is_damage
+from keelhaul.storage.old_formats.catalog import unconverted
 
 # An empty file in a folder that no peer was known to have a copy of, for later starts to see.
 _ONLY_COPY_FILE = "only-copy"
@@ -29,7 +40,10 @@ class _Signs(NamedTuple):
 
 
 class Leftovers:
-    def __init__(self, disk: WorkerDisk, thread: DiskThread) -> None:
+    def __init__(self, disk: WorkerDisk, thread: DiskThread, bucket: BucketLink) -> None:
+        self._bucket = bucket
+        self._now = asyncio.get_running_loop().time
+        self._resting_until = self._now()
         self._disk = disk
         self._thread = thread
         folder = disk.folder
@@ -48,10 +62,73 @@ class Leftovers:
             self._paths[path] = path.stat().st_ctime
 
     async def review(self, *, short_of_space: bool) -> None:
+        if (began := self._now()) >= self._resting_until:
+            try:
+                await self._review_strays()
+                await self._review_folders(short_of_space=short_of_space)
+            finally:
+                self._resting_until = self._now() + pause_after(self._now() - began)
+
+    async def _review_strays(self) -> None:
+        archive, replica = self._disk.archive, self._disk.replica
+        # Until then, the log may not say how far the archive must reach.
+        if not replica.up:
+            return
+        for stray in archive.strays():
+            with suppress(OSError, StorageError):
+                await self._discard(stray)
+        if not replica.backfilling:
+            await self._thread.run(archive.remove_unread_manifests)
+
+    async def _discard(self, stray: Stray) -> None:
+        archive, head = self._disk.archive, self._disk.replica.shards[stray.shard].head
+        bounds = await self._thread.run(partial(stray.bounds, head))
+        rows = await self._thread.run(partial(stray.rows, stray.shard, *bounds))
+        checked = await self._finish(ReadBack(archive, stray.shard, *bounds, best_of(rows)))
+        await self._thread.run(partial(archive.discard, stray, checked))
+
+    async def _finish(self, check: ReadBack) -> ReadBack:
+        while not check.is_done:
+            try:
+                await self._thread.run(check.step)
+            except InBucket:
+                await self._bucket.call(lambda _: check.step())
+        return check
+
+    async def _may_have_lost_text(self, path: Path) -> bool:
+        """Whether the folder may have text that the archive lacks. This mends what it can."""
+        archive, opened, checks = self._disk.archive, ExitStack(), []
+        folders = await self._thread.run(partial(_archives_in, path))
+
+        def begin_checks() -> list[ReadBack]:
+            found = [each for folder in folders for each in remains_of(folder, opened)]
+            begun = []
+            for shard, held in archive.archived().items():
+                end = min(held.through, max([0, *(each.held(shard).through for each in found)]))
+                # A read error may hide how far the folder reaches.
+                end = end if was_readable else held.through
+                rows = best_of([rows for each in found for rows in each.rows(shard, 0, end)])
+                begun.append(ReadBack(archive, shard, 0, end, rows))
+            return begun
+
+        def is_readable() -> bool:
+            return files.can_be_read(stored_files(folders))
+
+        try:
+            was_readable = await self._thread.run(is_readable)
+            for check in await self._thread.run(begin_checks):
+                checks.append(await self._finish(check))
+        finally:
+            self._thread.run(opened.close)
+        if not (lossy := [check for check in checks if check.has_losses]):
+            return False
+        if not was_readable or any(check.needs_the_copy for check in lossy):
+            return True
+        return not await self._thread.run(is_readable)
+
+    async def _review_folders(self, *, short_of_space: bool) -> None:
         disk, replica = self._disk, self._disk.replica
         is_whole = replica.up and not replica.backfilling
-        if is_whole and disk.archive.strays():
-            await self._thread.run(disk.archive.remove_strays)
         for path, set_aside_at in list(self._paths.items()):
             if is_tainted := disk.archive.oldest_erased_at < set_aside_at:
                 _mark(path, _DELETION_FILE)
@@ -69,7 +146,7 @@ class Leftovers:
                 is_due = has_expired or is_tainted or (path / _DELETION_FILE).exists()
             else:
                 is_due = True
-            if is_due:
+            if is_due and not (is_whole and await self._may_have_lost_text(path)):
                 await self._thread.run(partial(shutil.rmtree, path, ignore_errors=True))
                 del self._paths[path]
 
@@ -112,6 +189,13 @@ class Leftovers:
 def _mark(path: Path, name: str) -> None:
     with suppress(OSError):
         (path / name).touch(0o600, exist_ok=False)
+
+
+def _archives_in(path: Path) -> list[Path]:
+    """`path` may be a worker's whole folder, an archive or a log."""
+    if path.name.startswith("archive"):
+        return [path]
+    return [each for each in (path / "archive", unconverted(path / "archive")) if each.is_dir()]
 
 
 def _signs_of(path: Path) -> _Signs:

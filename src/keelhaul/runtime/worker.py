@@ -164,8 +164,11 @@ class Worker:
             await asyncio.sleep(_POLL_S)
         told = self.uplinks[0].own
         is_new = told is not None and own.identity.current.was_added_under(number, told.token)
+        suspects: frozenset[str] | None = None
         while True:
-            disk = await open_once_there_is_room(folder, own.identity, number, vouched=vouched)
+            disk = await open_once_there_is_room(
+                folder, own.identity, number, vouched=vouched, suspects=suspects
+            )
             if is_new:
                 # It can have forgotten nothing, so a bare majority can begin the log.
                 disk.replica.start(damaged=disk.log.damaged, vouched=True)
@@ -201,6 +204,7 @@ class Worker:
             del self.partitions[number]
             caller.own = None
             vouched = is_new = False
+            suspects = disk.archive.suspects
 
     def caller(self, number: int) -> Caller:
         if number in self.kept and number not in self.partitions:

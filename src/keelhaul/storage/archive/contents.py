@@ -49,6 +49,7 @@ class Contents:
         self.folder = SegmentFolder(folder / SEGMENTS_FOLDER)
         self.derived = folder / DERIVED_FOLDER
         self._path = folder / MANIFEST_FILE
+        self.is_manifest_unread = False
         self._saved = self._read_manifest()
         manifest = msgspec.msgpack.decode(self._saved or b"\x80", type=_Manifest)
         self.gone, self.expired = manifest.gone, manifest.expired
@@ -134,8 +135,16 @@ class Contents:
         )
         if (content := msgspec.msgpack.encode(manifest)) != self._saved:
             self.folder.give_way()
+            if self.is_manifest_unread:
+                files.set_aside(self._path)
+                self.is_manifest_unread = False
             files.write_atomically(self._path, content)
             self._saved = content
+
+    def unread_manifests(self) -> list[Path]:
+        """Those that gave a read error at a start. Nothing else says which ranges have expired."""
+        in_place = [self._path] if self.is_manifest_unread else []
+        return in_place + files.copies_set_aside(self._path)
 
     def _keep_last_sums(self, shard: int, segments: list[Segment]) -> None:
         last, (row, before) = segments[-1].info, self.gone_sums.get(shard, (0, b""))
@@ -156,6 +165,7 @@ class Contents:
             if not is_damage(error):
                 raise
             _log.error("the archive's manifest is damaged", extra={"cause": str(error)})
+            self.is_manifest_unread = isinstance(error, OSError)
             return None
 
     def _load(self, named: Info) -> None:
@@ -182,6 +192,12 @@ class Contents:
         for (shard, through), (after, term) in ends.items():
             archived[shard] = archived.get(shard, Coverage()).plus(after, through, term)
         return archived
+
+
+def removed_ranges(manifest: Path) -> dict[int, Coverage]:
+    """By shard: the ranges in which that manifest knew every row to have expired."""
+    content = files.read_checked(manifest)
+    return {} if content is None else msgspec.msgpack.decode(content, type=_Manifest).gone
 
 
 @contextmanager

@@ -19,7 +19,7 @@ from keelhaul.storage.archive.contents import (
 )
 from keelhaul.storage.archive.index import SHARED_KEY_BYTES
 from keelhaul.storage.archive.remains import Paged
-from keelhaul.storage.archive.segment import info_of
+from keelhaul.storage.archive.segment import info_of, remove_files
 from keelhaul.storage.errors import Damaged, StorageError
 
 _PAGE_BYTES = 4 << 20
@@ -45,9 +45,14 @@ def copy(source: Path, target: Path, as_of: int | None) -> bool:
         texts, into = sorted(folder.glob("*.rows"), reverse=True), target / SEGMENTS_FOLDER
         # The journals set the moment of the copy. Whatever they name is in the text by then.
         open_sizes = {}
+        # The segments whose first batch was never confirmed, and so may be cut short.
+        unconfirmed = set()
         for path in texts:
-            if _copy_journal(path, into) and not path.with_suffix(".index").exists():
+            journal_bytes = _copy_journal(path, into)
+            if journal_bytes is not None and not path.with_suffix(".index").exists():
                 open_sizes[path] = text.size_of(path)
+                if journal_bytes == 0:
+                    unconfirmed.add(path.name)
         if as_of not in (None, last_commit(source)):
             return False
         for path in source.glob(f"{DERIVED_FOLDER}/*"):
@@ -61,12 +66,16 @@ def copy(source: Path, target: Path, as_of: int | None) -> bool:
     # Opening it takes out the text that was due to go.
     with closing(Archive(target)) as archive:
         archive.abandon_damaged(check_first=True)
-        for stray in archive.strays():
+        strays = archive.strays()
+        for stray in strays:
             held = archive.archived().get(stray.shard, Coverage())
-            if held.gaps or stray.held(stray.shard).through > held.through:
+            reaches_further = stray.held(stray.shard).through > held.through
+            if held.gaps or (reaches_further and stray.path.name not in unconfirmed):
                 raise Damaged(f"its segment {stray.path.stem} is past repair")
-        archive.remove_strays()
         archive.seal()
+    # The source keeps its own, and the copy is refused later if it lacks the text of any job.
+    for stray in strays:
+        remove_files(into, stray.info)
     return True
 
 
@@ -98,15 +107,17 @@ def _rows(archive: Paged, shard: int, held: Coverage) -> Iterator[Row]:
         yield from rows
 
 
-def _copy_journal(rows: Path, folder: Path) -> bool:
+def _copy_journal(rows: Path, folder: Path) -> int | None:
+    """Returns the size that it had, or None if there is none."""
     journal, info = rows.with_suffix(".journal"), info_of(rows.stem)
     _copy_file(journal, folder)
     if info is None or not (copied := folder / journal.name).exists():
-        return False
+        return None
+    size = text.size_of(copied)
     # The node may have been writing its last entry.
     for frame in deque(frames.scan(copied, info.mark), 1):
         text.cut(copied, frame.end if frame.kind else frame.start)
-    return True
+    return size
 
 
 def _copy_file(path: Path, folder: Path, size: int | None = None) -> None:

@@ -37,6 +37,8 @@ class Frame(NamedTuple):
     # None for a stretch that is damaged or cannot be read.
     kind: int | None
     payload: bytes = b""
+    # Whether a read error may be all that is wrong with that stretch.
+    is_unread: bool = False
 
 
 def new_mark() -> int:
@@ -72,7 +74,9 @@ def scan(path: Path, mark: int, start: int = 0) -> Iterator[Frame]:
                 kind, payload = unpack(mark, start, window.read(start, end - start))
             if kind is None:
                 end = window.find(mark.to_bytes(8, "little"), start + 1, size)
-            yield Frame(start, end, kind, bytes(payload) if kind else b"")
+                yield Frame(start, end, None, is_unread=window.has_failed)
+            else:
+                yield Frame(start, end, kind, bytes(payload))
             start = end
 
 
@@ -87,6 +91,7 @@ class _Window:
 
     def __init__(self, descriptor: int) -> None:
         self.size = os.fstat(descriptor).st_size
+        self.has_failed = False
         self._descriptor = descriptor
         self._start, self._content = 0, b""
 
@@ -110,5 +115,6 @@ class _Window:
             if not is_unreadable(error):
                 raise
         if size <= _SECTOR_BYTES:
+            self.has_failed = True
             return bytes(size)
         return self._read(offset, size // 2) + self._read(offset + size // 2, size - size // 2)

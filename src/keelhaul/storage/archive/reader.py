@@ -80,6 +80,14 @@ class Reader:
     def strays(self) -> list[Stray]:
         return [Stray(self._contents.folder.path, info) for info in self._contents.strays]
 
+    def tails(self) -> list[Stray]:
+        """What follows a damaged batch that no journal names. Sealing cuts it off."""
+        folder, segments = self._contents.folder.path, self._contents.view.segments
+        return [Stray(folder, s.info, s.info.end) for s in segments if s.memory and s.has_tail]
+
+    def unread_manifests(self) -> list[Path]:
+        return self._contents.unread_manifests()
+
     def cut_short(self) -> list[RowRange]:
         """The ranges whose files of text are missing or too short."""
         infos = [each.info for each in self._contents.view.segments if each.is_cut_short]
@@ -217,6 +225,17 @@ class Reader:
         wanted = Wanted(index.ROWS_AFTER, MAX_PAGE_ROWS, max_bytes)
         return despite_removals(lambda: self._page(shard, after, wanted, stand_ins))
 
+    def page_with_losses(self, shard: int, after: int) -> tuple[list[Row], int]:
+        """As `page`, but a row that cannot be read comes as lost."""
+        stand_ins: dict[tuple[int, int], Row] = {}
+        while True:
+            try:
+                return self.page(shard, after, _FEED_BYTES, stand_ins)
+            except DamagedRow as damage:
+                if (lost := self.stand_in(shard, damage.index)) is None:
+                    raise
+                stand_ins[shard, damage.index] = lost
+
     def jobs_after(
         self,
         shard: int,
@@ -304,11 +323,47 @@ class Reader:
         if not segment.info.uploads or not (
             far := [a for a in addresses if a.start >= FIRST_START]
         ):
-            return _read(segment, addresses, stand_ins)
+            return self._read_here(segment, addresses, stand_ins)
         rows = segment.uploaded().read(far)
         deleted = self._contents.view.deleted_among(segment, [(r.key_hash, r.index) for r in rows])
-        rows += _read(segment, [at for at in addresses if at.start < FIRST_START], stand_ins)
+        near = [at for at in addresses if at.start < FIRST_START]
+        rows += self._read_here(segment, near, stand_ins)
         return sorted([row for row in rows if row.index not in deleted], key=lambda row: row.index)
+
+    def _read_here(
+        self,
+        segment: Segment,
+        addresses: list[Address],
+        stand_ins: StandIns,
+        *,
+        may_lose: bool = False,
+    ) -> list[Row]:
+        shard = segment.info.shard
+        known = {a.row: stand_ins[shard, a.row] for a in addresses if (shard, a.row) in stand_ins}
+        while True:
+            wanted = [at for at in addresses if at.row not in known]
+            try:
+                rows = segment.read(wanted)
+                if len(rows) < len(wanted):
+                    self._require_deleted(
+                        segment, {a.row for a in wanted} - {r.index for r in rows}
+                    )
+                return sorted([*rows, *known.values()], key=lambda r: r.index) if known else rows
+            except DamagedRow as damage:
+                if (found := segment.describe(damage.index)) is None:
+                    raise
+                if (row := found[2]).is_lost and not may_lose:
+                    damage.args = (f"{damage}, in {row.job_id or 'the feedback on a job'}",)
+                    raise
+                known[row.index] = row
+
+    def _require_deleted(self, segment: Segment, blank: set[int]) -> None:
+        """A blank frame is no proof of that, since a row that a repair has moved leaves one too."""
+        listed = [found[2] for found in map(segment.describe, blank) if found]
+        keys = [(row.key_hash, row.index) for row in listed]
+        if kept := {row.index for row in listed} - self._contents.view.deleted_among(segment, keys):
+            message = f"{segment.path('rows')} has a blank in place of row {min(kept)}"
+            raise DamagedRow(message, segment.info.shard, min(kept))
 
     def _copy_stub(self, segment: Segment, after: int) -> RowRange:
         info, start = segment.info, max(after, self.expired(segment.info.shard))
@@ -316,7 +371,7 @@ class Reader:
             return RowRange(info.shard, [], info.through, after)
         ((found,),) = segment.query(index.ROWS_AFTER, start, info.through, -1)
         # It cannot be cut before a damaged row. The other node goes on asking for a lost one.
-        rows = _read(segment, _decode_addresses(found), NO_STAND_INS, may_lose=True)
+        rows = self._read_here(segment, _decode_addresses(found), NO_STAND_INS, may_lose=True)
         stub = encode_stub(segment.as_stub(info.uploads, segment.packed_terms()))
         return RowRange(info.shard, rows, info.through, after, stub=stub)
 
@@ -386,21 +441,3 @@ def _by_key(versions: list[Version]) -> dict[bytes, Version]:
 def _in_few_parts(addresses: list[Address]) -> list[Address]:
     parts = list(dict.fromkeys(at.start // FIRST_START for at in addresses))[:_PARTS_A_CALL]
     return list(takewhile(lambda at: at.start // FIRST_START in parts, addresses))
-
-
-def _read(
-    segment: Segment, addresses: list[Address], stand_ins: StandIns, *, may_lose: bool = False
-) -> list[Row]:
-    shard = segment.info.shard
-    known = {at.row: stand_ins[shard, at.row] for at in addresses if (shard, at.row) in stand_ins}
-    while True:
-        try:
-            rows = segment.read([at for at in addresses if at.row not in known])
-            return sorted([*rows, *known.values()], key=lambda row: row.index) if known else rows
-        except DamagedRow as damage:
-            if (found := segment.describe(damage.index)) is None:
-                raise
-            if (row := found[2]).is_lost and not may_lose:
-                damage.args = (f"{damage}, in {row.job_id or 'the feedback on a job'}",)
-                raise
-            known[row.index] = row

@@ -1,13 +1,17 @@
 """What can still be read of an archive, or of a part of one, to fill the gaps of another."""
 
-from collections.abc import Callable, Iterator
+import heapq
+from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
+from itertools import groupby
+from operator import attrgetter
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import text
+from keelhaul.storage.archive.contents import removed_ranges
 from keelhaul.storage.archive.segment import Info
 from keelhaul.storage.errors import Damaged, DamagedRow, is_damage
 
@@ -105,22 +109,81 @@ class PagedRemains:
             return RowRange(shard, [lost] if lost else [], damage.index, after)
 
 
-class Stray:
-    """The text of a segment that does not count."""
+class UnreadManifest:
+    """Once it reads again, it closes the gaps where all rows had expired."""
 
-    def __init__(self, folder: Path, info: Info) -> None:
-        self.path = folder / f"{info.name}.rows"
-        self.shard = info.shard
-        self._mark = info.mark
+    def __init__(self, path: Path) -> None:
+        try:
+            self._gone = removed_ranges(path)
+        except (OSError, Damaged) as error:
+            if not is_damage(error):
+                raise
+            self._gone = {}
 
     def held(self, shard: int) -> Coverage:
-        return self._survey[0] if shard == self.shard else Coverage()
+        return self._gone.get(shard, Coverage())
+
+    def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
+        for low, high in self.held(shard).within(after, through):
+            yield RowRange(shard, [], high, low)
+
+    def rows(self, shard: int, after: int, through: int) -> list[Iterator[Row]]:
+        return []
+
+
+class _Survey(NamedTuple):
+    """What one pass over a stray has found."""
+
+    held: Coverage
+    # By index: the rows that a repair has written after later ones.
+    moved: dict[int, Row]
+    # The offset past its last damaged batch.
+    sound_from: int
+    # None of the rows that it read is at or before this index.
+    after: int
+    # Whether the first and the last batch are sound, and so say where its range begins and ends.
+    has_start: bool
+    has_end: bool
+    is_stub: bool
+
+
+class Stray:
+    """The text of a segment that does not count, or the part of one from the offset `start` on."""
+
+    def __init__(self, folder: Path, info: Info, start: int = 0) -> None:
+        self.path = folder / f"{info.name}.rows"
+        self.info = info
+        self.shard = info.shard
+        # Whether any pass over it has met a read error, and so may have missed sound rows.
+        self.has_failed_a_read = False
+        self._start = start
+
+    @property
+    def is_stub(self) -> bool:
+        return self._survey.is_stub
+
+    def held(self, shard: int) -> Coverage:
+        return self._survey.held if shard == self.shard else Coverage()
+
+    def bounds(self, head: int) -> tuple[int, int]:
+        """A range (after, through] with all its rows, but for unreadable ones past `head`."""
+        if self.info.end:
+            return self.info.after, self.info.through
+        survey = self._survey
+        after, through = survey.after, survey.held.through
+        if self.has_failed_a_read and not survey.has_start:
+            after = 0
+        if self.has_failed_a_read and not survey.has_end:
+            through = max(through, head)
+        return after, through
 
     def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
         for batch, rows in self._batches(shard):
-            if ending := batch.ending:
+            # A blank may be that of a row which was moved to a batch that is now damaged.
+            may_lack_rows = batch.has_blanks and batch.end <= self._survey.sound_from
+            if (ending := batch.ending) and not may_lack_rows:
                 low, high = max(after, ending.after), min(through, ending.through)
-                found = sorted(({row.index: row for row in rows} | self._survey[1]).items())
+                found = sorted(({row.index: row for row in rows} | self._survey.moved).items())
                 if low < high:
                     own = [row for n, row in found if low < n <= high]
                     yield RowRange(shard, own, high, low, stub=ending.stub)
@@ -128,26 +191,52 @@ class Stray:
     def rows(self, shard: int, after: int, through: int) -> list[Iterator[Row]]:
         if shard != self.shard:
             return []
-        moved = self._survey[1]
+        moved = self._survey.moved
         in_place = (r for _, rows in self._batches(shard) for r in rows if r.index not in moved)
         found = in_place, map(moved.__getitem__, sorted(moved))
         return [(row for row in rows if after < row.index <= through) for rows in found]
 
-    @cached_property
-    def _survey(self) -> tuple[Coverage, dict[int, Row]]:
-        """How far it reaches, and the rows that a repair has written after later ones."""
-        last = term = 0
-        moved = {}
+    def extents_of(self, chosen: Callable[[list[Row]], set[int]]) -> list[text.Extent]:
+        """Where the rows are whose indexes `chosen` picks from each batch."""
+        extents = []
         for batch, rows in self._batches(self.shard):
+            indexes = chosen(rows)
+            for frame, row in zip(batch.rows, rows, strict=True):
+                if row.index in indexes:
+                    extents.append((frame.start, frame.end - frame.start))
+        return extents
+
+    @cached_property
+    def _survey(self) -> _Survey:
+        last = term = sound_from = 0
+        has_start = has_end = is_stub = False
+        moved, starts = {}, []
+        for batch, rows in self._batches(self.shard):
+            starts += [row.index - 1 for row in rows[:1]]
             for row in rows:
                 if row.index <= last:
                     moved[row.index] = row
                 last = max(last, row.index)
-            if batch.ending:
-                last, term = max(last, batch.ending.through), max(term, batch.ending.term)
-        return Coverage(last, term=term), moved
+            has_end = batch.ending is not None
+            if ending := batch.ending:
+                last, term = max(last, ending.through), max(term, ending.term)
+                starts.append(ending.after)
+                if ending.start == 0:
+                    has_start, is_stub = True, bool(ending.stub)
+            else:
+                sound_from = batch.end
+        held, after = Coverage(last, term=term), min(starts, default=last)
+        return _Survey(held, moved, sound_from, after, has_start, has_end, is_stub)
 
     def _batches(self, shard: int) -> Iterator[tuple[text.Batch, list[Row]]]:
         if shard == self.shard:
-            for batch in text.batches(self.path, self._mark):
+            for batch in text.batches(self.path, self.info.mark, self._start):
+                self.has_failed_a_read |= batch.is_unread
                 yield batch, [text.decode_row(frame.payload) for frame in batch.rows]
+
+
+def best_of(copies: Iterable[Iterator[Row]]) -> Iterator[Row]:
+    """Merges them in order. A row comes as lost only if none has its text."""
+    index = attrgetter("index")
+    for _, versions in groupby(heapq.merge(*copies, key=index), index):
+        yield min(versions, key=attrgetter("is_lost"))

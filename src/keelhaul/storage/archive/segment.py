@@ -136,6 +136,8 @@ class Segment:
         self.info = info
         self._folder = folder
         self._dropped: list[int] = []
+        # The entries of the batches that a start found in the text alone.
+        self._unjournaled: list[bytes] = []
 
     @classmethod
     def new(cls, folder: SegmentFolder, info: Info) -> "Segment":
@@ -158,14 +160,14 @@ class Segment:
                 is_described = False
         is_described &= segment._replay()
         described_end = segment.info.end
-        # What follows a sound journal was never confirmed, so a crash may have cut it short.
+        if segment.has_tail:
+            text.settle(segment.path("rows"))
+        # What follows a sound journal may be a write that a crash cut short.
         is_whole = segment._take_in_text()
         if not is_described and not (is_whole and segment.info.end):
             raise Damaged(f"{segment.path('rows')} is damaged, and so is its index")
         segment.info = replace(segment.info, rows=segment.query(index.COUNT)[0][0])
-        if segment.info.end > described_end:
-            files.sync(segment.path("rows"))
-        elif is_described and not has_journal:
+        if is_described and not has_journal and segment.info.end == described_end:
             segment.memory = None
         if not (is_described and is_whole) or segment.info.end > described_end:
             segment.finish()
@@ -189,6 +191,11 @@ class Segment:
     @property
     def is_cut_short(self) -> bool:
         return self.info.rows > 0 and self.info.end > text.size_of(self.path("rows"))
+
+    @property
+    def has_tail(self) -> bool:
+        """Whether its file goes on past the last batch that it knows of."""
+        return text.size_of(self.path("rows")) > self.info.end
 
     @property
     def used_bytes(self) -> int:
@@ -282,6 +289,7 @@ class Segment:
     def append(self, run: RowRange, sums: bytes, loss: int = Loss.UNCOUNTED) -> None:
         """Durable on return. Rows that are not past `run.after` replace their earlier versions."""
         self.reopen()
+        self._complete_journal()
         mark, start, give_way = self.info.mark, self.info.end, self._folder.give_way
         parts, end, loss = [], start, int(loss)
         columns: list[Any] = []
@@ -321,6 +329,8 @@ class Segment:
         self.info = replace(info, rows=info.rows - len(extents), to_erase=to_erase)
 
     def erase(self) -> None:
+        # A power loss may tear a frame here. That voids its whole batch, unless an entry names it.
+        self._complete_journal()
         left = text.erase(self.path("rows"), self.info.mark, self.info.to_erase)
         self.info = replace(self.info, to_erase=left)
         self.free_empty_text()
@@ -353,7 +363,7 @@ class Segment:
         note = msgspec.msgpack.encode(replace(self.info, is_listed=False))
         write_image(self.path("index"), self.memory.pages(), note, self._folder.give_way)
         self.info = _with_image(self.info, Image(self.path("index")))
-        self.memory, self._journal_bytes = None, 0
+        self.memory, self._journal_bytes, self._unjournaled = None, 0, []
 
     def remove_journal(self) -> None:
         self.path("journal").unlink(missing_ok=True)
@@ -375,6 +385,17 @@ class Segment:
             info, end=fresh.info.end, rows=fresh.info.rows, erased=(), to_erase=fresh.info.to_erase
         )
         self.finish()
+
+    def _complete_journal(self) -> None:
+        if not self._unjournaled:
+            return
+        parts, end = [], self._journal_bytes
+        for entry in self._unjournaled:
+            parts.append(frames.pack(self.info.mark, end, entry))
+            end += len(parts[-1])
+        self._create("journal")
+        text.append(self.path("journal"), self._journal_bytes, parts, self._folder.give_way)
+        self._journal_bytes, self._unjournaled = end, []
 
     def _create(self, *kinds: str) -> None:
         for kind in kinds:
@@ -419,7 +440,8 @@ class Segment:
         self._has_dropped |= bool(entry.dropped)
         self._journal_bytes += size
         self._weight += max(size, _LEAST_ENTRY_BYTES)
-        self._due_at = min(self._due_at, time.monotonic() + SPAN_S)
+        if self.info.last_index:
+            self._due_at = min(self._due_at, time.monotonic() + SPAN_S)
 
     def _replay(self) -> bool:
         """False if the journal is damaged."""
@@ -435,13 +457,17 @@ class Segment:
     def _take_in_text(self) -> bool:
         """Indexes the batches that follow what it knows of. False if it stops at damage."""
         for batch in text.batches(self.path("rows"), self.info.mark, self.info.end):
+            if batch.is_unread:
+                raise Damaged(f"{self.path('rows')} cannot be read past byte {self.info.end}")
             if batch.ending is None:
                 return False
             rows = [text.decode_row(frame.payload) for frame in batch.rows]
             columns: list[Any] = []
-            for row, (start, end, _, encoded) in zip(rows, batch.rows, strict=True):
+            for row, (start, end, _, encoded, _) in zip(rows, batch.rows, strict=True):
                 columns += index.describe(row, start, end - start, encoded, batch.ending.loss)
-            self._apply(self._entry(rows, batch.ending, batch.end, columns), 0)
+            entry = self._entry(rows, batch.ending, batch.end, columns)
+            self._unjournaled.append(msgspec.msgpack.encode(entry))
+            self._apply(entry, 0)
         return True
 
 

@@ -56,27 +56,46 @@ class Batch(NamedTuple):
     end: int
     # None if any of the batch is damaged, so that it may lack rows.
     ending: Ending | None
+    # Whether a row of it was erased, because it was deleted or was moved to a later batch.
+    has_blanks: bool = False
+    # Whether a read error may be all that is wrong with it.
+    is_unread: bool = False
 
 
 def batches(path: Path, mark: int, start: int = 0) -> Iterator[Batch]:
     """Accounts for every byte from `start` on."""
     rows: list[Frame] = []
-    end = sound_from = start
+    end = sound_from = last_blank_end = start
+    is_unread = False
     for frame in frames.scan(path, mark, start):
         end = frame.end
         if frame.kind is None:
             sound_from = end
+            is_unread |= frame.is_unread
         elif frame.kind == Kind.DATA:
             rows.append(frame)
+        elif frame.kind == Kind.ERASED:
+            last_blank_end = end
         elif frame.kind == Kind.END:
             ending = msgspec.msgpack.decode(frame.payload, type=Ending)
             if ending.start > start:
-                yield Batch([row for row in rows if row.start < ending.start], ending.start, None)
+                earlier = [row for row in rows if row.start < ending.start]
+                yield Batch(earlier, ending.start, None, is_unread=is_unread)
             own = [row for row in rows if row.start >= ending.start]
-            yield Batch(own, end, ending if sound_from <= ending.start else None)
-            rows, start = [], end
+            if sound_from <= ending.start:
+                yield Batch(own, end, ending, has_blanks=last_blank_end > ending.start)
+            else:
+                yield Batch(own, end, None, is_unread=is_unread)
+            rows, start, is_unread = [], end, False
     if start < end:
-        yield Batch(rows, end, None)
+        yield Batch(rows, end, None, is_unread=is_unread)
+
+
+def settle(path: Path) -> None:
+    """Makes later reads give what is on the disk. A write that failed may still be in the cache."""
+    with files.opened(path, os.O_RDONLY) as descriptor:
+        os.fsync(descriptor)
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def append(path: Path, offset: int, parts: list[bytes], give_way: Callable[[], None]) -> None:

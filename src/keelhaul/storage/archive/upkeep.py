@@ -29,6 +29,8 @@ class Upkeep:
 
     def __init__(self, contents: Contents) -> None:
         self._contents = contents
+        # The segments whose indexes were made from their files, until deletions are redone there.
+        self.reindexed = set(contents.loaded)
         self._deriving: Generator[bool, None, None] | None = None
         # The view for which nothing was left to derive.
         self._derived: View | None = None
@@ -88,6 +90,7 @@ class Upkeep:
                 # A read error may have passed.
                 if segment in contents.view.segments and (cause := segment.index_damage()):
                     segment.rebuild()
+                    self.reindexed.add(segment)
                     _log.warning("made a segment's index again", extra={"cause": cause})
                 contents.folder.suspects.discard(segment)
             except Damaged as error:

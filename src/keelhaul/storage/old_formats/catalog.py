@@ -160,11 +160,11 @@ class Catalog:
         return int(self.query(sql, row_id(shard, 0), row_id(shard, stop))[0][0] & LAST_INDEX)
 
     @cached_property
-    def last_ids(self) -> list[tuple[int, int]]:
-        """Each file's number, with the id of each shard's last row there."""
-        if "spans" in self.tables:
-            return self.query("SELECT file, last_id FROM spans")
-        return self.query(f"SELECT file, max(id) FROM rows GROUP BY file, id | {LAST_INDEX}")
+    def spans(self) -> list[tuple[int, int, int]]:
+        """Each file's number, with the ids of each shard's first and last row there."""
+        return self.query(
+            f"SELECT file, min(id), max(id) FROM rows GROUP BY file, id | {LAST_INDEX}"
+        )
 
     def last_jobs(self) -> dict[int, Row]:
         """By shard, as far as the catalog describes them."""

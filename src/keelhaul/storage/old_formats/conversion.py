@@ -25,13 +25,14 @@ from keelhaul.storage.archive.writer import Carried, Writer
 from keelhaul.storage.errors import DamagedRow
 from keelhaul.storage.old_formats import queries, row_files
 from keelhaul.storage.old_formats.catalog import Catalog, Place, first_part, is_past
-from keelhaul.storage.old_formats.row_files import LAST_INDEX, ROWS_FOLDER, row_id
+from keelhaul.storage.old_formats.row_files import INDEX_BITS, LAST_INDEX, ROWS_FOLDER, row_id
 
 _log = logging.getLogger(__name__)
 PAGE_ROWS, PAGE_BYTES = 4096, 8 << 20
 # A read error may pass, so a row is carried over as lost only once it has failed for this long.
 _PATIENCE_S = 10.0
-_LOST_A_ROUND = 256
+# A file that must stay is checked again only after this many times as long as the check took.
+_RESTING = 10
 
 
 class Conversion:
@@ -47,6 +48,8 @@ class Conversion:
         self._folder = catalog.folder / ROWS_FOLDER
         self._to_erase = catalog.state.to_erase
         self._failing_since = math.inf
+        # By the number of a file that has rows whose text no segment has: when to look again.
+        self._held_back: dict[int, float] = {}
         self.file_sizes = row_files.file_sizes(self._folder)
         # Format 1 has no sums, and an upgrade to format 3 that was cut short has only some.
         self._has_sums = "sums" in catalog.tables and not {"upgrading", "unread"} & catalog.tables
@@ -93,7 +96,8 @@ class Conversion:
         places = self.catalog.places_after(run.shard, start, run.through, PAGE_ROWS)
         places, through = first_part(places, PAGE_ROWS, PAGE_BYTES, run.through)
         stored, lost = self._read(run.shard, places)
-        if lost and is_patient:
+        # Waiting brings no file back. If this removed it, a stray has its rows, and mends them.
+        if is_patient and any(place.address[0] in self.file_sizes for place in lost):
             self._failing_since = min(self._failing_since, time.monotonic())
             if time.monotonic() < self._failing_since + _PATIENCE_S:
                 return False
@@ -105,18 +109,22 @@ class Conversion:
         if self.is_early:
             run = run._replace(rows=[r for r in rows if not self._has_outlived_job(run.shard, r)])
         self._writer.add(run, carried)
-        self._read_back(run)
-        self.free_files()
+        self.free_files(is_patient=True)
         return True
 
-    def free_files(self) -> None:
+    def free_files(self, *, is_patient: bool) -> None:
+        """The one place where old text is removed."""
         converted = self.converted()
-        needed = {file for file, last in self.catalog.last_ids if is_past(last, converted)}
-        if self.file_sizes.keys() - needed:
-            needed |= self._files_of_lost_rows()
-        for file in self.file_sizes.keys() - needed:
-            row_files.file_path(self._folder, file).unlink(missing_ok=True)
-            self.file_sizes = {n: size for n, size in self.file_sizes.items() if n != file}
+        needed = {file for file, _, last in self.catalog.spans if is_past(last, converted)}
+        for file in sorted(self.file_sizes.keys() - needed):
+            began = time.monotonic()
+            if is_patient and began < self._held_back.get(file, -math.inf):
+                continue
+            if self._reads_back(file):
+                row_files.file_path(self._folder, file).unlink(missing_ok=True)
+                self.file_sizes = {n: size for n, size in self.file_sizes.items() if n != file}
+            else:
+                self._held_back[file] = began + _RESTING * (time.monotonic() - began)
 
     def finish(self) -> None:
         """For when no row and no file is left."""
@@ -137,17 +145,18 @@ class Conversion:
             shutil.rmtree(self.catalog.folder.with_suffix(".done"))
         _log.info("converted the archive")
 
-    def _read(self, shard: int, places: list[Place]) -> tuple[list[Row], bool]:
-        """The rows, and whether any of them stands in for one that could not be read."""
+    def _read(self, shard: int, places: list[Place]) -> tuple[list[Row], list[Place]]:
+        """The rows, and the places of those that only stand in for one that could not be read."""
         with suppress(DamagedRow):
-            return self.catalog.read(places, self.mended), False
-        rows, lost = [], False
+            return self.catalog.read(places, self.mended), []
+        rows, lost = [], []
         kept = self.undeleted((place.key_hash, place.row) for place in places)
         for place in [place for place, is_kept in zip(places, kept, strict=True) if is_kept]:
             try:
                 rows += self.catalog.read([place], self.mended)
             except DamagedRow:
-                rows, lost = [*rows, *filter(None, [self.catalog.stand_in(shard, place.row)])], True
+                rows += filter(None, [self.catalog.stand_in(shard, place.row)])
+                lost.append(place)
         return rows, lost
 
     def _sums(self, run: RowRange, stored: list[Row]) -> dict[Group, Sums]:
@@ -182,24 +191,30 @@ class Conversion:
         later = self.catalog.places(sql, start, start.ljust(16, b"\xff"), row_id(shard, row.index))
         return any(map(self.catalog.deletion, later))
 
-    def _read_back(self, run: RowRange) -> None:
-        after = run.after
-        while after < run.through:
-            try:
-                after = self._archive.copy_page(run.shard, after, PAGE_BYTES).through
-            except DamagedRow as damage:
-                if damage.index > run.through:
-                    return
-                self._writer.mend(run.shard, next(r for r in run.rows if r.index == damage.index))
-                after = damage.index
+    def _reads_back(self, file: int) -> bool:
+        """Whether the segments give the text of all its kept rows, after any repair from it."""
+        if not (lost := self._lost_places(file)):
+            return True
+        for place in lost:
+            with suppress(DamagedRow):
+                rows = list(map(with_facts, self.catalog.read([place])))
+                self._writer.mend(place.address[-1] >> INDEX_BITS, rows)
+        if (lost := self._lost_places(file)) and file not in self._held_back:
+            job_id = self._archive.job_id_at(lost[0].address[-1] >> INDEX_BITS, lost[0].row)
+            path = row_files.file_path(self._folder, file)
+            _log.error(
+                "the conversion cannot end until some unreadable jobs read again or are deleted",
+                extra={"cause": f"{path} has {len(lost)} of them", "job": job_id},
+            )
+        return not lost
 
-    def _files_of_lost_rows(self) -> set[int]:
-        """Takes in those that can be read by now."""
-        needed: set[int] = set()
-        for shard, index in (lost := self._archive.some_lost(_LOST_A_ROUND)):
-            for place in self.catalog.places_after(shard, index - 1, index, 1):
-                try:
-                    self._writer.mend(shard, with_facts(self.catalog.read([place])[0]))
-                except DamagedRow:
-                    needed.add(place.address[0])
-        return needed if len(lost) < _LOST_A_ROUND else set(self.file_sizes)
+    def _lost_places(self, file: int) -> list[Place]:
+        lost = []
+        for _, first, last in [span for span in self.catalog.spans if span[0] == file]:
+            shard, ends = first >> INDEX_BITS, ((first & LAST_INDEX) - 1, last & LAST_INDEX)
+            for after, through in self._contents.held(shard).within(*ends):
+                while after < through:
+                    rows, after = self._archive.page_with_losses(shard, after)
+                    for index in [row.index for row in rows if row.is_lost]:
+                        lost += self.catalog.places_after(shard, index - 1, index, 1)
+        return [place for place in lost if place.address[0] == file]

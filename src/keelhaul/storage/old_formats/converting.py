@@ -17,7 +17,7 @@ from keelhaul.jobs.view import JobSummary
 from keelhaul.storage import files
 from keelhaul.storage.archive import NO_STAND_INS, Archive, Listing, ShardSums, StandIns, index
 from keelhaul.storage.archive.reader import Wanted, despite_removals, fitting
-from keelhaul.storage.errors import InBucket
+from keelhaul.storage.errors import Damaged, InBucket
 from keelhaul.storage.old_formats import queries
 from keelhaul.storage.old_formats.catalog import (
     Catalog,
@@ -66,8 +66,13 @@ class Converting(Archive):
         self._conversion: Conversion | None = conversion
         conversion.erase(self._writer.recent_deletions)
         until = math.inf if conversion.is_early else time.monotonic() + START_S
-        while time.monotonic() < until and self._convert(must=conversion.is_early):
-            self._upkeep.step()
+        try:
+            while time.monotonic() < until and self._convert(must=conversion.is_early):
+                self._upkeep.step()
+        except (OSError, Damaged):
+            # Otherwise this was only a head start, and a running node repairs and tries again.
+            if conversion.is_early:
+                raise
 
     @property
     def used_bytes(self) -> int:
@@ -291,7 +296,7 @@ class Converting(Archive):
         needed = min(_SPARE_BYTES, 2 * sum(conversion.file_sizes.values()))
         if (must or self._upkeep.has_room(needed)) and conversion.step(is_patient=not must):
             return True
-        conversion.free_files()
+        conversion.free_files(is_patient=not must)
         if not conversion.file_sizes and not conversion.left():
             conversion.finish()
             self._conversion = None
