@@ -8,7 +8,6 @@ import base64
 import os
 import time
 
-from support.open_bugs import open_bug
 from support.power_loss import Disk, TracedMachines, read_trace
 
 from keelhaul.config.schema import Cluster
@@ -47,7 +46,6 @@ def story(tmp_path, *, is_first):
         assert done.returncode == 0, f"expected a backup, got: {done.stderr}"
 
 
-@open_bug("C116", "expected a backup, got")
 def test_a_node_that_lost_power_in_a_segments_first_batch_can_be_backed_up(tmp_path):
     story(tmp_path, is_first=True)
 

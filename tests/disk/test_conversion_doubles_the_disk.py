@@ -13,7 +13,6 @@ import pytest
 from support.disk_faults import overwrite
 from support.job_calls import many_jobs
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.releases import release
 from support.waiting import within
 
@@ -52,7 +51,6 @@ def run(tmp_path, damaged_bytes):
         )
 
 
-@open_bug("C115", "only the damaged file may stay, but")
 def test_only_the_damaged_file_stays(tmp_path):
     run(tmp_path, 128 << 10)
 

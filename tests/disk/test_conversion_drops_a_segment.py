@@ -15,7 +15,6 @@ from collections import Counter
 import pytest
 from support.disk_faults import WornDisk
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.releases import release
 from support.waiting import within
 
@@ -73,7 +72,6 @@ def run(tmp_path, nodes, *, in_the_conversion):
 
 
 @pytest.mark.parametrize("nodes", [["n1"], ["n1", "n2", "n3"]], ids=["one", "three"])
-@open_bug("L66", "jobs must be served once the disk reads again, but even")
 def test_a_passing_read_error_in_the_conversion_loses_no_job(tmp_path, nodes):
     run(tmp_path, nodes, in_the_conversion=True)
 

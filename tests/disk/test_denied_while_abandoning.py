@@ -9,7 +9,6 @@ from collections import Counter
 
 import pytest
 from support.disk_faults import flip_bit
-from support.open_bugs import open_bug
 from support.sick_disk import sealed_indexes, with_a_sealed_segment
 from support.stored_jobs import place_of
 from support.waiting import repeating
@@ -31,7 +30,6 @@ def run(tmp_path, *, text_too):
         assert 404 not in found, f"expected only 200 or 503 for a kept job, got {found}"
 
 
-@open_bug("L63", "expected only 200 or 503 for a kept job, got", always=False)
 def test_a_node_denies_no_job_while_it_gives_up_a_damaged_segment(tmp_path):
     run(tmp_path, text_too=True)
 

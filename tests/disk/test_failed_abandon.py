@@ -11,7 +11,6 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.open_bugs import open_bug
 from support.sick_disk import THREE, with_a_sealed_segment
 from support.stored_jobs import patiently
 
@@ -64,7 +63,6 @@ def run(tmp_path, **fault):
         )
 
 
-@open_bug("L63", "is ready, warns of", always=False)
 def test_a_disk_that_fails_for_a_while_makes_its_node_deny_no_job(tmp_path):
     run(tmp_path, reads=1, writes=1, syncs=1, names=1)
 

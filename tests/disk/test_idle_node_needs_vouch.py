@@ -10,7 +10,6 @@ import time
 import pytest
 from support.disk_faults import flip_bit
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.stored_jobs import archive_of, compact_logs, statuses
 from support.waiting import within
 
@@ -46,7 +45,6 @@ def run(tmp_path, *, is_idle):
         assert statuses(machines, "n1", jobs) == {200}
 
 
-@open_bug("L68", "expected the node to start unaided, got")
 def test_a_manifest_is_made_again_unaided_if_no_job_has_expired(tmp_path):
     run(tmp_path, is_idle=True)
 

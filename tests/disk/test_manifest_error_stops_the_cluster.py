@@ -13,7 +13,6 @@ import time
 import pytest
 from support.disk_faults import WornDisk
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import compact_logs, files_holding, place_of
 from support.waiting import within
 
@@ -50,7 +49,6 @@ def run(tmp_path, unreadable):
         assert m.call("n1", f"/v1/jobs/{kept}")[0] == 200
 
 
-@open_bug("L68", "the cluster must serve once its disks read again. After")
 def test_the_cluster_outlives_a_passing_error_of_the_archives_manifest(tmp_path):
     run(tmp_path, "archive/manifest")
 

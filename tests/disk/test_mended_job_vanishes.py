@@ -9,7 +9,6 @@ import time
 
 import pytest
 from support.disk_faults import flip_bit
-from support.open_bugs import open_bug
 from support.sick_disk import THREE, sealed_indexes, with_a_sealed_segment
 from support.stored_jobs import feed, patiently, place_of
 from support.waiting import within
@@ -48,7 +47,6 @@ def run(tmp_path, *, was_mended):
         )
 
 
-@open_bug("L67", "expected (200, listed, in the feed) at each node, got")
 def test_a_segment_that_is_copied_again_has_a_job_that_was_once_mended(tmp_path):
     run(tmp_path, was_mended=True)
 

@@ -9,7 +9,6 @@ import time
 from collections import Counter
 
 import pytest
-from support.open_bugs import open_bug
 from support.sick_disk import THREE, with_a_sealed_segment
 from support.stored_jobs import files_holding
 from support.waiting import within
@@ -41,7 +40,6 @@ def run(tmp_path, **fault):
         )
 
 
-@open_bug("L65", "35 s after the errors ended, expected 200 for each job", always=False)
 def test_a_read_error_on_slow_disks_that_passes_loses_no_job(tmp_path):
     run(tmp_path, reads=1, sync_s=0.7, part="archive")
 

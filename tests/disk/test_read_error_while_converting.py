@@ -12,7 +12,6 @@ from collections import Counter
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.releases import release
 from support.sick_disk import SickDisk
 from support.waiting import within
@@ -57,7 +56,6 @@ def run(tmp_path, *, while_converting):
         )
 
 
-@open_bug("L66", "30 s after the error ended, expected 200 for each job")
 def test_a_read_error_that_passes_loses_no_converted_job(tmp_path):
     run(tmp_path, while_converting=True)
 

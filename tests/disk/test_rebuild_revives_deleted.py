@@ -9,7 +9,6 @@ import time
 
 import pytest
 from support.disk_faults import flip_bit, overwrite
-from support.open_bugs import open_bug
 from support.sick_disk import THREE, sealed_indexes, with_a_sealed_segment
 from support.stored_jobs import feed, files_holding, patiently, place_of
 from support.waiting import within
@@ -45,7 +44,6 @@ def run(tmp_path, *, loses_the_write):
         )
 
 
-@open_bug("S90", "expected the deleted job in no list and no feed, got")
 def test_an_index_that_is_made_again_brings_back_no_deleted_job(tmp_path):
     run(tmp_path, loses_the_write=True)
 

@@ -9,7 +9,6 @@ import time
 from collections import Counter
 
 import pytest
-from support.open_bugs import open_bug
 from support.sick_disk import THREE, sealed_indexes, with_a_sealed_segment
 from support.waiting import within
 
@@ -45,7 +44,6 @@ def run(tmp_path, struck):
         )
 
 
-@open_bug("L64", "20 s after the errors ended, expected 200 for each job", always=False)
 def test_a_read_error_on_every_node_that_passes_loses_no_job(tmp_path):
     run(tmp_path, THREE)
 

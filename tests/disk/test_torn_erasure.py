@@ -12,7 +12,6 @@ import time
 from collections import Counter
 
 import pytest
-from support.open_bugs import open_bug
 from support.power_loss import Disk, TracedMachines, first
 from support.waiting import within
 
@@ -69,7 +68,6 @@ def story(tmp_path, *, killed_before_journal):
         assert m.call("n1", f"/v1/jobs/{doomed}")[0] == 404
 
 
-@open_bug("L69", "expected a ready node, got")
 def test_a_lone_node_survives_a_kill_and_then_a_power_loss(tmp_path):
     story(tmp_path, killed_before_journal=True)
 

@@ -9,7 +9,6 @@ from collections import Counter
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.sick_disk import THREE, SickDisk
 from support.stored_jobs import compact_logs, files_holding, place_of
 from support.waiting import within
@@ -66,7 +65,6 @@ def run(tmp_path, nodes, *, a_job_has_expired):
 
 
 @pytest.mark.parametrize("nodes", [THREE, ["n1"]], ids=len)
-@open_bug("L68", "expected ready nodes and 200s once the errors had")
 def test_nodes_serve_again_once_a_read_error_at_their_start_has_passed(tmp_path, nodes):
     run(tmp_path, nodes, a_job_has_expired=True)
 
