@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster
 
@@ -42,7 +41,6 @@ def kill_one_node(folder, listed):
         )
 
 
-@open_bug("C118", "one node of three was killed, so the others should")
 def test_one_node_ends_while_a_new_one_waits_to_be_added(tmp_path):
     kill_one_node(tmp_path, [*NODES, "n4"])
 
@@ -67,7 +65,6 @@ def stop_during_a_chat(folder, first_drain_s):
         )
 
 
-@open_bug("C118", "expected exit 0 and a whole chat, but got")
 def test_a_reloaded_drain_s_holds(tmp_path):
     stop_during_a_chat(tmp_path, first_drain_s=26)
 

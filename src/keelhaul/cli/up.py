@@ -1,3 +1,4 @@
+import math
 import signal
 import time
 from contextlib import suppress
@@ -60,16 +61,19 @@ def command(config: Path, data: Path, new_cluster: bool, watch_config: bool) -> 
                 f"`keelhaul init --data {cluster.folder(cluster.names[0])}`.",
                 err=True,
             )
+        is_formed = _has_cluster(cluster)
         cluster.start()
         signal.signal(signal.SIGHUP, lambda *_: cluster.reload())
         with suppress(KeyboardInterrupt):
             for name, child in cluster.children.items():
                 click.echo(f"{name}: {cluster.url(name)}  pid {child.pid}  log {child.log}")
-            cluster.wait_ready(timeout_s=float("inf"))
-            click.echo("The cluster is ready. Ctrl-C stops it.")
-            _report_endings(cluster)
+            if not is_formed:
+                # A cluster forms only with every node, so one that ends makes the wait pointless.
+                cluster.wait_ready(timeout_s=math.inf)
+            _watch(cluster)
         click.echo("Stopping.")
-        codes = dict(zip(cluster.children, cluster.stop(), strict=True))
+        # Each node bounds its own stop, by a `drain_s` that may have changed since its start.
+        codes = dict(zip(cluster.children, cluster.stop(timeout_s=math.inf), strict=True))
     # SIGTERM itself ends a node that has only just been started.
     if failed := [name for name, code in codes.items() if code not in (0, -signal.SIGTERM)]:
         raise click.ClickException(f"These nodes ended with an error: {', '.join(failed)}.")
@@ -85,9 +89,13 @@ def _permit_forming(cluster: LocalCluster) -> None:
         raise click.ClickException(str(error)) from None
 
 
+def _has_cluster(cluster: LocalCluster) -> bool:
+    return any(cluster.data.glob("*/worker-*"))
+
+
 def _has_cluster_or_mark(cluster: LocalCluster) -> bool:
     first = cluster.folder(cluster.names[0])
-    return is_throwaway() or has_fresh_mark(first) or any(cluster.data.glob("*/worker-*"))
+    return is_throwaway() or has_fresh_mark(first) or _has_cluster(cluster)
 
 
 def _refuse_misplaced_data(cluster: LocalCluster) -> None:
@@ -101,9 +109,12 @@ def _refuse_misplaced_data(cluster: LocalCluster) -> None:
                 )
 
 
-def _report_endings(cluster: LocalCluster) -> None:
-    running = dict(cluster.children)
+def _watch(cluster: LocalCluster) -> None:
+    running, was_ready = dict(cluster.children), False
     while running:
+        if not was_ready and all(map(cluster.is_ready, running)):
+            was_ready = True
+            click.echo("The cluster is ready. Ctrl-C stops it.")
         time.sleep(0.2)
         for name in [name for name, child in running.items() if not child.alive]:
             child = running.pop(name)
