@@ -11,7 +11,6 @@ import time
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed, usage
 
 from keelhaul.client import AsyncClient
@@ -56,6 +55,5 @@ def test_control_straight_from_a_node(m):
     ask_for_a_plan(m, "n1")
 
 
-@open_bug("B124", "Expected a plan, but after", always=False)
 def test_a_plan_comes_through_the_proxy(m):
     ask_for_a_plan(m, "proxy")
