@@ -21,8 +21,7 @@ export function showList(query, { jobs, next_cursor }) {
   byId("list-note").textContent = isHeld ? "paused while you are in it" : "";
   if (isHeld) return;
   [drawnQuery, nextCursor] = [query, next_cursor];
-  byId("newest").disabled = !filters().cursor;
-  byId("older").disabled = !nextCursor;
+  enablePaging();
   const rows = jobs.map((job) => [
     el("a", { href: `#${encodeURIComponent(job.id)}`, title: job.id }, `${job.id.slice(0, 12)}…`),
     el("bdi", {}, job.tenant),
@@ -32,13 +31,22 @@ export function showList(query, { jobs, next_cursor }) {
   list.replaceChildren(rows.length ? table(["job", "tenant", "status", ">created"], rows) : span("soft", "None."));
 }
 
+/** A button that is disabled loses the keyboard's focus, so that passes to the other. */
+function enablePaging() {
+  const [newest, older, focused] = [byId("newest"), byId("older"), document.activeElement];
+  newest.disabled = !filters().cursor;
+  older.disabled = !nextCursor;
+  if (focused === older && older.disabled) newest.focus();
+  if (focused === newest && newest.disabled) older.focus();
+}
+
 function briefTime(date) {
   const isToday = date.toDateString() === new Date().toDateString();
   return isToday ? date.toLocaleTimeString("en-GB") : date.toLocaleDateString("en-GB", { day: "numeric", month: "short" });
 }
 
 export function showListError(query, message) {
-  byId("newest").disabled = !filters().cursor;
+  enablePaging();
   byId("list-note").textContent = "";
   if (query === drawnQuery) byId("list-note").append(span("bad", "not current: ", ...prose(message)));
   else byId("jobs").replaceChildren(span("bad", ...prose(message)));
@@ -52,8 +60,10 @@ export function watchFilters(refresh) {
   };
   for (const name of FIELDS) {
     byId(`filter-${name}`).addEventListener("change", ({ target }) => {
+      const chosen = { [name]: target.value.trim() };
       // The job in the timeline may not be one that the new list has.
-      change({ [name]: target.value.trim(), cursor: "" }, { dropsJob: LIST_FILTERS.includes(name) });
+      if (LIST_FILTERS.includes(name)) change({ ...chosen, cursor: "" }, { dropsJob: true });
+      else change(chosen);
     });
   }
   byId("older").addEventListener("click", () => {

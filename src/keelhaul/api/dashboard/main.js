@@ -20,6 +20,7 @@ const ENDED_JOB_MS = 10000;
 let sample = { query: null, id: null };
 let fetched = { id: null, etag: null, at: 0, hasEnded: false };
 let scrolledToId = null;
+let nodeName = location.host;
 let reported = { query: null, at: 0 };
 
 /** The figures fade when they are partial, and the alerts too when they are old. */
@@ -47,6 +48,7 @@ async function refreshCluster() {
   const slow = setTimeout(() => setConnection("Waiting for this node to answer", "stale"), SLOW_MS);
   try {
     const status = (await ask("v1/status")).body;
+    nodeName = status.node;
     reveal(true, true);
     showCluster(status);
     showServersWanted(status);
@@ -63,10 +65,14 @@ async function refreshCluster() {
       const isTenant = Boolean(sessionStorage.getItem("key"));
       reveal(true, false);
       // A tenant cannot see this filter, and so could not clear it.
-      if (filters().tenant) setFilters({ tenant: "", cursor: "" }, { inPlace: true });
+      if (filters().tenant) {
+        byId("linked-tenant").textContent = filters().tenant;
+        byId("link-note").hidden = !isTenant;
+        setFilters({ tenant: "", cursor: "" }, { inPlace: true });
+      }
       setConnection(isTenant ? "Signed in as a tenant" : error.message, isTenant ? "" : "stale");
     } else {
-      setConnection(`This node is not answering: ${error.message}`, "stale");
+      setConnection(`Node ${nodeName} is not answering: ${error.message}`, "stale");
     }
   } finally {
     clearTimeout(slow);
@@ -119,8 +125,13 @@ async function refreshJob(isListed) {
   }
   if (id === chosenJob() && id !== scrolledToId) {
     scrolledToId = id;
-    byId("timeline").scrollIntoView();
+    goToTimeline();
   }
+}
+
+function goToTimeline() {
+  byId("timeline").scrollIntoView();
+  byId("timeline").focus({ preventScroll: true });
 }
 
 async function refreshReport() {
@@ -160,7 +171,13 @@ byId("forget").addEventListener("click", () => {
 });
 byId("find").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = jobIdIn(byId("job-id").value);
+  const id = jobIdIn(byId("job-id").value);
+  if (id === chosenJob()) goToTimeline();
+  location.hash = id;
+});
+byId("jobs").addEventListener("click", ({ target }) => {
+  // The address stays the same, so nothing else notices this click.
+  if (target.hash === location.hash) goToTimeline();
 });
 byId("plan-form").addEventListener("submit", makePlan);
 watchFilters(refreshJobs);
