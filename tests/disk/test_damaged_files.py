@@ -2,6 +2,7 @@
 
 from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from support.archive_rows import all_rows, deletion_row, job_row
@@ -87,7 +88,8 @@ async def look_for_leftovers(
         archive.store([RowRange(0, rows, 30)])
         disk = WorkerDisk(folder.parent, archive, None, replica, None, is_only_copy, 1, recovered)
         archive.store(later)
-        await Leftovers(disk, thread, bucket=None).review(short_of_space=is_short)
+        peers = SimpleNamespace(copies=AsyncMock(return_value=([RowRange(0, rows, 30)], True)))
+        await Leftovers(disk, thread, peers).review(short_of_space=is_short)
     await thread.close()
 
 
@@ -157,7 +159,7 @@ def spoil_root(source, table):
 
 def kept(folder, through, entries=30):
     with closing(Archive(folder)) as archive, Sources(archive, set_aside_beside(folder)) as sources:
-        sources.give_up(shard_that_kept(entries), through, 0)
+        archive.store(list(sources.closing_runs(shard_that_kept(entries), through, 0)))
         assert archive.archived()[0].whole_through == through
         return all_rows(archive, 0)
 

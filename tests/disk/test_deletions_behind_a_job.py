@@ -12,7 +12,6 @@ from contextlib import ExitStack
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.small_disk import fill, mounted
 from support.stored_jobs import files_holding, patiently
 from support.waiting import within
@@ -58,7 +57,6 @@ def run(tmp_path, nodes, *, cancel_first):
 
 
 @pytest.mark.parametrize("nodes", [["n1"], ["n1", "n2", "n3"]], ids=len)
-@open_bug("S91", "30 s after ten deletions got 204, expected none of")
 def test_deletions_erase_text_on_full_disks_after_other_jobs_have_ended(tmp_path, nodes):
     run(tmp_path, nodes, cancel_first=True)
 

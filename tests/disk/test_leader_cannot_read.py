@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.sick_disk import THREE, SickDisk
 from support.stored_jobs import only_archived
 
@@ -58,7 +57,6 @@ def run(tmp_path, fault, *, at_the_leader):
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-@open_bug("C119", "and the warnings are")
 def test_a_majority_serves_beside_a_leader_that_cannot_read(tmp_path, fault):
     run(tmp_path, fault, at_the_leader=True)
 

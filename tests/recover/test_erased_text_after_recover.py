@@ -12,7 +12,6 @@ import time
 import pytest
 from support.disk_faults import flip_bit
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.recovering import recover
 from support.stored_jobs import place_of
 from support.waiting import within
@@ -54,7 +53,6 @@ def run(tmp_path, *, archived_first):
         )
 
 
-@open_bug("S93", "135 s after its deletion the job must be in no file")
 def test_an_unfinished_job_that_is_erased_leaves_the_disk(tmp_path):
     run(tmp_path, archived_first=False)
 

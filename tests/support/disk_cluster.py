@@ -81,6 +81,7 @@ def virtual_time(seed):
         patch.setattr(DiskThread, "start", start)
         patch.setattr(DiskThread, "close", lambda thread: thread.run(list))
         patch.setattr(time, "monotonic", loop.time)
+        patch.setattr(time, "time", lambda: 1.7e9 + loop.time())
         patch.setattr(time, "sleep", lambda _: None)
         patch.setattr(ticks, "_WALL_OFFSET_S", 0.0)
         patch.setattr(archiver, "random", random)
@@ -150,6 +151,8 @@ class DiskNode:
         mesh = SimpleNamespace(send=self._send, pulse=list, outgoing=others)
         self.commits = GroupCommit(replica, self.disk.log, mesh, Counters(), self._pump)
         self.archiver = archiver.Archiver(self.disk.archive, replica, self._pump, self._ask_all)
+        # With no thread of its own, the archive cannot wait for an election.
+        self.disk.archive.give_way_with(list)
         self.monitor = DiskMonitor(self.disk, self.commits, self.archiver, self._ask_all)
         self._ended = EndedJobs(replica, self.archiver, mesh, SimpleNamespace(call=DiskNode._serve))
         try:

@@ -36,7 +36,8 @@ class Checkpoints:
         self._with_room = with_room
         self._loop = asyncio.get_running_loop()
         self._thread = DiskThread("log-janitor")
-        self._taken_at, self._taken_live_bytes = self._loop.time(), 0
+        # A node that restarts often would otherwise never drop the text of deleted jobs.
+        self._taken_at, self._taken_live_bytes = self._loop.time() - log.age_s, 0
         # By shard: how far the archive reached at the last look.
         self._archived: list[int] = []
         # Infinite while one is under way.

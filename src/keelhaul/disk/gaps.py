@@ -35,12 +35,15 @@ class Sources(ExitStack):
         self._archive, self._folders = archive, folders
         self._remains: list[Remains] = [*archive.strays(), *archive.tails()]
         self._remains += map(UnreadManifest, archive.unread_manifests())
-        self._remains += [each for folder in folders for each in remains_of(folder, self)]
+        for folder in folders:
+            self._remains += remains_of(folder, self, self._is_unwanted)
 
     def can_be_read(self) -> bool:
         paths = [stray.path for stray in self._archive.strays()]
         paths = [each for path in paths for each in path.parent.glob(f"{path.stem}.*")]
-        return files.can_be_read(paths + stored_files(self._folders))
+        for pattern in "catalog*", "progress", "rows/*", "segments/*":
+            paths += [path for folder in self._folders for path in folder.glob(pattern)]
+        return files.can_be_read(paths)
 
     def furthest(self, shard: Shard) -> Coverage:
         """How far they have rows of the shard's history, and the latest term of those."""
@@ -67,23 +70,16 @@ class Sources(ExitStack):
         ]
         return best_of(found)
 
-    def give_up(self, shard: Shard, end: int, term: int) -> None:
-        """Closes the gaps through `end` with whatever they have."""
-        for run in self.closing_runs(shard, end, term):
-            self._archive.store_at_length(run)
-
     def closing_runs(self, shard: Shard, end: int, term: int) -> Iterator[RowRange]:
+        """These close the gaps through `end` with whatever they have, and give up the rest."""
         for after, through in (
             self._archive.archived().get(shard.number, Coverage()).lacking(0, end)
         ):
             gap = RowRange(shard.number, [], through, after, term)
             yield from _covering(gap, self.rows(shard, after, through))
 
-
-def stored_files(folders: Sequence[Path]) -> list[Path]:
-    """Those that hold or find the rows of these archives, in any disk format."""
-    patterns = "catalog*", "progress", "rows/*", "segments/*"
-    return [path for folder in folders for pattern in patterns for path in folder.glob(pattern)]
+    def _is_unwanted(self, shard: int, row: Row) -> bool:
+        return bool(self._archive.unwanted(shard, [row]))
 
 
 def pause_after(try_s: float) -> float:

@@ -12,17 +12,16 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from keelhaul.disk.bucket_link import BucketLink
-from keelhaul.disk.gaps import pause_after, stored_files
+from keelhaul.disk.archiver import Archiver
+from keelhaul.disk.gaps import pause_after
 from keelhaul.disk.opening import WorkerDisk
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.row import Row
-from keelhaul.storage import files
 from keelhaul.storage.any_format import read_only, remains_of
 from keelhaul.storage.archive.read_back import ReadBack
 from keelhaul.storage.archive.remains import Stray, best_of
-from keelhaul.storage.errors import Damaged, InBucket, StorageError, is_damage
+from keelhaul.storage.errors import Damaged, InBucket, StorageError, is_damage, noting_read_errors
 from keelhaul.storage.old_formats.catalog import unconverted
 
 # An empty file in a folder that no peer was known to have a copy of, for later starts to see.
@@ -40,8 +39,8 @@ class _Signs(NamedTuple):
 
 
 class Leftovers:
-    def __init__(self, disk: WorkerDisk, thread: DiskThread, bucket: BucketLink) -> None:
-        self._bucket = bucket
+    def __init__(self, disk: WorkerDisk, thread: DiskThread, archiver: Archiver) -> None:
+        self._archiver = archiver
         self._now = asyncio.get_running_loop().time
         self._resting_until = self._now()
         self._disk = disk
@@ -92,39 +91,51 @@ class Leftovers:
             try:
                 await self._thread.run(check.step)
             except InBucket:
-                await self._bucket.call(lambda _: check.step())
+                await self._archiver.bucket.call(lambda _: check.step())
         return check
 
     async def _may_have_lost_text(self, path: Path) -> bool:
         """Whether the folder may have text that the archive lacks. This mends what it can."""
-        archive, opened, checks = self._disk.archive, ExitStack(), []
-        folders = await self._thread.run(partial(_archives_in, path))
+        archive, opened = self._disk.archive, ExitStack()
 
-        def begin_checks() -> list[ReadBack]:
-            found = [each for folder in folders for each in remains_of(folder, opened)]
-            begun = []
-            for shard, held in archive.archived().items():
-                end = min(held.through, max([0, *(each.held(shard).through for each in found)]))
-                # A read error may hide how far the folder reaches.
-                end = end if was_readable else held.through
-                rows = best_of([rows for each in found for rows in each.rows(shard, 0, end)])
-                begun.append(ReadBack(archive, shard, 0, end, rows))
-            return begun
-
-        def is_readable() -> bool:
-            return files.can_be_read(stored_files(folders))
+        def begin_checks() -> tuple[list[ReadBack], bool]:
+            with noting_read_errors() as errors:
+                found = [each for at in _archives_in(path) for each in remains_of(at, opened)]
+                begun = []
+                for shard, held in archive.archived().items():
+                    reach = max([0, *(each.held(shard).through for each in found)])
+                    # A read error may hide how far the folder reaches.
+                    end = held.through if errors else min(reach, held.through)
+                    rows = best_of([rows for each in found for rows in each.rows(shard, 0, end)])
+                    begun.append(ReadBack(archive, shard, 0, end, rows))
+            return begun, bool(errors)
 
         try:
-            was_readable = await self._thread.run(is_readable)
-            for check in await self._thread.run(begin_checks):
-                checks.append(await self._finish(check))
+            checks, has_failed_a_read = await self._thread.run(begin_checks)
+            for check in checks:
+                await self._finish(check)
         finally:
             self._thread.run(opened.close)
-        if not (lossy := [check for check in checks if check.has_losses]):
-            return False
-        if not was_readable or any(check.needs_the_copy for check in lossy):
+        return any(
+            check.needs_the_copy or check.has_missed_rows or has_failed_a_read
+            for check in checks
+            if check.has_losses
+        )
+
+    async def _is_all_elsewhere(self, path: Path) -> bool:
+        """Whether some node gives the text of each row that the folder may have."""
+        if not await self._thread.run(partial(_archives_in, path)):
             return True
-        return not await self._thread.run(is_readable)
+        for shard in self._disk.replica.shards:
+            held = self._signs[path].held.get(shard.number)
+            after, end = 0, held.through if held else shard.head
+            while after < end:
+                pages, _ = await self._archiver.copies(shard.number, after)
+                ends = [p.through for p in pages if not any(row.is_lost for row in p.rows)]
+                if max(ends, default=after) <= after:
+                    return False
+                after = max(ends)
+        return True
 
     async def _review_folders(self, *, short_of_space: bool) -> None:
         disk, replica = self._disk, self._disk.replica
@@ -146,7 +157,11 @@ class Leftovers:
                 is_due = has_expired or is_tainted or (path / _DELETION_FILE).exists()
             else:
                 is_due = True
-            if is_due and not (is_whole and await self._may_have_lost_text(path)):
+            if is_due and is_whole:
+                is_due = not await self._may_have_lost_text(path)
+            elif is_due:
+                is_due = await self._is_all_elsewhere(path)
+            if is_due:
                 await self._thread.run(partial(shutil.rmtree, path, ignore_errors=True))
                 del self._paths[path]
 

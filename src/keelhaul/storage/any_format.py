@@ -6,7 +6,7 @@ from pathlib import Path
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.storage.archive import copying
 from keelhaul.storage.archive.reader import Reader
-from keelhaul.storage.archive.remains import Paged, PagedRemains, Remains
+from keelhaul.storage.archive.remains import IsUnwanted, Paged, PagedRemains, Remains
 from keelhaul.storage.errors import Damaged, DamagedRow, WrongFolder, is_damage
 from keelhaul.storage.old_formats import copying as old_copying
 from keelhaul.storage.old_formats.catalog import Catalog, is_old, unconverted
@@ -19,18 +19,23 @@ def read_only(folder: Path) -> closing[Paged]:
     return closing(Catalog(folder) if is_old(folder) else Reader(folder))
 
 
-def remains_of(folder: Path, opened: ExitStack) -> list[Remains]:
+def remains_of(
+    folder: Path, opened: ExitStack, is_unwanted: IsUnwanted | None = None
+) -> list[Remains]:
     """Each way of finding its rows."""
     if not is_old(folder):
         reader = opened.enter_context(closing(Reader(folder)))
         reader.leave_out_damaged()
-        return [PagedRemains(reader), *reader.strays()]
+        return [PagedRemains(reader, is_unwanted), *reader.strays()]
     try:
         catalog, is_trusted = opened.enter_context(closing(Catalog(folder))), False
         with suppress(Damaged):
             catalog.check()
             is_trusted = True
-        return [PagedRemains(catalog, is_trusted=is_trusted), LoosePages(folder, catalog)]
+        return [
+            PagedRemains(catalog, is_unwanted, is_trusted=is_trusted),
+            LoosePages(folder, catalog),
+        ]
     except (OSError, Damaged) as error:
         if not is_damage(error):
             raise

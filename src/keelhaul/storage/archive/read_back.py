@@ -9,6 +9,7 @@ from typing import Protocol
 
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.row import Row
+from keelhaul.storage.errors import noting_read_errors
 
 
 class _Archive(Protocol):
@@ -27,6 +28,8 @@ class ReadBack:
         self.needs_the_copy = False
         # Whether it lacks the text of any row there, even one that the copy did not give.
         self.has_losses = False
+        # Whether a read error may have kept the copy from giving some rows.
+        self.has_missed_rows = False
         self._archive, self._shard, self._copy = archive, shard, copy
         self._after, self._through = after, through
         # A row that was taken from the copy, and belongs to a later page.
@@ -47,7 +50,10 @@ class ReadBack:
         page, through = archive.page_with_losses(shard, self._after)
         self.has_losses |= any(row.is_lost and row.index <= self._through for row in page)
         sound = {(row.index, row.key_hash) for row in page if not row.is_lost}
-        lacking = [row for row in self._take(through) if (row.index, row.key_hash) not in sound]
+        with noting_read_errors() as errors:
+            offered = list(self._take(through))
+        self.has_missed_rows |= bool(errors)
+        lacking = [row for row in offered if (row.index, row.key_hash) not in sound]
         unwanted = archive.unwanted(shard, lacking)
         if wanted := [row for row in lacking if row.index not in unwanted]:
             # What this writes has not been read back, so it counts only in a later pass.

@@ -352,7 +352,12 @@ class Reader:
             except DamagedRow as damage:
                 if (found := segment.describe(damage.index)) is None:
                     raise
-                if (row := found[2]).is_lost and not may_lose:
+                row = found[2]
+                # A crash may have torn its erasure, which only an `Archive` does again.
+                if self._contents.view.deleted_among(segment, [(row.key_hash, row.index)]):
+                    addresses = [at for at in addresses if at.row != row.index]
+                    continue
+                if row.is_lost and not may_lose:
                     damage.args = (f"{damage}, in {row.job_id or 'the feedback on a job'}",)
                     raise
                 known[row.index] = row

@@ -19,6 +19,9 @@ _PAGE_BYTES = 4 << 20
 # Within a damaged part, each step is this many times shorter than the way that has been skipped.
 _SKIPPING = 16
 
+# Whether a shard's row is known to be deleted or to have expired.
+IsUnwanted = Callable[[int, Row], bool]
+
 
 class Remains(Protocol):
     def held(self, shard: int) -> Coverage:
@@ -40,9 +43,12 @@ class Paged(Protocol):
 
 
 class PagedRemains:
-    def __init__(self, source: Paged, *, is_trusted: bool = True) -> None:
+    def __init__(
+        self, source: Paged, is_unwanted: IsUnwanted | None = None, *, is_trusted: bool = True
+    ) -> None:
         """Unless it `is_trusted`, it may lack any row without a sign."""
         self._source = source
+        self._is_unwanted = is_unwanted
         self._archived = source.archived()
         self._is_trusted = is_trusted
 
@@ -95,7 +101,13 @@ class PagedRemains:
         try:
             return self._source.copy_page(shard, after, size)
         except DamagedRow as damage:
-            if size or damage.index == after + 1:
+            if size:
+                raise
+            # A catalog still lists the jobs whose text was erased during its conversion.
+            known = self._source.stand_in(shard, damage.index)
+            if known and self._is_unwanted and self._is_unwanted(shard, known):
+                return RowRange(shard, [], damage.index, after)
+            if damage.index == after + 1:
                 raise
             return RowRange(shard, [], damage.index - 1, after)
 
@@ -115,9 +127,8 @@ class UnreadManifest:
     def __init__(self, path: Path) -> None:
         try:
             self._gone = removed_ranges(path)
-        except (OSError, Damaged) as error:
-            if not is_damage(error):
-                raise
+        except (OSError, Damaged):
+            # It hides no job, so this is not noted as a read error that a recovery must wait out.
             self._gone = {}
 
     def held(self, shard: int) -> Coverage:

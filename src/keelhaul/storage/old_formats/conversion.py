@@ -82,7 +82,12 @@ class Conversion:
     def erase(self, deleted: dict[bytes, int]) -> None:
         """Takes the index of each key hash's deletion."""
         places = self.catalog.places_of(deleted)
-        self._to_erase += tuple(at.address[:3] for at in places if at.row < deleted[at.key_hash])
+        places = [at for at in places if at.row < deleted[at.key_hash]]
+        for place in places:
+            row = self.catalog.stand_in(place.address[-1] >> INDEX_BITS, place.row)
+            if row and row.job_id:
+                self._writer.note_erasure(row.created_at)
+        self._to_erase += tuple(at.address[:3] for at in places)
         self._to_erase = row_files.erase(self._folder, self._to_erase)
 
     def step(self, *, is_patient: bool) -> bool:
