@@ -31,4 +31,4 @@ These rules are tested, but are not in `spec/bucket.pml`.
 
 Each erasure now takes two more requests, and each look for an upload one. An open index is read again after a minute, since nothing tells a node that it was replaced.
 
-Parts whose index is lost are not salvaged, because only the index says where their rows end.
+Parts whose index is lost were not salvaged at first, because only the index says where their rows end. [L79](bugs/L79-lost-index-loses-parts.md) found a way.

@@ -208,6 +208,22 @@ def test_a_list_of_a_batch_gets_further_with_each_call(tmp_path, far, monkeypatc
         assert newest(60) == list(range(60, 0, -1))
 
 
+def test_a_stub_counts_after_a_crash_on_a_full_disk(tmp_path, far, monkeypatch):
+    def no_room(*_):
+        raise OSError(errno.ENOSPC, "planted")
+
+    with closing(Archive(tmp_path / "full")) as archive:
+        archive.store([RowRange(0, ROWS, 20)])
+        archive.seal()
+        far.add(0, ROWS)
+        with monkeypatch.context() as patch, pytest.raises(OSError, match="planted"):
+            patch.setattr("keelhaul.storage.files.write_atomically", no_room)
+            far.offload(archive)
+        shutil.copytree(tmp_path / "full", tmp_path / "crashed")
+    with closing(Archive(tmp_path / "crashed")) as archive, far.reading():
+        assert all_rows(archive, 0) == ROWS
+
+
 def test_readers_wait_for_the_bucket_together_though_they_work_in_turn(stubbed, far, monkeypatch):
     monkeypatch.setattr(upload, "_FIRST_READ_BYTES", upload._HEAD_BYTES)
     all_waiting = threading.Barrier(8, timeout=60)

@@ -1,0 +1,37 @@
+# Keeping two clusters from erasing in one place
+
+## The problem
+
+A clone has the live cluster's id and keys, and an adopting rehearsal has its uploads. Either could erase live jobs ([L80](bugs/L80-copy-destroys-live-jobs.md)). The bucket is all that they share.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Ask the old nodes' ports | A copy is often on another network, and a clone does not know that it is one. |
+| One owner, taken by a conditional write | The newcomer wins, and that is the copy. |
+| A lease that runs out | The copy takes over whenever the live cluster is down for a while. |
+| Bind the bucket to addresses | Disks are moved to other machines in ordinary repairs. |
+| **Each leader claims an entry of its log, and nobody destroys beside a claim from outside its own history** | Terms are drawn at random, so the lineage already tells a successor from a rival. It needs no new record. |
+
+A clone may have every entry that has been claimed. So a new leader waits 10 s, and a leader that sees a rival commits an empty entry and claims that. A deposed leader cannot commit, so it causes no false alarm.
+Claims do not run out. `adopt-bucket` removes those of rivals, and fails if one is back within 10 s.
+
+## Costs and limits
+
+Each leader makes one list request every 2 s for each of its cluster's ids, and renews its claim once a minute if its log has grown. Erasures wait 10 s after a change of leader.
+
+Silence cannot be told from death. A rehearsal can adopt while the live cluster is down or cut off from the bucket, and a clone can erase then if it has the last claimed entry. Both stop once the live cluster is back.
+A cluster on 0.6.0 makes no claims. These rules are tested, but are not in `spec/bucket.pml`.
+
+## Other leads about the bucket
+
+| lead | outcome |
+| --- | --- |
+| `--give-up` takes one 404 for a loss | Fixed with [L82](bugs/L82-unreadable-object-is-never-mended.md). |
+| A stub names an upload that reaches past the archive | [L101](bugs/L101-recover-reuses-an-uploads-indexes.md). |
+| A crash on a full disk leaves a stub as a stray | [L102](bugs/L102-stub-is-a-stray-after-a-full-disk.md). |
+| `reconfigure` removes the only node that has a lost upload's text | Read, and left. The nodes that stay dropped their copies only after reading them back, so the bucket has since lost data that was older than `local_s`. A node that is added takes its peer's stubs unread. Reading all uploads first could take days, and would stop every change during an outage. |
+| A backlog never uploads over a slow link; a large job or a hung request times out | Read, and left. The jobs stay where they are, so none is lost. |
