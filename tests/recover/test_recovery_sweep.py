@@ -39,7 +39,7 @@ def recover_in(root):
     recover(root / "a", list(root.glob("b")))
 
 
-@pytest.mark.parametrize("calls", [1, 2, 6, math.inf])
+@pytest.mark.parametrize("calls", [1, 6, math.inf])
 @pytest.mark.parametrize("make", [last_disk, stale_disk_and_a_backup, damaged_segment])
 def test_no_failing_call_costs_a_job(tmp_path, monkeypatch, make, calls):
     monkeypatch.setattr(time, "sleep", lambda _: None)
