@@ -137,19 +137,32 @@ STREAMED = [call("add", "", index=0, id="a"), *(call(None, t, index=0) for t in 
         [*STREAMED, call("add", '{"x": 1}', index=0)],
         [*STREAMED, call(None, '{"x": 1}', index=0)],
         [*STREAMED, call(None, '{"x":1}', index=0)],
-        [*STREAMED, call("add", '{"x": 1}', index=1, id="a")],
         [call("add", text, index=0) for text in ('{"x"', ": 1}", '{"x": 1}')],
         [call("add", '{"x": 1}', index=0, id="a"), call("add", '{"x": 1}', index=0)],
         [call("add", "{}", index=0, id="a"), *STREAMED[1:]],
-        [call("add", "{}", index=0, id="a"), call("add", '{"x": 1}', index=0, id="a")],
         [*STREAMED, call("add", '{"x": 1}\n', index=0, id="a")],
-        [*STREAMED, *STREAMED],
     ],
 )
 async def test_a_call_that_is_sent_again_or_begins_empty_is_one_call(harness, events):
     outcome = await harness.play(
         streamed(*events, finish("tool_calls"), DONE), task=task(tools=TOOLS)
     )
+    assert [each.function.arguments for each in outcome.tool_calls] == ['{"x": 1}']
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        [*STREAMED, call("add", '{"x": 1}', index=1, id="a")],
+        [call("add", "{}", index=0, id="a"), call("add", '{"x": 1}', index=0, id="a")],
+        [call("add", '{"x": 1}', index=0, id="a")] * 2,
+        [*STREAMED, *STREAMED],
+    ],
+)
+async def test_what_may_be_two_calls_with_one_id_is_one_only_if_vouched_for(harness, events):
+    script, asked = streamed(*events, finish("tool_calls"), DONE), task(tools=TOOLS)
+    assert "told apart" in (await harness.play(script, task=asked))[1]
+    outcome = await harness.play(script, task=asked, vouched_for=("repeated_calls",))
     assert [each.function.arguments for each in outcome.tool_calls] == ['{"x": 1}']
 
 
@@ -182,7 +195,9 @@ async def test_an_id_that_several_calls_share_does_not_make_an_empty_call_vanish
 
 async def test_a_call_is_known_again_with_its_members_in_another_order(harness):
     events = [call("add", text, index=0, id="a") for text in ('{"y": 2, "x": 1}', '{"x":1,"y":2}')]
-    outcome = await harness.play(streamed(*events, finish(), DONE), task=task(tools=TOOLS))
+    outcome = await harness.play(
+        streamed(*events, finish(), DONE), task=task(tools=TOOLS), vouched_for=("repeated_calls",)
+    )
     assert len(outcome.tool_calls) == 1
 
 

@@ -142,7 +142,9 @@ async def test_tokens_are_counted_by_tenant_and_model_also_when_discarded(pool):
         assert attempts > 1 and f"{series} {float(each * attempts)}" in body.decode()
 
 
-@pytest.mark.parametrize(("limit", "status"), [(4000, "failed"), (1100, "completed")])
+@pytest.mark.parametrize(
+    ("limit", "status"), [(4000, "failed"), (1100, "failed"), (1024, "completed")]
+)
 def test_a_servers_own_cap_is_told_from_the_steps_limit_without_usage(tmp_path, limit, status):
     words = b"".join(delta(f" {n % 89}{chr(97 + n % 23)}") for n in range(1024))
     with machines_in(tmp_path, 1, answer=lambda _: streamed(words, finish("length"), DONE)) as m:

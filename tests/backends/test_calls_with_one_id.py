@@ -2,7 +2,6 @@
 
 import pytest
 from support.job_calls import one_job
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, delta, finish, streamed
 
 PARAMETERS = {"type": "object", "properties": {"sides": {"type": "integer"}}}
@@ -26,7 +25,6 @@ def check(folder, case, ids):
 
 
 @pytest.mark.parametrize("case", CASES)
-@open_bug("W138", "the server made 2 calls, and the step has")
 def test_two_calls_with_one_id_are_both_kept_or_refused(tmp_path, case):
     check(tmp_path, case, ["call_0", "call_0"])
 

@@ -5,7 +5,6 @@ again.
 import json
 
 from support.model_servers import answer, model, provider
-from support.open_bugs import open_bug
 from support.site import Site
 
 
@@ -22,7 +21,6 @@ def live_chat(folder, *opening):
     return "".join(delta.get("content") or "" for delta in deltas), errors
 
 
-@open_bug("W140", "expected the committed answer and no error, got")
 def test_a_closing_tag_that_the_parser_leaves_does_not_break_a_live_chat(tmp_path):
     got = live_chat(tmp_path, "</think>", "\n\n")
     assert got == ("It is 4.", []), f"expected the committed answer and no error, got {got}"

@@ -4,7 +4,6 @@ server says `stop`. Nor is a refusal.
 
 import pytest
 from support.model_servers import answer, chats, model, provider
-from support.open_bugs import open_bug
 from support.site import Site
 
 HALF, WHOLE = "The proof begins by", "The proof begins by induction, and ends there."
@@ -25,7 +24,6 @@ def run_after_one_cut(folder, finish, native):
 
 
 @pytest.mark.parametrize("native", ["refusal", "RECITATION"])
-@open_bug("W131", "expected the cut text to be retried, got")
 def test_a_cut_that_only_the_providers_word_shows_is_no_answer(tmp_path, native):
     job = run_after_one_cut(tmp_path, "stop", native)
     got = job["status"], job["output"], f"truncated={job['truncated']}"

@@ -65,9 +65,9 @@ async def test_blank_text_is_no_answer(harness, text, reason):
 @pytest.mark.parametrize(
     ("reasons", "expected"),
     [
-        (["stop", "eos_token", "stop_sequence", "end_turn", "STOP", "novel"], "stop"),
+        (["stop", "eos_token", "stop_sequence", "end_turn", "STOP", "completed"], "stop"),
         (["length", "max_tokens", "MAX_TOKENS", "model_length"], "length"),
-        (["content_filter", "SAFETY", "repetition"], Fault.UNUSABLE),
+        (["content_filter", "SAFETY", "repetition", "novel"], Fault.UNUSABLE),
         (
             ["abort", "error", "cancelled", "timeout", "time_out", "MALFORMED_FUNCTION_CALL"],
             Fault.BROKEN,

@@ -1,7 +1,6 @@
 """A prompt that Ollama silently cut counts as a context overflow."""
 
 from support.job_calls import one_job
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, event, reply, streamed
 
 CONTEXT = 2048
@@ -31,7 +30,6 @@ def check(folder, marks):
     assert job["error"]["code"] == "context_exceeded"
 
 
-@open_bug("W136", "tokens for 8,004 words, yet")
 def test_a_cut_prompt_is_noticed_without_the_fingerprint(tmp_path):
     check(tmp_path, {})
 

@@ -90,7 +90,7 @@ async def test_closing_an_attempt_stops_its_scoring(harness):
         (["<thi", "nk>Hm</th", "ink>\n\n", "  Hi"], "think", "  Hi"),
         (["Hm</think>Hi"], "think", "Hi"),
         (["<think></think>Write </think>."], "think", "Write </think>."),
-        (["Write <think>a</think> b."], "think", "Write <think>a</think> b."),
+        (["Write <think>a</think> b."], None, "Write <think>a</think> b."),
         (["\nHi"], "think", "\nHi"),
     ],
 )

@@ -2,7 +2,6 @@
 
 import pytest
 from support.job_calls import one_job
-from support.open_bugs import open_bug
 from support.scripted_server import answering
 
 
@@ -20,7 +19,6 @@ def check(folder, text):
     ],
     ids=["space", "backticks"],
 )
-@open_bug("W134", "expected no reasoning in the output")
 def test_reasoning_before_the_only_closing_tag_is_cut(tmp_path, text):
     check(tmp_path, text)
 

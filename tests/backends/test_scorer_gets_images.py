@@ -5,7 +5,6 @@
 import json
 
 from support.model_servers import answer, model, provider
-from support.open_bugs import open_bug
 from support.pictures import part, picture, text, url_of, user
 from support.scripted_server import reply
 from support.site import Site
@@ -25,7 +24,6 @@ def sent_to_scorer(folder, *parts):
     return sent
 
 
-@open_bug("S80", "expected only text at quality_url, got the whole image")
 def test_the_scorer_is_sent_no_image(tmp_path):
     has_image = PHOTO.partition(",")[2] in sent_to_scorer(tmp_path, part(PHOTO))
     assert not has_image, "expected only text at quality_url, got the whole image in `messages`"

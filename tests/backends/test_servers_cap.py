@@ -1,7 +1,6 @@
 """An output "cut by anything but the step's own `max_tokens` or `stop`" is no answer."""
 
 from support.job_calls import one_job
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, delta, finish, streamed, usage
 
 
@@ -15,7 +14,6 @@ def check(folder, *, has_usage):
     assert words != 1024, f"the capped output was committed, with truncated={job['truncated']}"
 
 
-@open_bug("W137", "the capped output was committed, with truncated=")
 def test_a_servers_own_cap_is_no_answer_without_usage(tmp_path):
     check(tmp_path, has_usage=False)
 

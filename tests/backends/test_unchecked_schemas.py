@@ -4,7 +4,6 @@ import json
 
 import pytest
 from support.job_calls import one_job
-from support.open_bugs import open_bug
 from support.scripted_server import answering
 
 DATE = {"type": "string", "format": "date"}
@@ -41,7 +40,6 @@ def check(folder, member, wrong, right):
 
 
 @pytest.mark.parametrize("case", CASES)
-@open_bug("W135", "expected the valid output of the retry")
 def test_an_output_that_breaks_its_schema_is_retried(tmp_path, case):
     member, _, wrong, right = CASES[case]
     check(tmp_path, member, wrong, right)

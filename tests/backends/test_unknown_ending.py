@@ -2,7 +2,6 @@
 
 import pytest
 from support.job_calls import one_job
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, answering, delta, finish, streamed
 
 WHOLE = "The proof begins by assuming the opposite."
@@ -15,7 +14,6 @@ def check(folder, reason):
 
 
 @pytest.mark.parametrize("reason", ["OTHER", "LANGUAGE", "unknown", "terminated"])
-@open_bug("W132", "expected a retry; got truncated=")
 def test_a_cut_with_an_unlisted_name_is_no_answer(tmp_path, reason):
     check(tmp_path, reason)
 

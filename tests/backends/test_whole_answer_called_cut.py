@@ -5,7 +5,6 @@ This provider's `max_tokens` limits only the answer. Its `completion_tokens` inc
 """
 
 from support.model_servers import answer, chats, model, provider
-from support.open_bugs import open_bug
 from support.site import Site
 
 PARAMETERS = {"type": "object", "properties": {"path": {"type": "string"}}, "required": ["path"]}
@@ -39,13 +38,11 @@ def chat_with(folder, thoughts, **fields):
     return choice["finish_reason"], calls
 
 
-@open_bug("W133", "expected `stop` for a whole answer of 10 tokens, got")
 def test_a_whole_answer_after_long_reasoning_is_not_called_cut(tmp_path):
     got = chat_with(tmp_path, 3000)
     assert got == ("stop", []), f"expected `stop` for a whole answer of 10 tokens, got {got}"
 
 
-@open_bug("W133", "expected the sound call, got")
 def test_a_call_after_long_reasoning_is_still_checked(tmp_path):
     got = chat_with(tmp_path, 3000, tools=TOOLS)
     assert got == ("tool_calls", ['{"path": "a.py"}']), f"expected the sound call, got {got}"

@@ -3,7 +3,6 @@
 import struct
 
 from support.model_servers import answer, chats, model, provider
-from support.open_bugs import open_bug
 from support.pictures import part, picture, url_of, user
 from support.site import Site
 
@@ -23,7 +22,6 @@ def job_with_gif(folder, *, screen_is_large):
         return site.run_job([user(part(url_of(bytes(data), "gif")))])["status"], len(chats(server))
 
 
-@open_bug("S103", "expected a 422; status and requests to the server")
 def test_a_large_frame_behind_a_small_screen_is_refused(tmp_path):
     got = job_with_gif(tmp_path, screen_is_large=False)
     assert got == ("refused", 0), f"expected a 422; status and requests to the server: {got}"

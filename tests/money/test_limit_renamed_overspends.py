@@ -3,7 +3,6 @@
 """
 
 from support.model_servers import PAID, answer, model, price, provider, refusal, said
-from support.open_bugs import open_bug
 from support.site import Site
 
 BUDGET, MOST_TOKENS = 0.5, 4096
@@ -37,7 +36,6 @@ def providers_bill(folder, refusal_text):
     return sum(bill)
 
 
-@open_bug("S88", "expected a bill of at most")
 def test_a_refused_value_of_max_tokens_does_not_lift_every_limit(tmp_path):
     bill = providers_bill(tmp_path, "max_tokens must be <= 4096, and we got {} instead.")
     assert bill <= BUDGET, f"expected a bill of at most {BUDGET}, got {bill:.2f}"

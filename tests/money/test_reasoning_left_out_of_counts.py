@@ -9,7 +9,6 @@
 import time
 
 from support.model_servers import PAID, answer, chats, model, price, provider
-from support.open_bugs import open_bug
 from support.site import ACME, Site, endings
 
 from keelhaul.config.schema import Tenant
@@ -37,13 +36,11 @@ def job_past_the_quota(folder, *, is_left_out):
         return used, endings([site.run_job(key=ACME)])
 
 
-@open_bug("S89", "of 5000 tokens, got")
 def test_reasoning_counts_toward_a_quota(tmp_path):
     used, ended = job_past_the_quota(tmp_path, is_left_out=True)
     assert "refused: quota_exceeded" in ended, f"after {used} of 5000 tokens, got {ended}"
 
 
-@open_bug("S89", "the server counted 3024, and we got")
 def test_a_chats_usage_holds_the_reasoning(tmp_path):
     with Site(tmp_path) as site:
         start(site, is_left_out=True)
@@ -58,7 +55,6 @@ def spent_on_ten_steps(folder, max_tokens):
         return site.spent("hosted"), len(chats(server)) * price(20, 4 + THOUGHTS)
 
 
-@open_bug("S89", "expected `spent` to be the bill of")
 def test_reasoning_past_max_tokens_is_priced_as_output(tmp_path):
     spent, bill = spent_on_ten_steps(tmp_path, 100)
     assert spent >= 0.99 * bill, f"expected `spent` to be the bill of {bill:.3f}, got {spent}"

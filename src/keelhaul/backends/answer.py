@@ -21,6 +21,7 @@ from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
 from keelhaul.backends.reasoning import USUAL_TAG
 from keelhaul.backends.tool_calls import ToolCalls
+from keelhaul.backends.usage import Usage, count
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.prompt_size import estimate_tokens
@@ -32,9 +33,8 @@ MAX_REASONING_CHARS = 16 << 20
 # The whole output in one event, with every byte escaped as \u00XX, still fits.
 MAX_EVENT_BYTES = 8 << 20
 
-# On average over an output.
-_MOST_CHARS_PER_TOKEN = 6
-_MAX_COUNT = 1 << 31
+# A server that decodes several tokens at once may count this many past its limit.
+_OVERSHOOT_TOKENS = 8
 _MAX_NAME_CHARS = 256
 _CALL_ENDINGS = ("tool_calls", "tool_call", "function_call", "tool_use")
 # These say that the model ended its text, and no stop string did.
@@ -45,6 +45,11 @@ _LOOP_CHECK_GROWTH = 1.5
 _ENVELOPE_TRIES = 6
 # Learning an envelope costs more than a stream of a few long events could gain.
 ENVELOPE_FROM_EVENTS, _LONG_EVENT_CHARS = 16, 32
+
+
+def passes_limit(tokens: int, prompt: Prompt) -> bool:
+    """Whether so many show that the server did not stop them at `max_tokens`."""
+    return tokens > prompt.max_tokens + _OVERSHOOT_TOKENS
 
 
 class Answer:
@@ -191,8 +196,13 @@ class Answer:
         draft.update(self._pieces, reasoned=bool(self._reasoning))
 
     def _add_calls(self, fragments: list[CallFragment]) -> int:
-        self._calls = self._calls or ToolCalls(self._prompt.step.tools or ())
-        return sum(map(self._calls.add, fragments))
+        if self._calls is None:
+            trusts_repeats = "repeated_calls" in self._model.vouched_for
+            self._calls = ToolCalls(self._prompt.step.tools or (), trusts_repeats=trusts_repeats)
+        chars = sum(map(self._calls.add, fragments))
+        if chars:
+            self._joined_events += 1
+        return chars
 
     def _add(self, chunks: list[Chunk]) -> None:
         pieces, chars = self._pieces, self.chars
@@ -223,8 +233,10 @@ class Answer:
                     if len(pieces) == 1 and delta is not None and delta.content:
                         self._marks_every_chunk = True
                     self._add_finish(choice.finish_reason, chars)
-                    if isinstance(native := choice.native_finish_reason, str):
-                        checks.require_sound_native_ending(native)
+                    # A gateway may say "stop" for any word of its provider's that it does not know.
+                    native = choice.native_finish_reason
+                    if native and isinstance(native, str) and self._standard(native) == "length":
+                        self._ending = "length"
                     for matched in (choice.stop_reason, choice.matched_stop):
                         self._names_stops |= matched is not UNSET
                         if matched and isinstance(matched, str):
@@ -244,8 +256,12 @@ class Answer:
         if chars > MAX_OUTPUT_BYTES:
             self._check_size(chars - self._reasoning_chars)
 
+    def _standard(self, finish_reason: str) -> str:
+        is_vouched = "unknown_endings" in self._model.vouched_for
+        return checks.standard_ending(finish_reason[:_MAX_NAME_CHARS], trusts_unknown=is_vouched)
+
     def _add_finish(self, finish_reason: str, chars: int) -> None:
-        ending = checks.standard_ending(finish_reason[:_MAX_NAME_CHARS])
+        ending = self._standard(finish_reason)
         self._names_stops |= finish_reason in _OWN_ENDINGS
         self._announces_calls |= finish_reason in _CALL_ENDINGS
         if self._chars_at_first_finish < 0:
@@ -278,22 +294,20 @@ class Answer:
             stops = stops_in(self._prompt.step.sampling)
             checks.require_sound_stop(self._stop_string, stops)
             stop = self._stop_string if self._stop_string in stops else None
-        usage = self._usage if isinstance(self._usage, dict) else {}
-        prompt_tokens = _count(usage.get("prompt_tokens"))
-        counted = _count(usage.get("completion_tokens"))
-        if self._ending == "length" and prompt_tokens:
-            counted = _with_thoughts(usage, prompt_tokens, counted, self._prompt.max_tokens)
+        usage = Usage.of(self._usage)
+        prompt_tokens, counted = usage.prompt, usage.output
+        if self._ending == "length" and usage.unexplained and usage.reasoning is None:
+            # That may be reasoning or a cached prompt, so it explains a cut and shows none.
+            spent = min((counted or 0) + usage.unexplained, self._prompt.max_tokens)
+            counted = max(counted or 0, spent)
         self._require_prompt_in_view(prompt_tokens, counted)
         pieces = len(self._pieces) + len(self._reasoning) + self._joined_events
-        is_cut = self._ending == "length" or self._count_shows_cut(counted, prompt_tokens, pieces)
+        is_cut = self._ending == "length" or self._count_shows_cut(usage, pieces)
         if self._announces_calls and self._calls is None and not is_cut:
             raise AttemptError(Fault.UNUSABLE, "the server announced a tool call and sent none")
-        details = usage.get("prompt_tokens_details")
-        cached = details.get("cached_tokens") if isinstance(details, dict) else None
-        if cached is None:
-            cached = usage.get("prompt_cache_hit_tokens")
+        cached = usage.cached
         if cached is None and isinstance(self._timings, dict):
-            cached = self._timings.get("cache_n")
+            cached = count(self._timings.get("cache_n"))
         text, calls = self._checked_text(is_cut=is_cut), self._whole_calls(is_cut=is_cut)
         if self._prompt.step.tools or self._prompt.step.tool_choice == "none":
             checks.require_chosen_tools(self._prompt.step, calls or (), is_cut=is_cut)
@@ -304,11 +318,11 @@ class Answer:
             tokens,
             prompt_tokens if counted else None,
             self._quality(),
-            _count(cached, least=0),
+            cached,
             self.model_id or None,
             calls,
-            came_by_token=is_cut and counted is None and self._came_by_token(pieces),
-            reasoning_tokens=_reasoning_tokens(usage) or self._share_of_reasoning(tokens, text),
+            least_tokens=pieces if counted is None else None,
+            reasoning_tokens=usage.reasoning or self._share_of_reasoning(tokens, text),
             reasoning=self._reasoning_before(text) if calls else None,
             has_logprobs=self._has_logprobs,
             stop_sequence=None if is_cut else stop,
@@ -331,11 +345,6 @@ class Answer:
     def _cut_from_content(self, text: str) -> str:
         return self._content[: len(self._content) - len(text)]
 
-    def _came_by_token(self, pieces: int) -> bool:
-        """Outside ASCII, one character may take several tokens."""
-        is_short = self.chars <= _MOST_CHARS_PER_TOKEN * pieces
-        return is_short and all(map(str.isascii, [*self._pieces, *self._reasoning]))
-
     def _require_prompt_in_view(self, prompt_tokens: int | None, counted: int | None) -> None:
         """A prompt that by itself passes `context_tokens` shows that the server has more room."""
         room = self._model.context_tokens - (prompt_tokens or 0)
@@ -353,12 +362,16 @@ class Answer:
         id_prefix = f"call_{prompt.job_id[-12:]}_{prompt.inputs.id}_"
         return self._calls.finished(id_prefix, is_cut=is_cut)
 
-    def _count_shows_cut(self, counted: int | None, prompt_tokens: int | None, pieces: int) -> bool:
-        if counted is None:
+    def _count_shows_cut(self, usage: Usage, pieces: int) -> bool:
+        prompt = self._prompt
+        if usage.output is None:
             # Most servers send a chunk for every token.
-            return pieces == self._prompt.max_tokens
-        fills_context = counted + (prompt_tokens or 0) == self._model.context_tokens
-        return counted >= self._prompt.max_tokens or fills_context
+            return pieces == prompt.max_tokens
+        if usage.output + (usage.prompt or 0) == self._model.context_tokens:
+            return True
+        # Some providers' limit is for the answer alone, without the reasoning.
+        counts = usage.output, usage.output - (usage.reasoning or 0)
+        return any(each >= prompt.max_tokens and not passes_limit(each, prompt) for each in counts)
 
     def _checked_text(self, *, is_cut: bool) -> str:
         text = self._content = storable("".join(self._pieces))
@@ -391,26 +404,3 @@ def valid_score(value: object) -> float | None:
     if isinstance(value, int | float) and not isinstance(value, bool) and 0 <= value <= 1:
         return float(value)
     return None
-
-
-def _with_thoughts(
-    usage: dict[str, object], prompt_tokens: int, counted: int | None, max_tokens: int
-) -> int | None:
-    """Some gateways leave reasoning out of `completion_tokens`, though it spends `max_tokens`.
-
-    Others leave a cached prompt out of `prompt_tokens`, so the total explains a cut and shows none.
-    """
-    spent = min((_count(usage.get("total_tokens")) or 0) - prompt_tokens, max_tokens)
-    if (thoughts := _reasoning_tokens(usage)) is not None:
-        spent = min(spent, (counted or 0) + thoughts)
-    return max(counted or 0, spent) or None
-
-
-def _reasoning_tokens(usage: dict[str, object]) -> int | None:
-    """SGLang gives the count beside the others, and not among their details."""
-    details = usage.get("completion_tokens_details")
-    return _count((details if isinstance(details, dict) else usage).get("reasoning_tokens"), 0)
-
-
-def _count(value: object, least: int = 1) -> int | None:
-    return value if type(value) is int and least <= value < _MAX_COUNT else None

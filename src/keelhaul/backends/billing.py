@@ -8,6 +8,7 @@ from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.prompt import Prompt, chat_body, step_messages
 from keelhaul.backends.stream import Outcome, Stream
+from keelhaul.backends.usage import Usage
 from keelhaul.config.schema import Model
 from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import ImagePart, Message
@@ -51,12 +52,9 @@ def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
         300 <= stream.status < 500 and stream.status != _TIMED_OUT
     ) or stream.status in _TURNED_AWAY:
         return NOTHING
-    usage = stream.final_usage if isinstance(stream.final_usage, dict) else {}
-    prompt, output, total = (
-        count if type(count := usage.get(name)) is int and 0 < count < _MOST_BELIEVED_TOKENS else 0
-        for name in ("prompt_tokens", "completion_tokens", "total_tokens")
-    )
-    # Some gateways leave reasoning, or a cached prompt, out of all but the total.
-    hidden = max(total - prompt - output, 0)
-    thoughts = min(hidden, max(stream.prompt.max_tokens - output, 0))
-    return Tokens(prompt + hidden - thoughts, output + thoughts) if prompt and output else None
+    prompt, output, _, _, unexplained = Usage.of(stream.final_usage)
+    if prompt is None or output is None or prompt + output + unexplained >= _MOST_BELIEVED_TOKENS:
+        return None
+    # It is priced as reasoning as far as the limit had room for that.
+    thoughts = min(unexplained, max(stream.prompt.max_tokens - output, 0))
+    return Tokens(prompt + unexplained - thoughts, output + thoughts)

@@ -10,14 +10,13 @@ from collections.abc import Sequence
 
 from keelhaul.backends.faults import AttemptError, DemandError
 from keelhaul.backends.loops import looped_to_limit
-from keelhaul.backends.reasoning import after_reasoning, start_of, tag_of
+from keelhaul.backends.reasoning import after_lone_closing, after_reasoning, begins_with_tag, tag_of
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.tool_choice import ToolChoice
 from keelhaul.routing.interface import Fault
 
-# Servers have many names for each ending. An unknown name is no evidence of a cut, so it counts as
-# "stop".
+# Servers have many names for each ending. Only those in `_PLAIN_ENDING` show a whole answer.
 _BROKEN_OFF = re.compile(
     r"abort|error|fail|cancel|interrupt|kill|preempt|shutdown|disconnect|time.{0,2}out|deadline"
     r"|insufficient|incomplete|unfinished|overload|unload|malformed"
@@ -32,15 +31,15 @@ _MAX_FAULT_CHARS = 256
 _MARKER = re.compile(r"\s*[<\[].*[>\]]\s*\w*\s*|\s*#* ?\w+ ?:\s*|\s*#+ ?\w+\s*|\n+\w+\s*|\W*")
 # Gateways put their provider's word for an ending in the same field.
 _PLAIN_ENDING = re.compile(
-    r"stop(_sequence|_token|_word)?|eos(_token)?|end_turn|tool_(use|calls?)|function_call|complete"
-    r"|none|null",
+    r"stop(_sequences?|_token|_words?|_string)?|eos(_token)?|end(_turn|_of_turn|_of_text)?"
+    r"|tool_(use|calls?)|function_call|completed?|finished|none|null",
     re.IGNORECASE,
 )
 _VISIBLE = re.compile(r"[^\s\x00-\x1f\x7f\xad\u200b-\u200f\u2060\ufeff\ufffd]")
 
 
 @functools.lru_cache(maxsize=64)
-def standard_ending(finish_reason: str) -> str:
+def standard_ending(finish_reason: str, *, trusts_unknown: bool) -> str:
     """Either "stop" or "length". Raises AttemptError for any other kind of ending."""
     name = finish_reason.lower()
     if _BROKEN_OFF.search(name):
@@ -49,13 +48,11 @@ def standard_ending(finish_reason: str) -> str:
         raise AttemptError(Fault.UNUSABLE, "a content filter cut the output short", finish_reason)
     if "repetit" in name or "loop" in name:
         raise AttemptError(Fault.UNUSABLE, "the server cut the output short for repetition")
-    return "length" if _LIMITED.search(name) else "stop"
-
-
-def require_sound_native_ending(finish_reason: str) -> None:
-    """A gateway may say "stop" for whatever its provider said that it has no word for."""
-    if _BROKEN_OFF.search(finish_reason[:_MAX_FAULT_CHARS].lower()):
-        raise AttemptError(Fault.BROKEN, "the server broke the stream off", finish_reason)
+    if _LIMITED.search(name):
+        return "length"
+    if not (trusts_unknown or _PLAIN_ENDING.fullmatch(name)):
+        raise AttemptError(Fault.UNUSABLE, "the output ended for an unknown reason", finish_reason)
+    return "stop"
 
 
 def require_sound_stop(matched: str, stops: Sequence[object]) -> None:
@@ -101,7 +98,7 @@ def require_no_loop(text: str) -> None:
 
 def _require_plain_block(block: str, tag: str) -> None:
     """Once reasoning has come in its own field, a block that was never opened may be the answer."""
-    if not start_of(block).startswith((f"<{tag}>", f"</{tag}>")):
+    if not begins_with_tag(block, tag):
         cause = f"the output had </{tag}> after its reasoning, so the answer's start is unknown"
         raise AttemptError(Fault.UNUSABLE, cause, is_blameless=True)
 
@@ -120,7 +117,7 @@ def answer_in(
     options ended the text, if one did or may have.
     """
     if reasoning_tag := tag_of(content, reasoning_tag):
-        answer = after_reasoning(content, reasoning_tag)
+        answer = after_reasoning(content, reasoning_tag, may_be_cut=cut_by is not None)
         if answer is not None:
             if reasoned:
                 _require_plain_block(content[: len(content) - len(answer)], reasoning_tag)
@@ -132,6 +129,12 @@ def answer_in(
                 message = f"the output counts as all reasoning, as {cause}"
                 raise AttemptError(Fault.UNUSABLE, message, is_blameless=True)
             content, reasoned = "", True
+        elif not reasoned and f"</{reasoning_tag}>" in content:
+            # The model always closes its reasoning, so a tag that looks like text may be the end.
+            if (answer := after_lone_closing(content, reasoning_tag)) is None:
+                cause = f"each </{reasoning_tag}> may be text, so the answer's start is unknown"
+                raise AttemptError(Fault.UNUSABLE, cause, is_blameless=True)
+            content, reasoned = answer, True
     if calls_tools or not is_blank(content):
         return content
     if reasoned:

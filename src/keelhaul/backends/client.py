@@ -8,7 +8,8 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from keelhaul.admission.load import LoadSignal
-from keelhaul.backends import billing, llama_cpp, ollama
+from keelhaul.backends import billing, llama_cpp, ollama, prompt_counts
+from keelhaul.backends.answer import passes_limit
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
@@ -180,14 +181,17 @@ class ModelClient:
                 self._report(stream, outcome)
             return
         if stream.dialect is not USUAL:
-            self._remember_dialect(stream)
+            self._remember_dialect(stream, outcome)
         step = stream.prompt.step
         has_format = step.response_format is not None
         has_format |= bool(outcome.tool_calls and strict_schemas(step.tools or ()))
         is_ollama = stream.fingerprint == OLLAMA_FINGERPRINT
         may_be_cut = is_ollama or llama_cpp.may_be_cut(stream, outcome)
         is_of_step = attempt.graded is None and not attempt.is_control
-        if has_format or may_be_cut or (model.quality == "url" and is_of_step):
+        if not may_be_cut and prompt_counts.shows_cut(stream, outcome):
+            cause = "the server cut the prompt, since it counted fewer tokens than that has words"
+            self._report(stream, AttemptError(Fault.CONTEXT, cause))
+        elif has_format or may_be_cut or (model.quality == "url" and is_of_step):
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
             self._report(stream, outcome)
@@ -221,8 +225,11 @@ class ModelClient:
         is_refusal = error.fault is Fault.REJECTED or (400 <= status < 500 and status != 429)
         return is_refusal or "stream_interval" in error.own_wording
 
-    def _remember_dialect(self, stream: Stream) -> None:
+    def _remember_dialect(self, stream: Stream, answer: Completion) -> None:
         key, dialect = _dialect_key(stream.attempt, stream.prompt), stream.dialect
+        if passes_limit(answer.output_tokens - answer.reasoning_tokens, stream.prompt):
+            # The server ignores the limit under this name.
+            dialect = msgspec.structs.replace(dialect, limit_name=USUAL.limit_name)
         learned_for, known = self._dialects.get(key, (None, USUAL))
         if learned_for is stream.model and known == dialect:
             return

@@ -16,6 +16,10 @@ _UNSUPPORTED = re.compile(
     r"|unavailable|not (available|implemented|enabled)|disabled",
     re.IGNORECASE,
 )
+_ABOUT_A_VALUE = re.compile(
+    r"(?<![\w.=-])[0-9]+\b|[<>]|too (large|high|big|many)|exceed|at most|less than|range|lower",
+    re.IGNORECASE,
+)
 _LOGPROBS = re.compile(r"log[ _-]?prob", re.IGNORECASE)
 _REASONING_NAME = re.compile(r"\breasoning(_content)?\b")
 _MISSING = re.compile(r"missing|requir|need|must|expect", re.IGNORECASE)
@@ -53,10 +57,8 @@ class Dialect(msgspec.Struct, frozen=True, gc=False):
             return None
         wording, replace = error.own_wording, msgspec.structs.replace
         is_unsupported = _UNSUPPORTED.search(wording)
-        if self.limit_name == "max_tokens" and re.search(r"\bmax_(completion_)?tokens", wording):
-            demands_other = "max_completion_tokens" in wording and not re.search(r"[0-9]", wording)
-            if is_unsupported or demands_other:
-                return replace(self, limit_name="max_completion_tokens")
+        if self.limit_name == "max_tokens" and _refuses_limits_name(wording):
+            return replace(self, limit_name="max_completion_tokens")
         if self.takes_stream_options and is_unsupported and "stream_options" in wording:
             return replace(self, takes_stream_options=False)
         # Only we ask for them, so any refusal that speaks of them is worth a try without.
@@ -81,6 +83,14 @@ class Dialect(msgspec.Struct, frozen=True, gc=False):
         if _MISSING.search(wording) and not self.needs_reasoning:
             return msgspec.structs.replace(self, needs_reasoning=True)
         return None
+
+
+def _refuses_limits_name(wording: str) -> bool:
+    """A server that refuses only the value may ignore the other name, and then keep to no limit."""
+    is_unsupported, is_about_value = _UNSUPPORTED.search(wording), _ABOUT_A_VALUE.search(wording)
+    if "max_completion_tokens" in wording:
+        return bool(is_unsupported) or not is_about_value
+    return bool(is_unsupported and re.search(r"\bmax_tokens", wording)) and not is_about_value
 
 
 USUAL = Dialect()

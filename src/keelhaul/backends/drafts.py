@@ -4,10 +4,12 @@ from collections.abc import Callable
 
 from keelhaul.backends.checks import is_blank
 from keelhaul.backends.chunks import storable
-from keelhaul.backends.reasoning import USUAL_TAG, after_reasoning, start_of
+from keelhaul.backends.reasoning import USUAL_TAG, after_reasoning, begins_with_tag, start_of
 
 # Called with an offset in code points, and the text that starts there.
 Watcher = Callable[[int, str], None]
+# Each search reads all the text. One that keeps quoting the tag is held until its end.
+_MOST_SEARCHES = 32
 
 
 class DraftStream:
@@ -24,6 +26,7 @@ class DraftStream:
         "_is_opened",
         "_offset",
         "_pieces_seen",
+        "_searches",
         "_tag",
         "_watcher",
     )
@@ -35,6 +38,7 @@ class DraftStream:
         self._offset = 0
         self._pieces_seen = 0
         self._held = ""
+        self._searches = 0
         # Whether a closing tag has come since the text was last searched for an answer.
         self._has_new_closing = False
         # Whether the latest closing tag's line has yet to end, which may show that it is quoted.
@@ -60,11 +64,14 @@ class DraftStream:
 
     def _first_text(self, fresh: str, *, reasoned: bool) -> str | None:
         if self._tag != "" and (self._tag is None or reasoned) and not self._is_opened:
-            # There is a block only if the text begins by opening it.
+            # There is a block only if the text begins with one of its tags.
             tag = self._tag or USUAL_TAG
-            if fresh.isspace() or f"<{tag}"[: len(start := start_of(self._held))] == start:
+            if fresh.isspace():
                 return None
-            self._is_opened = start.startswith(f"<{tag}>")
+            start = start_of(self._held)
+            if f"<{tag}".startswith(start) or f"</{tag}".startswith(start):
+                return None
+            self._is_opened = begins_with_tag(start, tag)
             self._tag, fresh = tag if self._is_opened else "", self._held
         if not self._tag:
             return None if is_blank(fresh) else self._held
@@ -72,11 +79,12 @@ class DraftStream:
         closing = f"</{self._tag}>"
         self._has_new_closing |= closing in self._held[-len(fresh) - len(closing) :]
         self._has_new_closing |= self._is_in_closing_line and "\n" in fresh
-        if not self._has_new_closing or is_blank(fresh):
+        if not self._has_new_closing or is_blank(fresh) or self._searches >= _MOST_SEARCHES:
             return None
         after_closing = self._held.rpartition(closing)[2]
         if is_blank(after_closing) or f"<{self._tag}".startswith(start_of(after_closing)):
             return None
         self._has_new_closing, self._is_in_closing_line = False, "\n" not in after_closing
+        self._searches += 1
         text = after_reasoning(self._held, self._tag, is_whole=False)
         return None if text is None or is_blank(text) else text

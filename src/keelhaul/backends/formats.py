@@ -42,6 +42,7 @@ _MISHAP_PAUSE_S = 0.2
 class _Check:
     text: str
     schema: str
+    is_strict: bool
     cause: asyncio.Future[str | None]
     mishaps: int = 0
 
@@ -70,9 +71,9 @@ class FormatChecker:
             return
         # llama.cpp also takes a schema beside `type`.
         wrapper = response_format.get("json_schema")
-        schema = (wrapper if isinstance(wrapper, dict) else response_format).get("schema")
-        if isinstance(schema, dict):
-            cause = await self._check(text, schema, tenant)
+        wanted = wrapper if isinstance(wrapper, dict) else response_format
+        if isinstance(schema := wanted.get("schema"), dict):
+            cause = await self._check(text, schema, tenant, is_strict=wanted.get("strict") is True)
         else:
             cause = _check_plain(text, is_object=response_format["type"] == "json_object")
         if cause is not None:
@@ -86,7 +87,8 @@ class FormatChecker:
         schemas = strict_schemas(tools)
         for call in calls:
             schema = schemas.get(call.function.name)
-            if schema and (cause := await self._check(call.function.arguments, schema, tenant)):
+            text = call.function.arguments
+            if schema and (cause := await self._check(text, schema, tenant, is_strict=True)):
                 message = f"a tool call is invalid for its strict tool, as it {cause}"
                 raise DemandError(message, is_blameless=cause in UNCHECKED)
 
@@ -97,12 +99,15 @@ class FormatChecker:
         for process in list(self._idle):
             await _end(process)
 
-    def _check(self, text: str, schema: object, tenant: str | None) -> asyncio.Future[str | None]:
+    def _check(
+        self, text: str, schema: object, tenant: str | None, *, is_strict: bool
+    ) -> asyncio.Future[str | None]:
         if tenant not in self._waiting:
             self._waiting[tenant] = deque()
             self._keep(asyncio.create_task(self._serve(tenant)))
         cause = asyncio.get_running_loop().create_future()
-        self._waiting[tenant].append(_Check(text, msgspec.json.encode(schema).decode(), cause))
+        encoded = msgspec.json.encode(schema).decode()
+        self._waiting[tenant].append(_Check(text, encoded, is_strict, cause))
         return cause
 
     def _keep(self, task: asyncio.Task[None]) -> asyncio.Task[None]:
@@ -164,7 +169,8 @@ async def _run_batch(process: asyncio.subprocess.Process, batch: deque[_Check]) 
     """Settles checks from the front, and leaves the rest. Raises OSError if the process fails."""
     assert process.stdin is not None and process.stdout is not None
     if not process.stdin.is_closing():
-        process.stdin.write(msgspec.json.encode([(c.text, c.schema) for c in batch]) + b"\n")
+        checks = [(check.text, check.schema, check.is_strict) for check in batch]
+        process.stdin.write(msgspec.json.encode(checks) + b"\n")
     while (line := await process.stdout.readline()).endswith(b"\n"):
         if line == b"\n":
             return

@@ -79,6 +79,9 @@ class _Inspector:
             if (card := await self._check_listing(model, finding)) is not None:
                 await self._check_sample(model, finding)
                 await self._check_context(model, card, finding)
+        if model.vouched_for:
+            doubts = ", ".join(model.vouched_for)
+            finding.warnings.append(f"is taken on trust, by vouched_for, in these: {doubts}")
         if url in model.draining:  # it may well be switched off already
             finding.warnings += [f"is draining, and {error}" for error in finding.errors]
             finding.errors = []

@@ -12,15 +12,14 @@ _PART = re.compile(rf"{_ESCAPE}|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTAL
 _IN_PYTHON = {"$": r"\Z", r"\z": r"\Z", "(?<": "(?P<", "[^]": r"[\s\S]", r"\D": "[^0-9]"}
 
 
-def matches(pattern: str, text: str) -> bool | None:
-    """None if Python cannot read the pattern, or if it depends on whether `\\w` is only ASCII.
+def readings_of(pattern: str, text: str) -> list[bool]:
+    """Whether it matches if `\\w` is only ASCII, and if it is not. Empty if Python cannot read it.
 
-    The standard says that it is, and users of pydantic mean that it is not.
+    The standard means the first, and users of pydantic the second.
     """
     # A category is spelled out as those of this text's characters that are in it.
     alphabet = "".join(sorted(set(text))) if "\\p{" in pattern or "\\P{" in pattern else ""
-    verdicts = {reading.search(text) is not None for reading in _readings(pattern, alphabet)}
-    return verdicts.pop() if len(verdicts) == 1 else None
+    return [reading.search(text) is not None for reading in _readings(pattern, alphabet)]
 
 
 @functools.lru_cache(maxsize=256)

@@ -8,10 +8,13 @@ USUAL_TAG = "think"
 
 # Text that mentions the closing tag more often than this is about the tag.
 _MOST_MENTIONS = 64
+# A text that streams is searched many times, so with more than these it waits for its end.
+_MOST_LIVE_MENTIONS = 16
 _MOST_BLOCKS = 8
+# Marks are paired this far to each side of a tag, so that a long line is not read for each mention.
+_QUOTE_CHARS = 2048
 _MARK = re.compile(r'"|`+')
 _FENCE_END = re.compile(r"`{3,}[ \t\r]*(\n|\Z)")
-_LEADING_FENCE = re.compile(r"^[ \t]*```", re.MULTILINE)
 # The mark of a measure such as 5", or else a quotation, which may end in a digit too.
 _INCHES_OR_QUOTATION = re.compile(
     r'(?<=\w)(?<![A-Za-z])"(?=[ .,;:?!)])|(?<!\S)\d[\d./]*"\Z|("[^"]*")'
@@ -23,29 +26,49 @@ def start_of(text: str) -> str:
     return text.lstrip().lstrip("\ufeff\u200b").lstrip()
 
 
+def begins_with_tag(text: str, tag: str) -> bool:
+    """A server that parses reasoning may leave its closing tag behind."""
+    return start_of(text).startswith((f"<{tag}>", f"</{tag}>"))
+
+
 def tag_of(text: str, setting: str | None) -> str:
-    """The tag whose block is cut from this text, or "". By default its opening must be there."""
+    """The tag whose block is cut from this text, or "". By default the text must begin with it."""
     if setting is not None:
         return setting
-    return USUAL_TAG if start_of(text).startswith(f"<{USUAL_TAG}>") else ""
+    return USUAL_TAG if begins_with_tag(text, USUAL_TAG) else ""
 
 
-def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:
+def after_lone_closing(text: str, tag: str) -> str | None:
+    """What follows the text's only tag, if that is a closing one which ends its line."""
+    before, closing, after = text.partition(f"</{tag}>")
+    is_alone = closing not in after and f"<{tag}>" not in before
+    if not is_alone or _is_quoted(text, len(before), len(text) - len(after)):
+        return None
+    rest_of_line, _, answer = after.partition("\n")
+    return None if rest_of_line.strip() else answer.lstrip("\r\n")
+
+
+def after_reasoning(
+    text: str, tag: str, *, is_whole: bool = True, may_be_cut: bool = False
+) -> str | None:
     """The answer, or None if the text shows no reasoning block. It is empty if the block is open.
 
     The opening tag may be missing, because some chat templates put it in the prompt. Of a text
     that is not whole, it gives only an answer that no more text can change.
     """
-    opening, answer = f"<{tag}>", _after_block(text, tag, is_whole=is_whole)
+    if not is_whole and text.count(f"</{tag}>") > _MOST_LIVE_MENTIONS:
+        return None
+    opening = f"<{tag}>"
+    answer = _after_block(text, tag, is_whole=is_whole, may_be_cut=may_be_cut)
     for _ in range(_MOST_BLOCKS):
         if not answer or not start_of(answer).startswith(opening):
             may_open = not is_whole and answer and opening.startswith(start_of(answer))
             return None if may_open else answer
-        answer = _after_block(answer, tag, is_whole=is_whole)
+        answer = _after_block(answer, tag, is_whole=is_whole, may_be_cut=may_be_cut)
     return ""
 
 
-def _after_block(text: str, tag: str, *, is_whole: bool) -> str | None:
+def _after_block(text: str, tag: str, *, is_whole: bool, may_be_cut: bool) -> str | None:
     opening = f"<{tag}>"
     is_opened = start_of(text).startswith(opening)
     found = re.finditer(re.escape(f"</{tag}>"), text)
@@ -60,8 +83,11 @@ def _after_block(text: str, tag: str, *, is_whole: bool) -> str | None:
             previous_end = end
     if not is_opened:
         return None
-    # Quotes may pair up by chance, so if every closing tag looks quoted, one is used anyway.
-    return text[closings[0][1] :].lstrip("\r\n") if closings and is_whole else ""
+    # Quotes may pair up by chance. A model that ended its text by itself has closed its block, so
+    # its only closing tag did that.
+    if len(closings) == 1 and is_whole and not may_be_cut:
+        return text[closings[0][1] :].lstrip("\r\n")
+    return ""
 
 
 def _is_part_of_answer(before: str, opening: str) -> bool:
@@ -79,9 +105,13 @@ def _is_part_of_answer(before: str, opening: str) -> bool:
 
 def _may_be_quoted(text: str, start: int, end: int) -> bool:
     """Whether a quotation is open at the tag, and text that is yet to come may close it."""
-    before = text[:start].rpartition("\n")[2]
+    before, after = _line_around(text, start, end)
+    if len(before) == _QUOTE_CHARS:
+        return True
+    if _is_enclosed(before, after):
+        return False
     is_open = _unpaired(before) or before.count("\u201c") > before.count("\u201d")
-    return bool(text.count("```", 0, start) % 2 or (is_open and _quote_limit(text, start, end) < 0))
+    return bool(text.count("```", 0, start) % 2 or (is_open and end + len(after) == len(text)))
 
 
 def _is_quoted(text: str, start: int, end: int) -> bool:
@@ -90,14 +120,18 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
         fence = text.find("```", end)
         line_start = text.rfind("\n", 0, fence)
         is_bare = line_start >= end and not text[line_start:fence].strip()
-        is_in_code = len(_LEADING_FENCE.findall(text, 0, start)) % 2
+        is_in_code = (text.startswith("```") + text.count("\n```", 0, start)) % 2
         follows_code = is_in_code and not text[fence - 1].isspace()
         if (is_bare or follows_code) and _FENCE_END.match(text, fence):
             return True
-    limit = _quote_limit(text, start, end)
-    before, after = text[:start].rpartition("\n")[2], text[end : limit if limit >= 0 else None]
+    before, after = _line_around(text, start, end)
+    if len(before) == _QUOTE_CHARS:
+        # Its marks cannot be paired, so only the last closing tag can be the real one.
+        return before[-1] + after[:1] in ('""', "``", "''") or text.find(text[start:end], end) >= 0
     # An apostrophe is rarely a quote, so it counts as one only directly beside the tag.
     if before.endswith(("'", "\u2018")) and after.startswith(("'", "\u2019")):
+        return True
+    if _is_enclosed(before, after):
         return True
     if before.count("\u201c") > before.count("\u201d") and "\u201d" in after.partition("\u201c")[0]:
         return True
@@ -105,10 +139,15 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
     return not opened.isdisjoint(_unpaired(after))
 
 
-def _quote_limit(text: str, start: int, end: int) -> int:
-    """A quotation around a tag ends before its line does or the tag comes again. -1 if neither."""
-    found = [at for mark in ("\n", text[start:end]) if (at := text.find(mark, end)) >= 0]
-    return min(found, default=-1)
+def _is_enclosed(before: str, after: str) -> bool:
+    """Whether the tag is a quotation by itself, whatever else its line goes on to hold."""
+    return after[:1] == before[-1:] and after[:1] in _unpaired(before)
+
+
+def _line_around(text: str, start: int, end: int) -> tuple[str, str]:
+    """What is before and after a tag in its line, past which no quotation goes."""
+    before, after = text[max(start - _QUOTE_CHARS, 0) : start], text[end : end + _QUOTE_CHARS]
+    return before.rpartition("\n")[2], after.partition("\n")[0]
 
 
 def _unpaired(line: str) -> set[str]:

@@ -13,7 +13,8 @@ TOO_SLOW = "took too long to check against the schema"
 TOO_LARGE = "took too much memory to check against the schema"
 TOO_DEEP = "is nested too deeply to check against the schema"
 CHECKER_FAILED = "could not be checked, since the checker failed"
-UNCHECKED = (TOO_SLOW, TOO_LARGE, TOO_DEEP, CHECKER_FAILED)
+UNREADABLE = "cannot be checked in full: the strict schema has a malformed keyword or reference"
+UNCHECKED = (UNREADABLE, TOO_SLOW, TOO_LARGE, TOO_DEEP, CHECKER_FAILED)
 
 # A tenant's waiting checks go to a process together, so that they do not wait for a turn of the
 # event loop each. Its turn ends with the check that passes this much CPU.

@@ -12,12 +12,20 @@ import signal
 import sys
 import threading
 import time
+from itertools import starmap
+from typing import NamedTuple
 
 from keelhaul.backends import schema_limits as limits
 from keelhaul.backends import schemas
 
 # Each level of a value takes about ten frames, and the usual 8 MiB of stack holds this many.
 _MOST_FRAMES = 8_000
+
+
+class _Check(NamedTuple):
+    text: str
+    schema: str
+    is_strict: bool = False
 
 
 def main() -> None:
@@ -33,9 +41,9 @@ def main() -> None:
     sys.set_int_max_str_digits(0)
     for line in sys.stdin.buffer:
         ends_at = time.process_time() + limits.BATCH_S
-        for text, schema in json.loads(line):
+        for text, schema, is_strict in starmap(_Check, json.loads(line)):
             signal.setitimer(signal.ITIMER_PROF, limits.allowed_s(text, schema))
-            cause = _cause(text, schema)
+            cause = _cause(text, schema, is_strict=is_strict)
             signal.setitimer(signal.ITIMER_PROF, 0)
             print(json.dumps(cause), flush=True)
             if time.process_time() > ends_at:
@@ -51,13 +59,15 @@ def _end_when_input_closes() -> None:
     os._exit(0)
 
 
-def _cause(text: str, schema: str) -> str | None:
+def _cause(text: str, schema: str, *, is_strict: bool) -> str | None:
     try:
         try:
             value = schemas.parse(text)
         except ValueError:
             return "is not JSON"
-        breach = schemas.first_breach(value, schemas.parse(schema))
+        breach = schemas.first_breach(value, schemas.parse(schema), is_strict=is_strict)
+    except schemas.UncheckableError:
+        return limits.UNREADABLE
     except RecursionError:
         return limits.TOO_DEEP
     except MemoryError:

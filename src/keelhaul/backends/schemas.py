@@ -3,6 +3,8 @@
 Some keywords are not checked, so a subschema can pass in doubt. A failure is always certain. Under
 `not`, `if`, `oneOf` and the like, a pass in doubt gets the benefit of that doubt.
 
+A strict schema has its formats and all its patterns checked, and nothing passes it in doubt.
+
 A short schema can ask for any amount of work, so this runs only in a process with limits.
 """
 
@@ -14,16 +16,21 @@ from fractions import Fraction
 from typing import Any, NamedTuple
 
 import jsonschema
+import jsonschema_rs
 import referencing
 from jsonschema import ValidationError
 
-from keelhaul.backends.patterns import matches
+from keelhaul.backends.patterns import readings_of
 
 Errors = Iterable[ValidationError] | None
 Keyword = Callable[[Any, Any, Any, Any], Errors]
 
 # The members of these are named by the schema's author, and are no keywords.
 _NAMED_SCHEMAS = ("properties", "$defs", "definitions", "dependentSchemas")
+
+
+class UncheckableError(Exception):
+    """A strict schema has a malformed keyword, or a reference that leads nowhere."""
 
 
 class _Verdict(NamedTuple):
@@ -46,22 +53,26 @@ def _number(text: str) -> float | int:
     return int(Decimal(repr(number))) if number.is_integer() else number
 
 
-def first_breach(value: object, schema: dict[str, Any]) -> str | None:
+def first_breach(value: object, schema: dict[str, Any], *, is_strict: bool = False) -> str | None:
     """The keyword that the value breaks, and where. It quotes nothing of the value."""
     draft: Any = jsonschema.Draft202012Validator
     if isinstance(schema.get("$schema"), str):
         draft = jsonschema.validators.validator_for(schema, draft)
     check, validator_class = _check_for(draft)
     try:
-        check.begin(schema)
+        check.begin(schema, is_strict=is_strict)
         validator = validator_class(schema, registry=referencing.Registry())
-        error = next(validator.iter_errors(value), None)
+        breach = next(validator.iter_errors(value), None)
     except (RecursionError, MemoryError):
         raise
-    except Exception:
+    except Exception as error:
         # The library may raise anything for a malformed `$id`, which says nothing of the output.
+        if is_strict:
+            raise UncheckableError from error
         return None
-    return error and f"`{error.validator or 'false'}` at {_place(error)}"
+    if breach is None and is_strict and check.is_in_doubt:
+        raise UncheckableError
+    return breach and f"`{breach.validator or 'false'}` at {_place(breach)}"
 
 
 def _place(error: ValidationError) -> str:
@@ -80,6 +91,12 @@ def _check_for(draft: Any) -> tuple["_Check", Any]:
     return check, jsonschema.validators.extend(draft, check.keywords())  # type: ignore[no-untyped-call]
 
 
+@functools.lru_cache(maxsize=256)
+def _standard_check(keyword: str, wanted: str) -> Callable[[str], bool]:
+    """This library knows every format and ECMAScript's patterns. Raises for a malformed one."""
+    return jsonschema_rs.Draft202012Validator({keyword: wanted}, validate_formats=True).is_valid
+
+
 def _canonical(value: object) -> str:
     return json.dumps(value, sort_keys=True)
 
@@ -94,13 +111,18 @@ class _Check:
     def __init__(self, draft: Any) -> None:
         self._library: dict[str, Keyword] = dict(draft.VALIDATORS)
         self._doubts = 0
-        self._has_conditions = False
+        self._has_conditions = self._is_strict = False
         # By the ids of a subschema and a value. Without this a recursive union, such as an
         # expression tree, takes time exponential in the value's depth.
         self._verdicts: dict[tuple[int, int], _Verdict] = {}
         self._enums: dict[int, set[str]] = {}
 
-    def begin(self, schema: dict[str, Any]) -> None:
+    @property
+    def is_in_doubt(self) -> bool:
+        return self._doubts > 0
+
+    def begin(self, schema: dict[str, Any], *, is_strict: bool) -> None:
+        self._doubts, self._is_strict = 0, is_strict
         self._verdicts, self._enums, self._has_conditions = {}, {}, False
         self._prepare(schema)
 
@@ -121,11 +143,8 @@ class _Check:
     def keywords(self) -> dict[str, Keyword]:
         own: dict[str, Keyword] = {
             "pattern": self._pattern,
-            "format": self._unchecked(str),
+            "format": self._format,
             "patternProperties": self._pattern_properties,
-            "$dynamicRef": self._unchecked(object),
-            "$recursiveRef": self._unchecked(object),
-            "$ref": self._ref,
             "additionalProperties": self._additional_properties,
             "anyOf": self._any_of,
             "contains": self._contains,
@@ -137,6 +156,8 @@ class _Check:
             "oneOf": self._one_of,
             "uniqueItems": self._unique_items,
         }
+        for name in ("$ref", "$dynamicRef", "$recursiveRef"):
+            own[name] = functools.partial(self._ref, name)
         for name in ("unevaluatedItems", "unevaluatedProperties"):
             own[name] = functools.partial(self._unevaluated, name)
         for name in ("exclusiveMinimum", "exclusiveMaximum"):
@@ -180,29 +201,40 @@ class _Check:
         keyword: Any = error.validator
         return [ValidationError("", keyword, error.path, schema_path=error.schema_path)]
 
-    def _unchecked(self, applies_to: type) -> Keyword:
-        def keyword(validator: Any, wanted: object, value: object, schema: object) -> None:
-            self._doubts += isinstance(value, applies_to)
+    def _format(self, validator: Any, name: str, value: object, schema: object) -> Errors:
+        if not isinstance(value, str):
+            return None
+        if not self._is_strict:
+            return self._passed_on(_Verdict(is_in_doubt=True))
+        return _breach(not _standard_check("format", name)(value))
 
-        return keyword
+    def _matches(self, pattern: str, text: str) -> bool | None:
+        """None if that is in doubt."""
+        verdicts = readings_of(pattern, text)
+        if len(set(verdicts)) == 1:
+            return verdicts[0]
+        if not self._is_strict:
+            return None
+        # Most strict schemas come from pydantic, to which `\w` is not only ASCII.
+        return verdicts[-1] if verdicts else _standard_check("pattern", pattern)(text)
 
     def _pattern(self, validator: Any, pattern: str, value: object, schema: object) -> Errors:
-        is_match = matches(pattern, value) if isinstance(value, str) else True
+        is_match = self._matches(pattern, value) if isinstance(value, str) else True
         self._doubts += is_match is None
         return _breach(is_match is False)
 
     def _pattern_properties(self, validator: Any, wanted: Any, value: Any, schema: Any) -> Errors:
         for pattern, subschema in wanted.items() if isinstance(value, dict) else ():
             for name, member in value.items():
-                self._doubts += (is_match := matches(pattern, name)) is None
+                self._doubts += (is_match := self._matches(pattern, name)) is None
                 if is_match:
                     yield from validator.descend(member, subschema, path=name, schema_path=pattern)
         return None
 
-    def _ref(self, validator: Any, ref: str, value: object, schema: object) -> Errors:
+    def _ref(self, name: str, validator: Any, ref: str, value: object, schema: object) -> Errors:
         if not ref.startswith("#"):
             return self._passed_on(_Verdict(is_in_doubt=True))
-        follow = functools.partial(self._library["$ref"], validator, ref, value, schema)
+        follow = functools.partial(self._library[name], validator, ref, value, schema)
         # Keyed by the reference, since the schema that holds it may have a verdict of its own.
         return self._passed_on(self._remembered(ref, value, follow))
 
@@ -210,7 +242,7 @@ class _Check:
         self, validator: Any, wanted: Any, value: Any, schema: Any
     ) -> Errors:
         if (patterns := schema.get("patternProperties")) and isinstance(value, dict):
-            found = {name: {matches(each, name) for each in patterns} for name in value}
+            found = {name: {self._matches(each, name) for each in patterns} for name in value}
             self._doubts += any(None in each for each in found.values())
             value = {name: member for name, member in value.items() if found[name] == {False}}
             schema = {"properties": schema.get("properties", {})}
@@ -272,7 +304,9 @@ class _Check:
     def _exclusive_bound(self, name: str, validator: Any, bound: Any, *rest: Any) -> Errors:
         # In draft 4 this is a flag, which the library would take for 0 or 1.
         if isinstance(bound, bool):
-            return self._passed_on(_Verdict(is_in_doubt=True))
+            value, schema = rest
+            limit = schema.get(name.removeprefix("exclusive").lower())
+            return _breach(bound and validator.is_type(value, "number") and value == limit)
         return self._library[name](validator, bound, *rest)
 
     def _enum(self, validator: Any, allowed: Any, value: object, schema: object) -> Errors:

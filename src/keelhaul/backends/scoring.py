@@ -22,7 +22,7 @@ def scoring_body(prompt: Prompt, model_name: str, completion: Completion) -> byt
             "kind": prompt.step.kind,
             "model": model_name,
             "input": request.input_text,
-            "messages": request.messages,
+            "messages": request.messages and [each.without_images() for each in request.messages],
             "earlier_outputs": [result.output for result in prompt.earlier],
             "instruction": prompt.step.instruction,
             **({} if (item := prompt.inputs.item) is None else {"item": item}),

@@ -17,6 +17,7 @@ from keelhaul.routing.interface import Fault
 MAX_CALLS = 1024
 
 _MOST_RESPACING = 8
+_ONE_ID = "tool calls with one id could not be told apart"
 # What is left where a parser gives up on JSON that ends inside a literal or a number.
 _PARTIAL_TOKEN = re.compile(r"(t(ru?)?|f(a(ls?)?)?|n(ul?)?|-|\.|[eE][+-]?)?\s*")
 _ESCAPE = re.compile(r"\\.", re.DOTALL)
@@ -28,6 +29,8 @@ class _Call:
     name: str = ""
     arguments: list[str] = field(default_factory=list)
     size: int = 0
+    # How many fragments it came in.
+    pieces: int = 0
     # Whether its name came again after its latest arguments.
     is_named_again: bool = False
 
@@ -53,7 +56,7 @@ class _Call:
 
 
 class ToolCalls:
-    def __init__(self, tools: Sequence[dict[str, Any]]) -> None:
+    def __init__(self, tools: Sequence[dict[str, Any]], *, trusts_repeats: bool) -> None:
         functions = (tool.get("function") for tool in tools)
         self._declared = {str(f.get("name")): f for f in functions if isinstance(f, dict)}
         self._offered = set(map(name_of, tools))
@@ -62,6 +65,9 @@ class ToolCalls:
         self._latest_by_index: dict[int | None, _Call] = {}
         # The ids that alone showed a `{}` to be no call by itself.
         self._trusted_ids: set[str] = set()
+        # Whether what was taken for one call may as well be two that share an id.
+        self._is_in_doubt = False
+        self._trusts_repeats = trusts_repeats
 
     def add(self, fragment: CallFragment) -> int:
         """Returns how many characters it held. Raises AttemptError."""
@@ -72,6 +78,8 @@ class ToolCalls:
             arguments = "" if arguments is None else json.dumps(arguments)
         call_id = fragment.id or ""
         if call and call.is_repeated_by(call_id, name, arguments):
+            # A second call would come just as the first did: whole, with that id and name.
+            self._is_in_doubt |= bool(name and call_id) and call.pieces == 1
             return len(arguments)
         if call and self._fills_in(call, call_id, name, arguments):
             call.arguments.clear()
@@ -84,6 +92,7 @@ class ToolCalls:
             self._latest_by_index[fragment.index] = call
             self._calls.append(call)
         call.id = call.id or call_id
+        call.pieces += 1
         if name != call.name:  # some servers repeat the name in every fragment
             call.name += name
         if arguments:
@@ -122,11 +131,15 @@ class ToolCalls:
     def finished(self, id_prefix: str, *, is_cut: bool) -> tuple[ToolCall, ...]:
         """Raises AttemptError. With `is_cut`, the step's own limit ended the last call."""
         calls: dict[str, ToolCall] = {}
-        for number, call in enumerate(self._without_repeats()):
+        distinct = self._without_repeats()
+        is_in_doubt = self._is_in_doubt or self._trusted_ids or len(distinct) < len(self._calls)
+        if is_in_doubt and not self._trusts_repeats:
+            raise AttemptError(Fault.UNUSABLE, _ONE_ID)
+        for number, call in enumerate(distinct):
             if not call.name:
                 raise AttemptError(Fault.UNUSABLE, "a tool call had no name")
             if call.id in calls and call.id in self._trusted_ids:
-                raise AttemptError(Fault.UNUSABLE, "tool calls with one id could not be told apart")
+                raise AttemptError(Fault.UNUSABLE, _ONE_ID)
             # A client answers a call by its id, so each needs one of its own that a step can hold.
             call_id = storable(call.id)
             if not 0 < len(call_id) <= MAX_LABEL_CHARS or call_id in calls:

@@ -58,6 +58,10 @@ class Cost(Section, frozen=True):
     output: float
 
 
+# The replies that a sound server and a broken one send alike. docs/model-servers.md has each.
+Doubt = Literal["unknown_endings", "repeated_calls", "uncounted_cuts", "low_prompt_counts"]
+
+
 class Model(Section, frozen=True):
     name: str
     servers: tuple[str, ...] = ()
@@ -100,6 +104,10 @@ class Model(Section, frozen=True):
     budget_per_day: float | None = None
     # Its servers' part in the mix that `keelhaul_model_servers_wanted` keeps to.
     scale_weight: float | None = None
+    # The doubtful replies that are taken for sound. It lets servers with those habits run steps,
+    # and is off because a cut or changed answer then passes too. Turn one on only if you know the
+    # servers' code. See journal/replies-in-doubt.md.
+    vouched_for: tuple[Doubt, ...] = ()
     # No file has these three. The cluster gives the id, which stays through any renaming.
     id: int = 0
     # The whole URL of each server that has a query. Only this machine knows it.

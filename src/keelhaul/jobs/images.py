@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import imagesize  # type: ignore[import-untyped]
 import pybase64
 
+from keelhaul.jobs.image_frames import frame_sizes
 from keelhaul.jobs.problem import Problem, invalid
 
 MAX_IMAGES = 500
@@ -89,11 +90,12 @@ def _format(data: bytes) -> str | None:
 
 
 def _dimensions(data: bytes) -> tuple[int, int]:
-    if _format(data) is None:
+    if (image_format := _format(data)) is None:
         raise ValueError(f"is not a {_FORMATS} image")
     width, height = imagesize.get(_Header(data), exif_rotation=False)
     if width < 1 or height < 1:
         raise ValueError("has a damaged header, which gives no width and height")
+    width, height = max([(width, height), *frame_sizes(image_format, data)], key=math.prod)
     if width * height > MAX_PIXELS:
         raise ValueError(f"has {width} by {height} pixels, and the limit is {MAX_PIXELS:,} in all")
     return width, height

@@ -94,6 +94,12 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
         parts = self.content if isinstance(self.content, tuple) else ()
         return any(isinstance(part, ImagePart) for part in parts)
 
+    def without_images(self) -> "Message":
+        if not isinstance(self.content, tuple):
+            return self
+        texts = tuple([part for part in self.content if isinstance(part, TextPart)])
+        return msgspec.structs.replace(self, content=texts)
+
     @property
     def content_chars(self) -> int:
         if isinstance(self.content, tuple):

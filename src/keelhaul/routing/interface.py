@@ -175,8 +175,8 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     # What the server called the model in its reply, if anything.
     model_id: str | None = None
     tool_calls: tuple[ToolCall, ...] | None = None
-    # Whether an estimated count is that of chunks which looked like one token each.
-    came_by_token: bool = False
+    # If `output_tokens` is an estimate: how many the stream has shown for certain.
+    least_tokens: int | None = None
     # The part of `output_tokens` that was reasoning, and its text if it led to calls.
     reasoning_tokens: int = 0
     reasoning: str | None = None

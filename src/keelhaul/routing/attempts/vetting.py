@@ -9,8 +9,6 @@ from keelhaul.routing.state import RouterState
 COUNTED_SHARE = 0.98
 # Without a count there is only the text, in which a token may be as short as one character.
 ESTIMATED_SHARE = 0.2
-# A count of short chunks is far closer, though some may have held two tokens.
-CHUNKED_SHARE = 0.6
 
 
 def check(run: Run, completion: Completion, state: RouterState) -> Failure | None:
@@ -34,11 +32,10 @@ def whole_first(step: Step, best: Draft) -> Draft:
 def _check_cut(run: Run, completion: Completion) -> Failure | None:
     """Only the step's own `max_tokens` may cut an answer."""
     tokens, prompt_tokens = completion.output_tokens, completion.prompt_tokens
-    uncounted_share = CHUNKED_SHARE if completion.came_by_token else ESTIMATED_SHARE
-    share = uncounted_share if prompt_tokens is None else COUNTED_SHARE
+    share = ESTIMATED_SHARE if prompt_tokens is None else COUNTED_SHARE
     has_reached_limit = tokens + 1 >= share * run.max_tokens
     if has_reached_limit and run.max_tokens == run.step.request.max_tokens:
-        return None
+        return _check_uncounted_cut(run, completion)
     # Some servers stop where their context ends, and do not refuse a request that asks for more.
     model = run.choice.model
     shown = fitting.profile_for(run.step, model, run.server)
@@ -50,6 +47,17 @@ def _check_cut(run: Run, completion: Completion) -> Failure | None:
     cut_tokens = run.max_tokens if has_reached_limit else tokens
     message = f"the output was cut at {cut_tokens} tokens, which was all the room that it had"
     return Failure(Fault.CONTEXT, message, prompt_tokens=prompt_tokens, cut_tokens=cut_tokens)
+
+
+def _check_uncounted_cut(run: Run, completion: Completion) -> Failure | None:
+    """An estimate cannot tell the step's limit from a server's own, lower one."""
+    shown, config = completion.least_tokens, run.config or run.choice.model.config
+    if shown is None or "uncounted_cuts" in config.vouched_for:
+        return None
+    if shown + 1 >= COUNTED_SHARE * run.max_tokens:
+        return None
+    message = f"the server cut the output short of {run.max_tokens} chunks, and sent no usage"
+    return Failure(Fault.UNUSABLE, message, is_blameless=True)
 
 
 def _accepts_id(run: Run, model_id: str, state: RouterState) -> bool:

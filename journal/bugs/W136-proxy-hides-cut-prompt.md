@@ -1,0 +1,13 @@
+# W136: behind a proxy, the answer to a cut prompt was committed
+
+**Found by** the independent tester of admitted faults (a model).
+
+**How it showed.** A server counted 2,048 tokens for 8,004 words, and its wrong answer was committed.
+
+**Cause.** Cuts were looked for only at servers known by their fingerprint.
+
+**Fix.** At any other, a count well below the prompt's words is an overflow. See [the decision](../replies-in-doubt.md).
+
+**Test.** `tests/backends/test_proxy_hides_cut_prompt.py` and `tests/backends/test_replies_in_doubt.py`.
+
+**Cost.** Words are counted only where a prompt has over five characters a token. A smaller loss behind such a proxy still passes, since the server's tokenizer is unknown. So does a count under 128.

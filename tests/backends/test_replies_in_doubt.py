@@ -1,0 +1,175 @@
+"""What may be no answer is not committed, and sound answers that look like it still are."""
+
+import json
+import time
+
+import pytest
+from support.scripted_server import (
+    DONE,
+    ScriptedServer,
+    answering,
+    delta,
+    event,
+    finish,
+    reply,
+    streamed,
+    usage,
+)
+
+from keelhaul.backends import schemas
+from keelhaul.backends.drafts import DraftStream
+from keelhaul.backends.inspection import inspect_servers
+from keelhaul.backends.reasoning import after_reasoning
+from keelhaul.config.schema import Model
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Attempt, Fault, Task
+
+
+def task(text="Question", **step):
+    """The harness asks for 100 tokens, so `max_tokens=100` makes that the step's own limit."""
+    return Task("job_1", JobRequest(text, (StepRequest("Answer.", **step),)), 0.0)
+
+
+def ended(native):
+    end = event({"choices": [{"finish_reason": "stop", "native_finish_reason": native}]})
+    return streamed(delta("Hi"), end, DONE)
+
+
+def counted(**counts):
+    return streamed(delta("Hi"), finish(), event({"choices": [], "usage": counts}), DONE)
+
+
+def shown_live(text, tag, *, reasoned=False, size=3):
+    pieces, seen = [], []
+    draft = DraftStream(lambda _, piece: seen.append(piece), tag)
+    for start in range(0, len(text), size):
+        pieces.append(text[start : start + size])
+        draft.update(pieces, reasoned=reasoned)
+    return "".join(seen)
+
+
+@pytest.mark.parametrize(("native", "ending"), [("completed", "stop"), ("MAX_TOKENS", "length")])
+async def test_the_worse_of_a_gateways_two_words_counts(harness, native, ending):
+    assert (await harness.play(ended(native))).finish_reason == ending
+
+
+async def test_an_unknown_ending_is_whole_only_if_vouched_for(harness):
+    vouched = {"vouched_for": ("unknown_endings",)}
+    assert (await harness.play(ended("OTHER")))[0] is Fault.UNUSABLE
+    assert (await harness.play(ended("OTHER"), **vouched)).finish_reason == "stop"
+    assert (await harness.play(ended("SAFETY"), **vouched))[0] is Fault.UNUSABLE
+
+
+async def test_check_names_what_is_vouched_for():
+    async with ScriptedServer(reply(404), answering("Hi")) as server:
+        model = Model("small", (server.url,), vouched_for=("repeated_calls",))
+        (finding,) = await inspect_servers((model,), 30)
+    assert "repeated_calls" in finding.warnings[-1]
+
+
+@pytest.mark.parametrize(
+    ("written", "thoughts", "ending"),
+    [(3010, 3000, "stop"), (3010, None, "stop"), (3100, 3000, "length"), (102, 60, "length")],
+)
+async def test_a_count_shows_a_cut_only_at_the_limit(harness, written, thoughts, ending):
+    script = counted(prompt_tokens=20, completion_tokens=written, reasoning_tokens=thoughts)
+    assert (await harness.play(script, task=task(max_tokens=100))).finish_reason == ending
+
+
+@pytest.mark.parametrize(
+    ("counts", "vouched_for", "is_answer"),
+    [
+        ({"prompt_tokens": 500}, (), False),
+        ({"prompt_tokens": 500}, ("low_prompt_counts",), True),
+        ({"prompt_tokens": 1000}, (), True),
+        ({"prompt_tokens": 500, "total_tokens": 1001}, (), True),
+        ({"prompt_tokens": 500, "prompt_tokens_details": {"cached_tokens": 500}}, (), True),
+    ],
+)
+async def test_a_prompt_has_a_token_for_each_word(harness, counts, vouched_for, is_answer):
+    script, asked = counted(completion_tokens=1, **counts), task("        information" * 1000)
+    outcome = await harness.play(script, task=asked, vouched_for=vouched_for)
+    assert outcome.text == "Hi" if is_answer else outcome[0] is Fault.CONTEXT
+
+
+async def test_a_name_for_the_limit_that_the_server_ignores_is_not_kept(harness):
+    refusal = reply(400, {"message": "This max_tokens is not allowed."})
+    long = streamed(delta("Hi"), finish(), usage(4000, 20), DONE)
+    async with ScriptedServer(refusal, long) as server:
+        model = Model("small", (server.url,))
+        for _ in range(2):
+            attempt = Attempt(task(), "small", server.url, max_tokens=100)
+            harness.client.send(attempt, model)
+            await harness.outcome(attempt)
+    assert ["max_tokens" in each.body for each in server.requests] == [True, False, True]
+
+
+@pytest.mark.parametrize("tag", [None, "think"])
+@pytest.mark.parametrize("quoted", ["`</think>`", '"</think>"', '`split("a</think>b")`'])
+async def test_reasoning_may_quote_its_tag_twice_in_a_line(harness, tag, quoted):
+    text = f"<think>\nIt splits on {quoted}. If {quoted} is missing, it raises.\n</think>\n\nYes."
+    assert (await harness.play(answering(text), reasoning_tag=tag)).text == "Yes."
+    assert shown_live(text, tag) == "Yes."
+
+
+async def test_reasoning_that_was_cut_after_a_quoted_tag_is_no_answer(harness):
+    script = streamed(delta("<think>It splits on `</think>`, and so"), finish("length"), DONE)
+    assert "all reasoning" in (await harness.play(script, task=task(max_tokens=100)))[1]
+
+
+@pytest.mark.parametrize(
+    ("text", "answer"),
+    [
+        ("It makes four. </think>\n\nIt is 4.", "It is 4."),
+        ("End it with </think> and go on.", None),
+        ("They ask about <think> tags.</think>They mark reasoning.", None),
+    ],
+)
+async def test_a_named_tag_that_looks_like_text_lets_no_reasoning_through(harness, text, answer):
+    outcome = await harness.play(answering(text), reasoning_tag="think")
+    assert outcome.text == answer if answer else "start is unknown" in outcome[1]
+
+
+@pytest.mark.parametrize("tag", [None, "think"])
+async def test_a_closing_tag_that_a_parser_leaves_is_cut_from_draft_and_output(harness, tag):
+    text = "\n</think>\n\nIt is 4."
+    script = streamed(delta(reasoning="Hm."), delta(text), finish(), DONE)
+    assert (await harness.play(script, reasoning_tag=tag)).text == "It is 4."
+    assert shown_live(text, tag, reasoned=True) == "It is 4."
+
+
+@pytest.mark.parametrize("filler", ['""', "```\n"])
+def test_tags_that_are_quoted_in_a_long_text_take_little_time(filler):
+    quoting = '"</think>" `</think>` ' * 31
+    text = f"<think>{filler * 200_000}{quoting}\n</think>\nDone."
+    began = time.thread_time()
+    assert after_reasoning(text, "think") == "Done."
+    assert time.thread_time() - began < 2
+
+
+@pytest.mark.parametrize(
+    ("schema", "valid", "invalid"),
+    [
+        ({"format": "date-time"}, "2027-01-09T10:00:00Z", "2027-02-30T10:00:00Z"),
+        ({"format": "duration"}, "P3D", "three days"),
+        ({"format": "uri"}, "urn:a:b", "a b"),
+        ({"format": "our-own", "maxLength": 1}, "a", "ab"),
+        ({"not": {"format": "date"}}, "soon", "2027-01-09"),
+        ({"patternProperties": {r"^\p{Script=Greek}$": False}}, {"a": 1}, {"λ": 1}),
+        ({"pattern": r"^\w+$"}, "été", "été !"),
+        ({"minimum": 0, "exclusiveMinimum": True}, 1, 0),
+        ({"$dynamicAnchor": "n", "type": "array", "items": {"$dynamicRef": "#n"}}, [[]], [[1]]),
+    ],
+)
+def test_a_strict_schema_is_checked_in_full(schema, valid, invalid):
+    def is_valid(value):
+        return schemas.first_breach(value, json.loads(json.dumps(schema)), is_strict=True) is None
+
+    assert (is_valid(valid), is_valid(invalid)) == (True, False)
+
+
+@pytest.mark.parametrize("schema", [{"type": "strng"}, {"$ref": "#/nowhere"}, {"pattern": "("}])
+def test_nothing_passes_a_strict_schema_in_doubt(schema):
+    assert schemas.first_breach("a", schema) is None
+    with pytest.raises(schemas.UncheckableError):
+        schemas.first_breach("a", schema, is_strict=True)
