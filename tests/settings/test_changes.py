@@ -144,7 +144,7 @@ def test_only_apply_gives_a_key_back_what_it_has_lost(former):
     settings = unpack_settings(pack(apply(apply(first(without), between), file())))
     reloaded, _, left_out = reload(settings, without, between)
     assert reloaded is settings and "keelhaul apply" in left_out[0]
-    recovered = changes.recovered(settings, b"new id", hashed_keys(between.keys, SALT))
+    recovered = changes.recovered(settings, b"new id", declared(between, SALT))
     assert holders(recovered) == [OPERATOR]
     assert apply(settings, between).entries.keys == hashed_keys(between.keys, SALT)
 
@@ -204,12 +204,12 @@ def test_a_key_is_removed_though_the_rest_clashes_and_the_rest_is_tried_again():
 
 def test_a_recovered_cluster_keeps_its_settings_and_takes_its_keys_from_the_file():
     settings = apply(first(file(keys=(OPERATOR, BOLT))), file(retention_s=900))
-    keys = hashed_keys([new := Key("new"), BOLT], SALT)
-    after = changes.recovered(settings, b"new id", keys)
+    own = declared(file(keys=(new := Key("new"), BOLT)), SALT)
+    after = changes.recovered(settings, b"new id", own)
     assert (after.cluster, after.version, after.entries.retention_s) == (b"new id", 3, 900)
     assert after.entries.keys == hashed_keys([new], SALT)
     with pytest.raises(ConfigError, match="operator's key"):
-        changes.recovered(settings, b"new id", ())
+        changes.recovered(settings, b"new id", declared(file(keys=()), SALT))
 
 
 @pytest.mark.parametrize("listed", [(), (Tenant("acme"),)])
@@ -249,14 +249,15 @@ def test_a_stale_file_neither_raises_a_budget_nor_lowers_a_price(name, is_edited
     assert apply(settings, old).entries.models[1].budget_per_day == 50.0
 
 
-def test_a_reload_takes_a_new_budget_or_any_lower_one_and_funds_no_removed_model():
+def test_a_reload_only_lowers_a_budget_and_funds_no_removed_model():
     settings, last = first(priced(5.0)), 5.0
-    for asked, taken in (50.0, 50.0), (5.0, 5.0), (50.0, 5.0), (60.0, 60.0):
+    for asked, taken in (50.0, 5.0), (4.0, 4.0), (5.0, 4.0), (60.0, 4.0):
         settings, last = reload(settings, priced(last), priced(asked)).settings, asked
         assert settings.entries.models[1].budget_per_day == taken
     without = file(models=(model("small"),))
-    back = reload(apply(settings, without), without, priced(60.0))
-    assert back.settings.entries.models[1].budget_per_day == 0 and back.left_out
+    for older in priced(60.0), file(models=(model("small"), model("large", model="id"))):
+        back = reload(apply(settings, without), without, older)
+        assert names(back.settings) == ["small"] and "`keelhaul apply`" in back.left_out[0]
 
 
 @pytest.mark.parametrize("name", ["large", "its old name"])
@@ -303,16 +304,82 @@ def test_a_paid_model_is_replaced_in_two_changes(keeps_spending, is_reloaded):
 
 
 @pytest.mark.parametrize("tenants", [(), (Tenant("acme", weight=2.0),)])
-def test_a_file_that_loses_a_tenants_models_lifts_that_limit(tenants):
-    limited = file(tenants=(Tenant("acme", weight=2.0, models=("small",)),))
+def test_only_apply_lifts_a_tenants_limits(tenants):
+    limited = file(tenants=(Tenant("acme", 3.0, models=("small",), tokens_per_minute=9),))
     after = reload(first(limited), limited, file(tenants=tenants))
-    assert after.settings.entries.tenants == tenants and not after.left_out
+    weight = 2.0 if tenants else 1.0
+    assert after.settings.entries.tenants == (replace(limited.tenants[0], weight=weight),)
+    assert ["`keelhaul apply`" in each for each in after.left_out] == [True, True]
+    assert apply(first(limited), file(tenants=tenants)).entries.tenants == tenants
 
 
-def test_a_stale_file_brings_a_removed_model_back_only_if_its_entry_is_edited():
+def test_only_apply_brings_a_removed_model_back():
     small, large = file().models
     settings = apply(first(file()), file(models=(small,)))
-    other = file(models=(replace(small, slots=3), large))
-    assert names(reload(settings, file(), other).settings) == ["small"]
-    own = file(models=(small, replace(large, slots=3)))
-    assert names(reload(settings, file(), own).settings) == ["small", "large"]
+    edited = file(models=(replace(small, slots=3), replace(large, slots=3), model("new")))
+    after = reload(settings, file(), edited)
+    assert [(m.name, m.slots) for m in after.settings.entries.models] == [("small", 3), ("new", 16)]
+    assert "removed model large" in after.left_out[0]
+    assert apply(settings, edited).entries.models[1].id == first(file()).entries.models[1].id
+
+
+@pytest.mark.parametrize("asked_for", ["id", None])
+def test_a_rename_in_a_stale_file_keeps_listed_only(asked_for):
+    small, large = model("small"), model("large", model=asked_for)
+    stale = file(models=(small, large))
+    settings = apply(first(stale), file(models=(small, replace(large, listed_only=True))))
+    after = reload(settings, stale, file(models=(small, replace(large, name="big")))).settings
+    assert [(m.name, m.listed_only) for m in after.entries.models][1:] == [("big", True)]
+
+
+def test_what_only_the_cluster_has_follows_a_model_that_a_stale_file_renames():
+    small, large = model("small", model="s"), model("large", model="l")
+    stale, trial = file(models=(small, large)), Trial("t", 0.5, {"small": 1.0})
+    workflow = Workflow("w", (StepRequest(models=("small",)),))
+    more = {"tenants": (Tenant("acme", models=("small",)),), "trials": (trial,)}
+    settings = apply(first(stale), replace(stale, workflows=(workflow,), **more))
+    edited = file(models=(replace(small, name="tiny"), replace(large, name="small")))
+    entries = reload(settings, stale, edited).settings.entries
+    assert entries.tenants[0].models == entries.workflows[0].steps[0].models == ("tiny",)
+    assert entries.trials[0].split == {"tiny": 1.0}
+
+
+def test_a_removal_of_a_key_that_was_left_out_is_made_once_it_can_be():
+    a, b, c = (file(keys=(Key(token),)) for token in "abc")
+    settings, last = first(a), declared(a, SALT)
+    for read in b, a, c:
+        settings, last, _ = changes.reloaded(settings, last, declared(read, SALT), lambda _: None)
+    assert settings.entries.keys == hashed_keys(c.keys, SALT)
+
+
+@pytest.mark.parametrize(("listed", "is_taken"), [("small", True), ("newer", False)])
+def test_a_new_key_never_comes_without_its_tenants_limit(listed, is_taken):
+    small, paid = priced(5.0).models
+    models, bolt = (small, replace(paid, name="newer", model="id-2")), Tenant("bolt", 1, (listed,))
+    edited = file(models=models, keys=(OPERATOR, ACME, BOLT), tenants=(bolt,))
+    settings, read, _ = reload(first(priced(5.0)), priced(5.0), edited)
+    assert (BOLT in holders(settings), bolt in settings.entries.tenants) == (is_taken, is_taken)
+    assert ("keys" in changes.differences(read, declared(edited, SALT))) != is_taken
+
+
+def test_a_lower_budget_does_not_wait_for_an_edit_that_clashes():
+    workflow = Workflow("w", (StepRequest(min_model="small"),))
+    settings = apply(first(priced(5.0)), replace(priced(5.0), workflows=(workflow,)))
+    after = reload(settings, priced(5.0), file(models=priced(1.0).models[1:]))
+    assert [m.budget_per_day for m in after.settings.entries.models] == [None, 1.0]
+
+
+def test_a_recovery_takes_the_files_keys_with_their_tenants_limits_and_lifts_none():
+    acme, bolt = Tenant("acme", models=("small",)), Tenant("bolt", 1.0, ("large", "later"), 9)
+    models = *file().models, model("later")
+    own = declared(file(models=models, keys=(OPERATOR, ACME, BOLT), tenants=(bolt,)), SALT)
+    after = changes.recovered(first(file(tenants=(acme,))), b"new id", own)
+    assert holders(after) == [OPERATOR, ACME, BOLT]
+    assert after.entries.tenants == (acme, replace(bolt, models=("large",)))
+
+
+def test_a_cluster_that_was_recovered_without_settings_spends_nothing_until_apply():
+    entries = declared(priced(5.0), SALT)
+    settings = changes.first_settings(b"id", SALT, entries, was_recovered=True)
+    assert reload(settings, priced(5.0), priced(4.0)).settings.is_spending_suspended
+    assert not apply(settings, priced(5.0)).is_spending_suspended

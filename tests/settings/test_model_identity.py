@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Model
 from keelhaul.settings.changes import applied, first_settings
 from keelhaul.settings.schema import Entries
@@ -15,11 +16,20 @@ def entries(text):
     return Entries(tuple(Model(name, tuple(at), id or None) for name, id, at in words), 1.0)
 
 
-def ids_after(*files):
-    settings = first_settings(b"", b"", entries(files[0]))
+def ids_after(*files, read=entries, own=()):
+    """The last file's ids, numbered in the order in which they first appeared."""
+    settings = first_settings(b"", b"", read(files[0]))
+    seen = [model.id for model in settings.entries.models]
     for file in files[1:]:
-        settings = applied(settings, entries(file), shorten_retention=False)
-    return [model.id for model in settings.entries.models]
+        settings = applied(settings, read(file), shorten_retention=False, own=own)
+        seen += [model.id for model in settings.entries.models if model.id not in seen]
+    return [seen.index(model.id) + 1 for model in settings.entries.models]
+
+
+def discovered(text):
+    """As `entries`, with the path of a `servers_file` in place of the servers."""
+    words = [word.split(":") for word in text.split()]
+    return Entries(tuple(Model(name, model=id, servers_file=at) for name, id, at in words), 1.0)
 
 
 @pytest.mark.parametrize(
@@ -74,3 +84,25 @@ def test_however_models_are_renamed_removed_and_ordered_an_id_means_one_model():
                     meanings.setdefault(model.id, set()).add(model.model)
                 assert model.model in meanings.setdefault(model.id, {model.model})
             known |= set(real)
+
+
+@pytest.mark.parametrize("read", [entries, discovered])
+@pytest.mark.parametrize("between", [[], ["s:8b:A"]])
+@pytest.mark.parametrize("later", ["hosted:70b:C", "l:gpt:C", "hosted:gpt:B"])
+def test_a_model_that_differs_in_two_marks_is_another(later, between, read):
+    assert ids_after("s:8b:A l:70b:B", *between, f"s:8b:A {later}", read=read) == [1, 3]
+
+
+def test_a_discovered_model_is_known_by_its_source():
+    assert ids_after("s:any:/s l:any:/l", "s:any:/s long:any:/l", read=discovered) == [1, 2]
+    moved = discovered("s:any:/s l:any:/moved").models
+    files = "s:any:/s l:any:/l", "s:any:/s long:any:/moved"
+    assert ids_after(*files, read=discovered, own=moved) == [1, 2]
+    with pytest.raises(ConfigError, match='write "/l"'):
+        ids_after(files[0], "s:any:/home/s long:any:/home/l", read=discovered)
+
+
+def test_settings_that_begin_again_give_no_id_to_another_model():
+    (lost,) = first_settings(b"old", b"", entries("local::A")).entries.models
+    hosted, local = first_settings(b"new", b"", entries("hosted::B local::A")).entries.models
+    assert hosted.id != lost.id == local.id

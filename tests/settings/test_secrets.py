@@ -5,17 +5,27 @@ import pytest
 from msgspec.structs import replace
 
 from keelhaul.config.schema import Config, Key, Model
+from keelhaul.settings.changes import applied, first_settings, with_fingerprints_of
 from keelhaul.settings.keys import digest_of
 from keelhaul.settings.secrets import declared, in_force, models_lacking_secrets, usable
 
 A, B = "http://a/v1", "http://b/v1"
 
 
+def committed_from(first, *later):
+    """The settings after these lists of models."""
+    entries = declared(Config((), first), b"salt")
+    settings = with_fingerprints_of(first_settings(b"", b"salt", entries), entries)
+    for models in later:
+        settings = applied(settings, declared(Config((), models), b"salt"), shorten_retention=False)
+    return settings
+
+
 def machine(committed, own):
     """The model as a machine with its `own` file may use it, and whether it is named."""
-    entries = declared(Config((), (committed,)), b"")
-    config = in_force(entries, Config((), own if isinstance(own, tuple) else (own,)))
-    return usable(config.models[0]), bool(models_lacking_secrets(entries, config))
+    settings = committed_from((committed,))
+    config = in_force(settings, Config((), (own,)))
+    return usable(config.models[0]), bool(models_lacking_secrets(settings.entries, config))
 
 
 def test_what_is_committed_holds_no_secret():
@@ -29,11 +39,11 @@ def test_what_is_committed_holds_no_secret():
     )
     file = Config((), (model,), keys=(Key("SECRET"),))
     assert b"SECRET" not in msgspec.json.encode(declared(file, b"salt"))
-    (own,) = in_force(declared(file, b"salt"), file).models
+    (own,) = in_force(committed_from((model,)), file).models
     assert "SECRET" not in str(own.servers) and not own.locked
     for urls, wanted in (own.servers, model.servers), (own.draining, model.draining):
         assert tuple(map(own.address, urls)) == wanted
-    assert replace(own, servers=model.servers, draining=model.draining, queries={}) == model
+    assert replace(own, servers=model.servers, draining=model.draining, queries={}, id=0) == model
 
 
 def test_a_keys_digest_depends_on_the_salt():
@@ -78,3 +88,41 @@ def test_where_servers_are_discovered_is_the_machines_own_business():
     assert machine(committed, Model("m", servers_file="/mine"))[0].servers_file == "/mine"
     assert machine(committed, Model("other", (A,)))[0].servers_file == "/theirs"
     assert machine(Model("m", (A,)), committed)[0].servers_file is None
+
+
+@pytest.mark.parametrize("own_path", ["/shared", "/mine"])
+@pytest.mark.parametrize(("old_name", "new_name"), [("shared", "private"), ("old", "shared")])
+def test_a_new_pool_takes_nothing_from_anothers_entry(old_name, new_name, own_path):
+    shared = Model("shared", model="llama", servers_file="/shared")
+    new = Model(new_name, model="llama", servers_file="/private")
+    settings = committed_from((shared,), (new, replace(shared, name=old_name)))
+    config = in_force(settings, Config((), (replace(shared, servers_file=own_path),)))
+    assert [model.servers_file for model in config.models] == ["/private", own_path]
+
+
+def deployments(names, key="theirs"):
+    return Model("m", tuple(f"{A}?deployment={name}&key={key}" for name in names))
+
+
+@pytest.mark.parametrize(
+    ("own", "wanted", "used"),
+    [
+        ("abc", "bc", "bc"),
+        ("ab", "b", "b"),
+        ("ab", "cb", "b"),
+        ("a", "ba", "a"),
+        ("ab", "ba", "ba"),
+    ],
+)
+def test_servers_that_differ_in_their_queries_are_found_in_an_older_file(own, wanted, used):
+    settings = committed_from((deployments(own),), (deployments(wanted),))
+    model = usable(in_force(settings, Config((), (deployments(own, "mine"),))).models[0])
+    assert tuple(map(model.address, model.servers)) == deployments(used, "mine").servers
+
+
+def test_with_no_fingerprints_a_list_of_another_length_is_not_used():
+    settings = first_settings(b"", b"salt", declared(Config((), (deployments("bc"),)), b"salt"))
+    assert not any(settings.entries.models[0].queries.values())
+    for own, count in ("abc", 0), ("bc", 2):
+        (model,) = in_force(settings, Config((), (deployments(own),))).models
+        assert len(usable(model).servers) == count

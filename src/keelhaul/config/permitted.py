@@ -1,6 +1,6 @@
 """Which models a step's `models`, bounds and `sampling` leave it."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -22,6 +22,15 @@ def models_named_by(steps: Sequence[StepRequest], models: Sequence[Model]) -> Mo
 def accepted_with(request: JobRequest, index: int) -> ModelList:
     """The models at the time of the submit or append that brought this step, if it names any."""
     return next((then for first, then in reversed(request.model_lists) if first <= index), ())
+
+
+def tried_models(request: JobRequest, names: Iterable[str], models: Sequence[Model]) -> list[str]:
+    """What these models of the job's trial are called now, if they are still there."""
+    # Release 0.6.0 stored no list for a trial, so its names can only mean what they do now.
+    then = accepted_with(request, 0)
+    if not then or any(isinstance(its_id, str) for _, its_id in then):
+        return list(names)
+    return [model.name for name in names for model in models if _is_named(model, (name,), then)]
 
 
 def permitted_ranks(

@@ -25,7 +25,7 @@ from keelhaul.api.service import (
     WantedNodes,
     WorkerReport,
 )
-from keelhaul.config.permitted import may_see_images, models_named_by
+from keelhaul.config.permitted import may_see_images, model_list, models_named_by
 from keelhaul.config.schema import Config
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
@@ -128,7 +128,8 @@ class NodeService(Generic[_Worker]):
         tenant = request.tenant or DEFAULT_TENANT
         if self.config.trials:
             request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
-        if models := models_named_by(request.steps, self.config.models):
+        if request.trial is not None or any(step.names_models for step in request.steps):
+            models = model_list(self.config.models)
             request = msgspec.structs.replace(request, model_lists=((0, models),))
         request = msgspec.structs.replace(request, settings_version=self._settings_version)
         key_hash = random_key_hash() if key is None else hash_key(worker.layout.key_id, tenant, key)

@@ -26,7 +26,7 @@ from keelhaul.settings.changes import applied
 from keelhaul.settings.copy import Copy, News, Refusal, known
 from keelhaul.settings.keys import Keyring, hashed_keys
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, unpack_settings
-from keelhaul.settings.secrets import as_config, in_force, normalized
+from keelhaul.settings.secrets import as_config, declared_models, in_force, normalized
 
 _log = logging.getLogger(__name__)
 _ASK_S, _ASK_AT_FIRST_S = 0.25, 0.05
@@ -218,7 +218,8 @@ class ClusterSettings:
                 return settings
             if wanted.salt != settings.salt.hex():
                 raise conflict("The keys were hashed for another cluster.")
-            changed = applied(settings, entries, shorten_retention=wanted.shorten_retention)
+            own, shorten = declared_models(self.file, settings.salt), wanted.shorten_retention
+            changed = applied(settings, entries, shorten_retention=shorten, own=own)
             if changed is not settings and settings.version != version:
                 raise conflict("The settings have changed meanwhile.")
             return changed
@@ -294,7 +295,7 @@ class ClusterSettings:
     def _combine(self) -> None:
         """Until there are settings, the file sizes the process, and its keys read the status."""
         settings = self.committed
-        self.config = self.file if settings is None else in_force(settings.entries, self.file)
+        self.config = self.file if settings is None else in_force(settings, self.file)
         if settings is not None and (settings.entries.keys or not self._is_exposed):
             self.keyring = Keyring((*settings.issued_keys, *settings.entries.keys), settings.salt)
             self._are_keys_committed = True

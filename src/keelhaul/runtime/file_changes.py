@@ -20,10 +20,10 @@ from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Problem
 from keelhaul.membership.data_folder import LAST_READ_FILE
 from keelhaul.membership.identity import Identity
+from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
 from keelhaul.settings import changes
-from keelhaul.settings.keys import hashed_keys
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack
 from keelhaul.settings.secrets import declared
 from keelhaul.storage import files
@@ -49,14 +49,17 @@ class FileChanges:
         data: Path,
         identity: Identity,
         compare_files: Callable[[dict[str, bytes], bytes], Awaitable[Odd | None]],
+        has_reached: Callable[[int], bool],
     ) -> None:
+        """`has_reached` says whether the cluster has committed a version of the protocol."""
         assert identity.layout is not None
         # What the last start or reload asked for in vain.
         self.left_out: list[str] = []
         self._settings = settings
         self._path = data / LAST_READ_FILE
         self._cluster, self._disk = identity.layout.id, identity.disk_id
-        self._compare_files = compare_files
+        self._was_recovered = bool(identity.layout.former_ids)
+        self._compare_files, self._has_reached = compare_files, has_reached
         # The last file whose changes are committed, and what the folder has and should have.
         self._handled: Config | None = None
         self._saved: _LastRead | None = None
@@ -94,7 +97,8 @@ class FileChanges:
 
     def note_applied(self, entries: Entries) -> None:
         """The file on disk is the cluster's, so a later start must not commit it over again."""
-        if self._is_done and self._last is not None:
+        if self._is_done and self._last is not None and self._settings.committed is not None:
+            entries = changes.storable(self._settings.committed, entries)
             self._last, self.left_out = _LastRead(self._last.origin, entries), []
 
     @property
@@ -111,8 +115,13 @@ class FileChanges:
             await self._take_over(file)
         elif settings.committed is None:
             await self._propose_first(file)
+        if settings.committed is None:
+            return
+        if not settings.committed.keeps_fingerprints and self._has_reached(AFTER_0_6):
+            own = declared(file, settings.committed.salt)
+            await settings.change(lambda old: changes.with_fingerprints_of(old, own))
         if settings.committed is not None and self._handled is not file:
-            await self._commit_changes(file, settings.committed.salt)
+            await self._commit_changes(file, settings.committed)
 
     async def _propose_first(self, file: Config) -> None:
         settings, salt = self._settings, os.urandom(_SALT_BYTES)
@@ -121,16 +130,20 @@ class FileChanges:
         if odd:
             await self._wait_for_another_file(_no_first_settings(odd))
         elif odd is not None:
-            first = pack(changes.first_settings(self._cluster, salt, entries))
+            first = changes.first_settings(
+                self._cluster, salt, entries, was_recovered=self._was_recovered
+            )
+            if self._has_reached(AFTER_0_6):
+                first = changes.with_fingerprints_of(first, entries)
             await settings.amend(
-                SETTINGS, lambda: None if SETTINGS in settings.documents else first
+                SETTINGS, lambda: None if SETTINGS in settings.documents else pack(first)
             )
 
     async def _take_over(self, file: Config) -> None:
         def body() -> bytes | None:
             if (old := self._settings.inherited) is None:
                 return None
-            return pack(changes.recovered(old, self._cluster, hashed_keys(file.keys, old.salt)))
+            return pack(changes.recovered(old, self._cluster, declared(file, old.salt)))
 
         try:
             await self._settings.amend(SETTINGS, body)
@@ -145,8 +158,9 @@ class FileChanges:
                 return
         self._settings.pending = cause
 
-    async def _commit_changes(self, file: Config, salt: bytes) -> None:
-        origin, read = self._cluster + self._disk + salt, declared(file, salt)
+    async def _commit_changes(self, file: Config, committed: Settings) -> None:
+        origin = self._cluster + self._disk + committed.salt
+        read = changes.storable(committed, declared(file, committed.salt))
         last = self._last.entries if self._last and self._last.origin == origin else read
         outcome = None
 

@@ -43,7 +43,7 @@ from keelhaul.runtime.reloading import take_reloadable
 from keelhaul.runtime.siblings import Siblings, follow_parent, stop_parent
 from keelhaul.runtime.stopping import longest_stop_s, stop_working
 from keelhaul.runtime.worker import Worker
-from keelhaul.settings.secrets import with_queries_apart
+from keelhaul.settings.queries import with_queries_apart
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.logs import configure_logging
 

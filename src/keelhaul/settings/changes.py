@@ -1,29 +1,27 @@
 """Every way in which the settings change. Each returns the very same object if nothing does."""
 
 import hashlib
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from keelhaul.config.error import ConfigError
-from keelhaul.config.schema import Model, Tenant
+from keelhaul.config.schema import Model
+from keelhaul.settings.ambiguity import check_is_plain
 from keelhaul.settings.issuing import with_suspension
-from keelhaul.settings.keys import has_operator, sorted_keys
-from keelhaul.settings.model_identity import with_model_ids
-from keelhaul.settings.schema import NAMED_SECTIONS, Entries, HashedKey, Settings, is_same
+from keelhaul.settings.keys import locks_out, sorted_keys
+from keelhaul.settings.limits import Allowed, with_limits_of, within_limits
+from keelhaul.settings.merging import comparable, merged
+from keelhaul.settings.model_identity import earlier_names, former_models, with_ids
+from keelhaul.settings.queries import have_other_queries, without_fingerprints
+from keelhaul.settings.schema import Entries, HashedKey, Settings
 from keelhaul.settings.secrets import normalized
-from keelhaul.settings.spending import (
-    check_paid_models_are_known,
-    with_former_amounts,
-    without_stale_amounts,
-)
 
 # Raises ConfigError if entries break a rule that a file must keep.
 Check = Callable[[Entries], None]
-# These make sense only together.
-_SERVER_FIELDS = {"servers", "queries", "servers_file", "servers_dns"}
 
 
 class Reload(NamedTuple):
@@ -34,62 +32,92 @@ class Reload(NamedTuple):
     left_out: list[str]
 
 
-def first_settings(cluster: bytes, salt: bytes, entries: Entries) -> Settings:
-    return _changed(Settings(0, cluster, salt, Entries((), entries.retention_s)), entries)
+def first_settings(
+    cluster: bytes, salt: bytes, entries: Entries, *, was_recovered: bool = False
+) -> Settings:
+    """A cluster that was recovered without its settings has lost the day's spending too."""
+    nothing = Entries((), entries.retention_s)
+    empty = Settings(0, cluster, salt, nothing, is_spending_suspended=was_recovered)
+    entries = normalized(entries)
+    return _changed(empty, replace(entries, models=with_ids(empty, entries.models)))
 
 
-def applied(settings: Settings, entries: Entries, *, shorten_retention: bool) -> Settings:
-    """`keelhaul apply` replaces every entry, or raises ConfigError."""
+def with_fingerprints_of(settings: Settings, file: Entries) -> Settings:
+    """For when no machine of release 0.6.0 can join any more. No entry changes its meaning."""
+    if settings.keeps_fingerprints:
+        return settings
+    entries = settings.entries
+    if "models" not in differences(entries, file):
+        pairs = zip(entries.models, file.models, strict=True)
+        entries = replace(entries, models=tuple(replace(m, queries=f.queries) for m, f in pairs))
+    return replace(settings, entries=entries, keeps_fingerprints=True)
+
+
+def storable(settings: Settings, entries: Entries) -> Entries:
+    return entries if settings.keeps_fingerprints else without_fingerprints(entries)
+
+
+def applied(
+    settings: Settings, entries: Entries, *, shorten_retention: bool, own: Sequence[Model] = ()
+) -> Settings:
+    """`keelhaul apply` replaces every entry, or raises ConfigError.
+
+    `own` has the models that the file of the machine which was asked declares.
+    """
     kept_s = settings.entries.retention_s
     if entries.retention_s < kept_s and not shorten_retention:
         raise ConfigError(
             f"cluster.retention_s: {entries.retention_s:g} is below the cluster's {kept_s:g}, "
             "which would erase ended jobs. If that is intended, add --shorten-retention"
         )
-    if _locks_out(settings.entries.keys, entries.keys):
+    if locks_out(settings.entries.keys, entries.keys):
         raise ConfigError("keys: the last operator's key cannot be removed")
-    check_paid_models_are_known(settings, entries.models)
-    changed = with_suspension(_changed(settings, entries), suspended=False)
+    models = with_ids(settings, normalized(entries).models, own)
+    changed = _changed(settings, replace(entries, models=models))
+    check_is_plain(settings.entries.models, changed.entries.models)
+    changed = with_suspension(changed, suspended=False)
     if changed.is_spending_suspended:
         return replace(changed, version=settings.version + 1, is_spending_suspended=False)
     return changed
 
 
 def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> Reload:
-    """Takes the entries that differ between a node's `last` file and the one just `read`."""
-    entries, left_out = settings.entries, list[str]()
-    entries = replace(entries, keys=_merged_keys(settings, last.keys, read.keys, left_out))
-    if read.retention_s != last.retention_s:
-        if read.retention_s < entries.retention_s:
-            left_out.append("a lower retention_s, which needs `keelhaul apply --shorten-retention`")
-        else:
-            entries = replace(entries, retention_s=read.retention_s)
-    merged = {
-        section: _merged(*(getattr(each, section) for each in (entries, last, read)))
-        for section in NAMED_SECTIONS
-    }
-    merged["models"] = _in_order(merged["models"], entries.models, last.models, read.models)
-    merged["models"] = without_stale_amounts(settings, last.models, merged["models"], left_out)
+    """Takes the edits between a node's `last` file and the one just `read` that loosen nothing."""
+
+    def attempt(edited: Entries) -> Allowed:
+        allowed = within_limits(settings, merged(settings, last, edited), read)
+        if differences(allowed.entries, settings.entries):
+            check(allowed.entries)
+            check_is_plain(settings.entries.models, allowed.entries.models)
+        return allowed
+
     try:
-        if differences(whole := replace(entries, **merged), settings.entries):
-            check(whole)
-            check_paid_models_are_known(settings, whole.models)
-        entries = whole
+        taken, allowed = read, attempt(read)
     except ConfigError as error:
-        # A key's removal must not wait for the rest, which the next reload tries again.
-        left_out.append(f"entries that clash with the cluster's other settings ({error})")
-        read = replace(read, **{section: getattr(last, section) for section in NAMED_SECTIONS})
-    return Reload(_changed(settings, entries), read, left_out)
+        # A key's removal or a new limit must not wait for the rest, which the next reload retries.
+        taken = replace(last, keys=read.keys, retention_s=read.retention_s)
+        allowed = within_limits(settings, merged(settings, last, taken), read)
+        for with_part in _PARTS:
+            with suppress(ConfigError):
+                more = with_part(taken, read)
+                taken, allowed = more, attempt(more)
+        clash = f"entries that clash with the cluster's other settings ({error})"
+        held_back = within_limits(settings, merged(settings, last, read), read).left_out
+        left_out = list(dict.fromkeys([clash, *held_back, *allowed.left_out]))
+        allowed = Allowed(allowed.entries, left_out)
+    keys = _handled_keys(last.keys, read.keys, allowed.entries.keys, settings)
+    return Reload(_changed(settings, allowed.entries), replace(taken, keys=keys), allowed.left_out)
 
 
-def recovered(settings: Settings, cluster: bytes, keys: tuple[HashedKey, ...]) -> Settings:
-    """The recovered log may be from before a key's removal, so only the file's `keys` are kept."""
-    kept = sorted_keys(set(keys) - _returning(settings, keys))
-    if _locks_out(settings.entries.keys, kept):
+def recovered(settings: Settings, cluster: bytes, file: Entries) -> Settings:
+    """The log may be from before a key's removal or a tenant's limit, so the file's are taken."""
+    wanted = replace(with_limits_of(file, settings.entries, settings), keys=file.keys)
+    entries = within_limits(settings, wanted, file).entries
+    entries = replace(entries, keys=sorted_keys(set(entries.keys).intersection(file.keys)))
+    if locks_out(settings.entries.keys, entries.keys):
         raise ConfigError(
             "keys: a recovered cluster needs an operator's key that was never removed"
         )
-    entries = replace(settings.entries, keys=kept)
     changed = with_suspension(_changed(settings, entries), suspended=True)
     return replace(
         changed, version=settings.version + 1, cluster=cluster, is_spending_suspended=True
@@ -99,108 +127,64 @@ def recovered(settings: Settings, cluster: bytes, keys: tuple[HashedKey, ...]) -
 def differences(first: Entries, second: Entries) -> list[str]:
     """The sections in which they differ."""
     theirs = digests(second)
-    return [section for section, digest in digests(first).items() if digest != theirs[section]]
+    found = [section for section, digest in digests(first).items() if digest != theirs[section]]
+    if "models" not in found and any(map(have_other_queries, first.models, second.models)):
+        return ["models", *found]
+    return found
 
 
 def digests(entries: Entries) -> dict[str, bytes]:
     """By section, for comparing files without sending them."""
-    entries = replace(entries, models=tuple(map(_comparable, entries.models)))
+    entries = replace(entries, models=tuple(map(comparable, entries.models)))
     sections = msgspec.structs.asdict(entries).items()
     return {name: hashlib.blake2b(msgspec.json.encode(each)).digest() for name, each in sections}
 
 
-def _comparable(entry: Any) -> Any:
-    """Where a machine discovers a model's servers is its own business."""
-    if not isinstance(entry, Model):
-        return entry
-    file, dns = entry.servers_file and "", entry.servers_dns and ""
-    return replace(entry, id=0, servers_file=file, servers_dns=dns)
-
-
 def _changed(settings: Settings, entries: Entries) -> Settings:
-    entries = normalized(entries)
+    """The models of `entries` have their ids."""
+    ids = {model.name: model.id for model in entries.models}
+    entries = storable(settings, normalized(entries))
     if not differences(settings.entries, entries):
         return settings
-    after = replace(
+    models = tuple(replace(model, id=ids[model.name]) for model in entries.models)
+    return replace(
         settings,
         version=settings.version + 1,
-        entries=entries,
+        entries=replace(entries, models=models),
         removed_keys=settings.removed_keys.union(settings.entries.keys).difference(entries.keys),
+        former_models=former_models(settings, models),
     )
-    return with_former_amounts(settings, with_model_ids(settings, after))
 
 
-def _locks_out(before: Sequence[HashedKey], after: Sequence[HashedKey]) -> bool:
-    """A cluster with no key at all would let every caller in."""
-    return has_operator(before) > has_operator(after) or bool(before) > bool(after)
-
-
-def _returning(settings: Settings, keys: Iterable[HashedKey]) -> set[HashedKey]:
-    """Those that would get back a tenant which they have lost, or whose token has been removed."""
-    gone = {key.digest for key in settings.removed_keys}
-    gone -= {key.digest for key in settings.entries.keys}
-    return {key for key in keys if key in settings.removed_keys or key.digest in gone}
-
-
-def _merged_keys(
-    settings: Settings, last: Iterable[HashedKey], read: Sequence[HashedKey], left_out: list[str]
+def _handled_keys(
+    last: Sequence[HashedKey], read: Sequence[HashedKey], now: Sequence[HashedKey], before: Settings
 ) -> tuple[HashedKey, ...]:
-    before = settings.entries.keys
-    present, *files = ({key.digest: key for key in keys} for keys in (before, last, read))
-    keys = _patched(present, *files)
-    if returning := _returning(settings, keys.values()):
-        left_out.append(
-            "a key that was removed or changed, which only `keelhaul apply` brings back"
-        )
-        keys = {digest: key for digest, key in keys.items() if key not in returning}
-        keys |= {key.digest: present[key.digest] for key in returning if key.digest in present}
-    if _locks_out(before, list(keys.values())):
-        left_out.append("the removal of the last operator's key")
-        # A file with no keys at all is far more likely the wrong file than meant.
-        keeps_all = not (read and has_operator(before))
-        keys |= {key.digest: key for key in before if keeps_all or key.tenant is None}
+    """The file's keys, but for edits that were left out and that a later reload is to try again."""
+    waiting = set(read).difference(last, now, before.removed_keys)
+    still_valid = set(last).difference(read).intersection(now)
+    keys = {key.digest: key for key in (*(set(read) - waiting), *still_valid)}
     return sorted_keys(keys.values())
 
 
-def _merged(present: Iterable[Any], last: Iterable[Any], read: Iterable[Any]) -> tuple[Any, ...]:
-    held, before, after = ({each.name: each for each in own} for own in (present, last, read))
-    return tuple(
-        _with_edits(held[name], before.get(name), entry)
-        if isinstance(entry, Model | Tenant) and held.get(name, entry) is not entry
-        else entry
-        for name, entry in _patched(held, before, after).items()
-    )
+def _with_edited_models(taken: Entries, read: Entries) -> Entries:
+    """Adds, removes and renames none."""
+    was_called = earlier_names(taken.models, read.models)
+    edited = {each.name: each for each in read.models if was_called.get(each.name) == each.name}
+    return replace(taken, models=tuple(edited.get(each.name, each) for each in taken.models))
 
 
-def _with_edits(held: Any, last: Any, read: Any) -> Any:
-    """Takes only the fields that were edited, so that an older file lifts no limit unasked."""
-    old, new = (asdict(_comparable(each)) for each in (last or type(read)(read.name), read))
-    edited = {field for field in new if not is_same(old[field], new[field])}
-    if edited & _SERVER_FIELDS:
-        edited |= {*_SERVER_FIELDS, "api_key"}
-        held = replace(held, draining=tuple(url for url in held.draining if url in read.servers))
-    return replace(held, **{field: getattr(read, field) for field in edited})
+def _with_tenants(taken: Entries, read: Entries) -> Entries:
+    """But for those that name a model whose entry has not been taken."""
+    models = {model.name for model in read.models if model in taken.models}
+    waiting = {each.name for each in read.tenants if not models.issuperset(each.models or ())}
+    tenants = [each for each in taken.tenants if each.name in waiting]
+    tenants += [each for each in read.tenants if each.name not in waiting]
+    return replace(taken, tenants=tuple(sorted(tenants, key=lambda each: each.name)))
 
 
-def _patched(
-    present: Mapping[str, Any], last: Mapping[str, Any], read: Mapping[str, Any]
-) -> dict[str, Any]:
-    kept = {name: entry for name, entry in present.items() if name in read or name not in last}
-    return kept | {
-        name: entry
-        for name, entry in read.items()
-        if not is_same(_comparable(entry), _comparable(last.get(name)))
-    }
-
-
-def _in_order(merged: Sequence[Model], *lists: Sequence[Model]) -> tuple[Model, ...]:
-    """The cluster's order, unless the file's has changed. A new model follows its predecessor."""
-    by_name = {model.name: model for model in merged}
-    order, last, read = ([m.name for m in models if m.name in by_name] for models in lists)
-    if [name for name in last if name in read] != [name for name in read if name in last]:
-        filed = iter([name for name in read if name in order])
-        order = [next(filed) if name in read else name for name in order]
-    for place, name in enumerate(read):
-        if name not in order:
-            order.insert(order.index(read[place - 1]) + 1 if place else 0, name)
-    return tuple(by_name[name] for name in order)
+# If a file's edits clash as a whole, these parts of them are tried in turn.
+_PARTS: tuple[Callable[[Entries, Entries], Entries], ...] = (
+    _with_edited_models,
+    lambda taken, read: replace(taken, models=read.models),
+    _with_tenants,
+)

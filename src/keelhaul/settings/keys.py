@@ -1,7 +1,7 @@
 """Finding a token among keys that are stored only as salted hashes."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from keelhaul.config.schema import Key
 from keelhaul.settings.schema import HashedKey, IssuedKey
@@ -24,6 +24,13 @@ def digest_of(token: str, salt: bytes) -> str:
 
 def has_operator(keys: Iterable[HashedKey]) -> bool:
     return any(key.tenant is None for key in keys)
+
+
+def locks_out(before: Sequence[HashedKey], after: Sequence[HashedKey]) -> bool:
+    """A cluster with no key at all would let every caller in."""
+    if before and not after:
+        return True
+    return has_operator(before) and not has_operator(after)
 
 
 class Keyring:

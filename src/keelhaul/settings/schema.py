@@ -11,8 +11,6 @@ from keelhaul.jobs.trials import Trial
 
 # The name of their document in the first partition's log.
 SETTINGS = "settings"
-# The sections whose entries are told apart by `name`.
-NAMED_SECTIONS = ("models", "workflows", "tenants", "trials")
 
 
 class HashedKey(Section, frozen=True):
@@ -49,6 +47,7 @@ class KnownModel(Section, frozen=True):
     id: int
     name: str
     asked_for: str
+    # Some of its `locations`.
     servers: tuple[str, ...]
 
 
@@ -61,15 +60,18 @@ class Settings(Section, frozen=True):
     entries: Entries
     # Keys that were removed or given another tenant, which only `keelhaul apply` undoes.
     removed_keys: frozenset[HashedKey] = frozenset()
+    # Only release 0.6.0 uses this, and needs it again if the cluster is rolled back.
     last_model_id: int = 0
-    # Newest first, so that a model which returns gets its id back.
+    # Removed models, and what the others were before each change, to know them in older files.
     former_models: tuple[KnownModel, ...] = ()
     # Oldest first.
     issued_keys: tuple[IssuedKey, ...] = ()
     # A recovered log may lack some of the day's spending, so paid models wait for `keelhaul apply`.
     is_spending_suspended: bool = False
-    # Budgets and prices that were replaced, oldest first: a model's id, the field and its value.
+    # Like `last_model_id`, this is only kept for release 0.6.0: its replaced budgets and prices.
     former_amounts: tuple[tuple[int, str, float], ...] = ()
+    # Whether queries are committed with fingerprints, which release 0.6.0 would drop.
+    keeps_fingerprints: bool = False
 
 
 def pack(value: object) -> bytes:

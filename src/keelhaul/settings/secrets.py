@@ -1,13 +1,12 @@
 """Takes the secrets out of what is committed, and puts a machine's own back in.
 
 A committed model says only *that* a secret is needed: its `api_key` is empty, a server is among its
-`queries` with an empty address, or another of its URLs ends in a bare `?`. A machine sends a secret
+`queries` with a fingerprint, or another of its URLs ends in a bare `?`. A machine sends a secret
 only to the servers that its own file gives with it, so no change of the settings can draw one to
 another address.
 """
 
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import TypeVar, cast
 
 from msgspec import Struct
@@ -16,7 +15,14 @@ from msgspec.structs import fields, replace
 from keelhaul.config.schema import Config, Key, Model, Tenant, Workflow
 from keelhaul.jobs.trials import Trial
 from keelhaul.settings.keys import hashed_keys
-from keelhaul.settings.schema import Entries
+from keelhaul.settings.model_identity import ids_of_entries
+from keelhaul.settings.queries import (
+    only_fingerprints,
+    own_urls,
+    with_fingerprints,
+    with_queries_apart,
+)
+from keelhaul.settings.schema import Entries, Settings
 
 _T = TypeVar("_T")
 _Named = TypeVar("_Named", Workflow, Tenant, Trial)
@@ -25,7 +31,7 @@ _Named = TypeVar("_Named", Workflow, Tenant, Trial)
 def declared(file: Config, salt: bytes) -> Entries:
     return normalized(
         Entries(
-            with_queries_apart(file.models),
+            declared_models(file, salt),
             file.cluster.retention_s,
             hashed_keys(file.keys, salt),
             file.workflows,
@@ -33,6 +39,11 @@ def declared(file: Config, salt: bytes) -> Entries:
             file.trials,
         )
     )
+
+
+def declared_models(file: Config, salt: bytes) -> tuple[Model, ...]:
+    models = with_queries_apart(file.models)
+    return tuple(_without_secrets(with_fingerprints(model, salt)) for model in models)
 
 
 def normalized(entries: Entries) -> Entries:
@@ -49,20 +60,13 @@ def normalized(entries: Entries) -> Entries:
     return _with_plain_defaults(written)
 
 
-def with_queries_apart(models: Sequence[Model]) -> tuple[Model, ...]:
-    """Names each server by its URL without the query, and keeps the whole URL in `queries`.
-
-    Servers that differ only in their queries are numbered within their models.
-    """
-    bases = Counter(url.partition("?")[0] for model in models for url in model.servers)
-    return tuple(_with_queries_apart(model, bases) for model in models)
-
-
-def in_force(entries: Entries, file: Config) -> Config:
+def in_force(settings: Settings, file: Config) -> Config:
     """The file, with the cluster's entries in place of its own. A key's `token` is its digest."""
-    own = with_queries_apart(file.models)
-    models = tuple(_with_own_secrets(model, _own_entry(model, own)) for model in entries.models)
-    return replace(as_config(entries, file), models=models)
+    entries, salt = settings.entries, settings.salt
+    ids = ids_of_entries(declared_models(file, salt), entries.models, settings.former_models)
+    own = {ids[each.name]: each for each in with_queries_apart(file.models) if each.name in ids}
+    models = (_with_own_secrets(m, own.get(m.id, Model(m.name)), salt) for m in entries.models)
+    return replace(as_config(entries, file), models=tuple(models))
 
 
 def as_config(entries: Entries, file: Config) -> Config:
@@ -111,28 +115,11 @@ def _by_name(entries: Iterable[_Named]) -> tuple[_Named, ...]:
     return tuple(sorted(entries, key=lambda entry: entry.name))
 
 
-def _with_queries_apart(model: Model, bases: Counter[str]) -> Model:
-    names, queries = {}, dict(model.queries)
-    for url in model.servers:
-        base, has_query, _ = url.partition("?")
-        if has_query and url not in model.queries:
-            name = (
-                base if bases[base] == 1 else f"{base}?{model.name.encode().hex()}-{len(queries)}"
-            )
-            names[url], queries[name] = name, url
-    if not names:
-        return model
-    servers, draining = (
-        tuple(names.get(url, url) for url in urls) for urls in (model.servers, model.draining)
-    )
-    return replace(model, servers=servers, draining=draining, queries=queries)
-
-
 def _without_secrets(model: Model) -> Model:
     return replace(
         model,
         api_key=None if model.api_key is None else "",
-        queries=dict.fromkeys(model.queries, ""),
+        queries=only_fingerprints(model.queries),
         quality_url=_cut_query(model.quality_url),
         servers_dns=_cut_query(model.servers_dns),
         id=0,
@@ -148,19 +135,10 @@ def _sources(model: Model) -> tuple[str | None, str | None]:
     return model.servers_file, model.servers_dns
 
 
-def _own_entry(model: Model, own: Sequence[Model]) -> Model:
-    """The file may be from before or after a model was renamed."""
-    servers = set(model.servers)
-    return max(
-        (each for each in own if each.name == model.name or each.asked_for == model.asked_for),
-        key=lambda each: (len(servers.intersection(each.servers)), each.name == model.name),
-        default=Model(model.name),
-    )
-
-
-def _with_own_secrets(model: Model, own: Model) -> Model:
-    needs_key, given = model.api_key is not None, set(own.servers)
-    locked = model.queries.keys() - own.queries.keys()
+def _with_own_secrets(model: Model, own: Model, salt: bytes) -> Model:
+    urls = own_urls(model, own, salt)
+    needs_key, given = model.api_key is not None, {*urls, *(set(own.servers) - own.queries.keys())}
+    locked = model.queries.keys() - urls.keys()
     if needs_key:
         locked |= set(model.servers) - (given if own.api_key else set())
     servers_file = model.servers_file and (
@@ -184,8 +162,7 @@ def _with_own_secrets(model: Model, own: Model) -> Model:
     return replace(
         model,
         api_key=own.api_key if needs_key or is_all_own else None,
-        queries={url: own.queries.get(url, url) for url in model.queries}
-        | {url: own.queries[url] for url in model.servers if url in own.queries},
+        queries={name: name for name in model.queries} | urls,
         quality_url=quality_url,
         servers_file=servers_file,
         servers_dns=servers_dns,

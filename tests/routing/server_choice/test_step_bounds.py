@@ -9,6 +9,7 @@ from keelhaul.config.permitted import model_list, models_named_by
 from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.records import Appended
 from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.trials import Trial
 from keelhaul.leader.drafts import Subscriber
 from keelhaul.leader.protocol import Watch
 from keelhaul.routing.interface import Completion, Failure, Fault
@@ -188,6 +189,16 @@ def test_a_model_that_came_later_gets_no_step_with_a_bound(bound, release):
         pool.accepted(StepRequest(**{bound: "medium"}), then, release)
     pool.run(30)
     assert pool.used() == {"medium"} and len(pool.completed) == 20
+
+
+@pytest.mark.parametrize("listed_only", [True, False])
+def test_a_jobs_trial_follows_its_model_and_not_the_name(listed_only):
+    small, *others = models(1, 4, NAMES)
+    pool = Committed([small, *(replace(each, listed_only=listed_only) for each in others)])
+    pool.commit(named(pool, "small=small", "tried=medium", "medium=large"))
+    task = pool.accepted(StepRequest(), trial=Trial("try", 1.0, {"medium": 1.0}))
+    pool.run(5)
+    assert task.results[0].model == "tried" and pool.used() == {"medium"}
 
 
 def test_an_appended_step_has_the_models_of_its_own_time():

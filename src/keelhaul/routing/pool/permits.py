@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from keelhaul.config.permitted import accepted_with, permitted_ranks
+from keelhaul.config.permitted import accepted_with, permitted_ranks, tried_models
 from keelhaul.config.schema import Model, TenantModels, with_adapters_filled_in
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 
@@ -35,7 +35,7 @@ class Permits:
 
     def for_any_tenant(self, request: JobRequest, index: int) -> list[Model]:
         split = request.trial.split if request.trial else {}
-        tried = [name for name, weight in split.items() if weight]
+        tried = tried_models(request, [name for name in split if split[name]], self.models)
         step, then = request.steps[index], accepted_with(request, index)
         own = [self.models[rank] for rank in permitted_ranks(step, self.models, then, tried=tried)]
         return [model for model in own if model.takes_images] if request.sends_images(step) else own

@@ -17,8 +17,7 @@ def wanted(now: float, step: Step, models: Sequence[ModelState]) -> MaxTokens:
         return fitting.suitable(step, models)
     possible = fitting.possible(step, models).items()
     fits = {fitting.asked_of(step, model).name: (model, limit) for model, limit in possible}
-    ranking = task.request.trial.ranking(task.id, step.index)
-    split = dict([fits[name] for name in ranking if name in fits])
+    split = dict([fits[name] for name in fitting.trial_ranking(step) if name in fits])
     if drawn := dict(itertools.islice(usable(now, step, split).items(), 1)):
         return drawn
     either = split | fitting.suitable(step, models)

@@ -7,6 +7,7 @@ refusal or its count of the prompt corrects.
 import math
 from collections.abc import Sequence
 
+from keelhaul.config.permitted import tried_models
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Completion, Failure
 from keelhaul.routing.pool.limits import Fit, ServerProfile
@@ -93,13 +94,22 @@ def variants(step: Step, model: ModelState) -> list[Model]:
     return [each for each in permitted if (each.base or each.name) == model.name]
 
 
+def trial_ranking(step: Step) -> list[str]:
+    """The present names of the models of the job's trial, in the order that this step draws."""
+    task = step.job.task
+    if task.request.trial is None:
+        return []
+    drawn = task.request.trial.ranking(task.id, step.index)
+    return tried_models(task.request, drawn, step.job.permits.models)
+
+
 def asked_of(step: Step, model: ModelState) -> Model:
     """What to ask a permitted model's servers for: itself, or one of its adapters."""
     job, task = step.job, step.job.task
     trial = task.request.trial
     if not job.permits.has_adapters or (trial is None and step.request.models is None):
         return model.config
-    order = [*(trial.ranking(task.id, step.index) if trial else ()), *(step.request.models or ())]
+    order = [*trial_ranking(step), *(step.request.models or ())]
     failed = [each.model for each in step.history.ended if each.outcome == "failed"]
     return min(
         variants(step, model),

@@ -1,0 +1,167 @@
+"""Only `keelhaul apply` may loosen a limit that the cluster has.
+
+Nobody can tell a file that was edited from an old one that was put back. So whatever a reload, a
+start or a recovery would commit passes `within_limits`, which compares it with the settings in
+force. It never looks at what was edited. See journal/only-apply-loosens.md.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from keelhaul.config.schema import Cost, Model, Tenant
+from keelhaul.settings.keys import has_operator, locks_out, sorted_keys
+from keelhaul.settings.merging import by_name
+from keelhaul.settings.model_identity import ids_of_entries, locations, returning_models, with_ids
+from keelhaul.settings.schema import Entries, HashedKey, Settings
+
+
+class Allowed(NamedTuple):
+    # The models have their ids.
+    entries: Entries
+    # What was asked for in vain, in words.
+    left_out: list[str]
+
+
+def within_limits(settings: Settings, wanted: Entries, file: Entries) -> Allowed:
+    """As much of `wanted` as loosens nothing. `file` is the one that its new keys come from."""
+    before, left_out = settings.entries, list[str]()
+    if wanted.retention_s < before.retention_s:
+        left_out.append("a lower retention_s, which needs `keelhaul apply --shorten-retention`")
+        wanted = replace(wanted, retention_s=before.retention_s)
+    wanted = replace(wanted, models=tuple(_models(settings, wanted.models, left_out)))
+    wanted = replace(wanted, tenants=tuple(_tenants(before, wanted, left_out)))
+    return Allowed(replace(wanted, keys=_keys(settings, wanted, file, left_out)), left_out)
+
+
+def with_limits_of(file: Entries, entries: Entries, settings: Settings) -> Entries:
+    """`entries`, in which no tenant may do more than the file lets it."""
+    ids = ids_of_entries(file.models, entries.models, settings.former_models)
+    names = {model.id: model.name for model in entries.models}
+    new_names = {name: names[its_id] for name, its_id in ids.items() if its_id in names}
+    tenants = by_name(entries.tenants)
+    for limit in file.tenants:
+        held = tenants.get(limit.name, Tenant(limit.name))
+        if (narrowed := _narrowed(held, limit, new_names)) != held:
+            tenants[limit.name] = narrowed
+    return replace(entries, tenants=tuple(tenants.values()))
+
+
+def _needs_apply(change: str) -> str:
+    return f"{change}, which needs `keelhaul apply`"
+
+
+def _models(settings: Settings, wanted: Sequence[Model], left_out: list[str]) -> Iterator[Model]:
+    wanted = with_ids(settings, wanted)
+    present = {model.id: model for model in settings.entries.models}
+    returning = returning_models(settings, wanted)
+    ids, names = {model.id for model in wanted}, {model.name for model in wanted} - returning
+    gone = [model for model in present.values() if model.id not in ids]
+    for model in wanted:
+        # A new id must be no way round the limits of the model that had the name or the servers.
+        replaced = [m for m in gone if m.name == model.name or locations(m) & locations(model)]
+        if model.name in returning:
+            left_out.append(_needs_apply(f"the return of the removed model {model.name}"))
+            yield from (each for each in replaced if each.name not in names)
+            names.update(each.name for each in replaced)
+        elif model.base in returning - names:
+            left_out.append(_needs_apply(f"the adapter {model.name} of a removed model"))
+        else:
+            limits = [present[model.id]] if model.id in present else replaced
+            yield _limited(model, limits, left_out)
+
+
+def _limited(model: Model, limits: Sequence[Model], left_out: list[str]) -> Model:
+    for limit in limits:
+        if model.is_ordered and not limit.is_ordered:
+            left_out.append(_needs_apply(f"the end of {limit.name}'s listed_only"))
+            model = replace(model, listed_only=True)
+        if limit.cost is None or limit.budget_per_day is None:
+            continue
+        if model.cost is None or model.budget_per_day is None:
+            left_out.append(_needs_apply(f"the removal of {limit.name}'s cost"))
+            model = replace(model, cost=limit.cost, budget_per_day=limit.budget_per_day)
+            continue
+        asked, held = model.cost, limit.cost
+        cost = Cost(max(asked.input, held.input), max(asked.output, held.output))
+        budget = min(model.budget_per_day, limit.budget_per_day)
+        if cost != asked:
+            left_out.append(_needs_apply(f"a lower cost of {model.name}"))
+        if budget != model.budget_per_day:
+            left_out.append(_needs_apply(f"a higher budget_per_day of {model.name}"))
+        model = replace(model, cost=cost, budget_per_day=budget)
+    return model
+
+
+def _tenants(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[Tenant]:
+    limits, asked_for = by_name(before.tenants), by_name(wanted.tenants)
+    new_names, models = _new_names(before.models, wanted.models), by_name(wanted.models)
+    for name in sorted(limits.keys() | asked_for.keys()):
+        unlimited = Tenant(name)
+        asked = asked_for.get(name, unlimited)
+        tenant = _narrowed(asked, limits.get(name, unlimited), new_names)
+        if tenant.models != asked.models:
+            left_out.append(_needs_apply(f"more models for tenant {name}"))
+        if tenant.tokens_per_minute != asked.tokens_per_minute:
+            left_out.append(_needs_apply(f"more tokens_per_minute for tenant {name}"))
+        if tenant.models is not None:
+            # It may name a model that was removed, or whose return was left out.
+            tenant = replace(tenant, models=tuple(m for m in tenant.models if m in models))
+        if name in asked_for or tenant != unlimited:
+            yield tenant
+
+
+def _new_names(before: Sequence[Model], after: Sequence[Model]) -> dict[str, str]:
+    """What each model that is still there is now called."""
+    names, namesakes, found = {model.id: model.name for model in after}, by_name(after), {}
+    for model in before:
+        if model.id in names:
+            found[model.name] = names[model.id]
+        elif (other := namesakes.get(model.name)) and _has_same_servers(model, other):
+            # It was upgraded to weights that another pool has had, which gives it a new id.
+            found[model.name] = model.name
+    return found
+
+
+def _has_same_servers(first: Model, second: Model) -> bool:
+    return first.base is None and locations(first) == locations(second)
+
+
+def _narrowed(tenant: Tenant, limit: Tenant, new_names: Mapping[str, str]) -> Tenant:
+    """`new_names` leads from the models' names in `limit` to those in `tenant`."""
+    if limit.models is not None:
+        allowed = [new_names[name] for name in limit.models if name in new_names]
+        asked = allowed if tenant.models is None else tenant.models
+        tenant = replace(tenant, models=tuple(name for name in asked if name in allowed))
+    quotas = [t.tokens_per_minute for t in (tenant, limit) if t.tokens_per_minute is not None]
+    return replace(tenant, tokens_per_minute=min(quotas, default=None))
+
+
+def _keys(
+    settings: Settings, wanted: Entries, file: Entries, left_out: list[str]
+) -> tuple[HashedKey, ...]:
+    before = settings.entries.keys
+    present = {key.digest: key for key in before}
+    gone = {key.digest for key in settings.removed_keys} - present.keys()
+    stricter = set(with_limits_of(file, wanted, settings).tenants) - set(wanted.tenants)
+    lacking_limits = {tenant.name for tenant in stricter}
+    keys = {}
+    for key in wanted.keys:
+        if key in settings.removed_keys or key.digest in gone:
+            refused = "a key that was removed or changed"
+        elif key.tenant in lacking_limits and key != present.get(key.digest):
+            refused = f"a key of tenant {key.tenant} while the cluster lacks that tenant's limits"
+        else:
+            keys[key.digest] = key
+            continue
+        if _needs_apply(refused) not in left_out:
+            left_out.append(_needs_apply(refused))
+        if key.digest in present:
+            keys[key.digest] = present[key.digest]
+    if locks_out(before, list(keys.values())):
+        left_out.append("the removal of the last operator's key")
+        # A file with no keys at all is far more likely the wrong file than meant.
+        keeps_all = not (file.keys and has_operator(before))
+        keys |= {key.digest: key for key in before if keeps_all or key.tenant is None}
+    return sorted_keys(keys.values())
