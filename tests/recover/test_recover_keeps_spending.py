@@ -14,7 +14,6 @@ import uuid
 import pytest
 from support.disk_faults import flip_bit
 from support.machines import Machines, unique_answer
-from support.open_bugs import open_bug
 from support.recovering import back_up, recover, restore
 from support.releases import release
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed, usage
@@ -79,7 +78,6 @@ def run(tmp_path, source):
 
 
 @pytest.mark.parametrize("source", ["a backup of 0.5.0", "a damaged log"])
-@open_bug("S87", "with no `apply` since `recover`, the day's bill must")
 def test_a_recovery_spends_nothing_until_apply(tmp_path, source):
     run(tmp_path, source)
 

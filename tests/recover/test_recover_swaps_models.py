@@ -14,7 +14,6 @@ import time
 import pytest
 from support.disk_faults import flip_bit
 from support.machines import Machines, unique_answer
-from support.open_bugs import open_bug
 from support.recovering import recover
 from support.scripted_server import HEAD
 
@@ -56,7 +55,6 @@ def run(tmp_path, limit, *, damaged):
 
 
 @pytest.mark.parametrize("limit", [{"models": ["local"]}, {"min_model": "local"}], ids=str)
-@open_bug("S79", "must never reach `hosted`, but its server got")
 def test_a_recovered_step_reaches_only_its_own_models(tmp_path, limit):
     run(tmp_path, limit, damaged=True)
 

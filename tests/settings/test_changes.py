@@ -383,3 +383,8 @@ def test_a_cluster_that_was_recovered_without_settings_spends_nothing_until_appl
     settings = changes.first_settings(b"id", SALT, entries, was_recovered=True)
     assert reload(settings, priced(5.0), priced(4.0)).settings.is_spending_suspended
     assert not apply(settings, priced(5.0)).is_spending_suspended
+
+
+def test_a_recovery_takes_the_files_longer_retention():
+    after = changes.recovered(first(file()), b"new id", declared(file(retention_s=900), SALT))
+    assert after.entries.retention_s == 900

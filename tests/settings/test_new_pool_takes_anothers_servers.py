@@ -8,7 +8,6 @@ import time
 
 import pytest
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import ACME, ZETA, Site
 
 from keelhaul.config.schema import Model, Tenant
@@ -39,7 +38,6 @@ def add_a_private_pool(tmp_path, private_id):
         assert seen == wanted, f"expected {wanted}, got {seen}; acme's jobs say they ran on {told}"
 
 
-@open_bug("S73", "acme's jobs say they ran on")
 def test_a_tenants_text_stays_on_its_own_pool(tmp_path):
     add_a_private_pool(tmp_path, "llama")
 

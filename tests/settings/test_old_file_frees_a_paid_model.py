@@ -8,7 +8,6 @@ import time
 
 from msgspec.structs import replace
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import Site
 
 from keelhaul.config.schema import Cost, Model
@@ -45,7 +44,6 @@ def put_the_oldest_file_back(tmp_path, *, was_removed):
         )
 
 
-@open_bug("S86", "expected a bill of at most")
 def test_an_old_file_does_not_bring_a_paid_model_back_with_no_budget(tmp_path):
     put_the_oldest_file_back(tmp_path, was_removed=True)
 

@@ -9,7 +9,6 @@ import time
 
 from msgspec.structs import replace
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import Site
 
 from keelhaul.config.schema import Cost, Model
@@ -39,7 +38,6 @@ def put_the_earlier_file_back(tmp_path, new_id):
         )
 
 
-@open_bug("S86", "expected a bill of at most")
 def test_an_old_file_does_not_bring_a_higher_budget_back(tmp_path):
     put_the_earlier_file_back(tmp_path, "llama-70b")
 

@@ -5,7 +5,6 @@ import time
 from support.job_calls import accept, ended
 from support.machines import Machines
 from support.model_servers import chats
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Tenant
 
@@ -36,7 +35,6 @@ def check(folder, *, rolls_back):
         assert leaked == 0, f"the forbidden model should get no request, and got {leaked}"
 
 
-@open_bug("S81", "the forbidden model should get no request, and got")
 def test_one_nodes_older_file_does_not_lift_a_tenants_limit(tmp_path):
     check(tmp_path, rolls_back=True)
 

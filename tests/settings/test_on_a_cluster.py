@@ -239,6 +239,9 @@ def test_jobs_outlast_a_reload_that_drops_their_model_and_is_undone(site):
     assert [site.call("n3", f"/v1/jobs/{id}")[1]["error"] for id in ids] == [None] * 6
     assert site.call("n3", "/v1/jobs", job() | {"steps": steps})[0] == 422
     site.edit(busiest)
+    assert within(5, lambda: site.warns("removed model large", "keelhaul apply --config /"))
+    assert site.call("n3", "/v1/jobs", job() | {"steps": steps})[0] == 422
+    assert site.apply().returncode == 0
     ended = [site.call("n3", f"/v1/jobs/{id}?wait=12")[1] for id in ids]
     assert {step.get("model") for each in ended for step in each["steps"]} == {"large"}
 

@@ -8,7 +8,6 @@ import time
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster, Key
@@ -43,7 +42,6 @@ def check(folder, tokens):
         )
 
 
-@open_bug("S85", "are operators' keys. Warnings")
 def test_a_replaced_key_stops_working_after_a_revert(tmp_path):
     check(tmp_path, "BAC")
 

@@ -67,6 +67,10 @@ def histories(seed):
     settings = changes.with_fingerprints_of(changes.first_settings(b"", SALT, entries), entries)
     while len(files) < 12:
         file = edited(draw, edited(draw, files[-1], numbers), numbers)
+        pools = {(m.name, m.model): m.context_tokens for m in files[-1].models}
+        if any(pools.get((m.name, m.model)) not in (None, m.context_tokens) for m in file.models):
+            # A pool that takes another's name and `model` at once is that one, moved.
+            continue
         try:
             after = changes.applied(settings, declared(file, SALT), shorten_retention=False)
         except ConfigError as error:

@@ -8,7 +8,6 @@ reload leaves it out and warns".
 import time
 
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import ACME, OPERATOR, Site
 
 from keelhaul.config.schema import Cost, Model, Tenant
@@ -33,7 +32,6 @@ def add_a_confined_tenant(tmp_path, paid_name):
         return statuses
 
 
-@open_bug("S84", "expected none of acme's text at other models, got")
 def test_a_new_key_never_works_without_its_tenants_limit(tmp_path):
     add_a_confined_tenant(tmp_path, "gpt-new")
 

@@ -9,7 +9,6 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import Site
 
 from keelhaul.config.schema import Model
@@ -31,7 +30,6 @@ def take_a_server_out(tmp_path, separator):
         assert not sent["first"], f"expected nothing at the removed first server, got {dict(sent)}"
 
 
-@open_bug("B105", "expected nothing at the removed first server, got")
 def test_a_removed_server_with_a_query_gets_no_work(tmp_path):
     take_a_server_out(tmp_path, "?deployment=")
 

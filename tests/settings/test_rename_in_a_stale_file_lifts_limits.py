@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import ACME, Site
 
 from keelhaul.config.schema import Model
@@ -32,7 +31,6 @@ def edit_a_file_that_missed_an_apply(tmp_path, **edit):
         assert not seen, f"expected the listed_only model to get no request, but it got {seen}"
 
 
-@open_bug("S83", "expected the listed_only model to get no request, but")
 def test_a_rename_commits_only_the_name(tmp_path):
     edit_a_file_that_missed_an_apply(tmp_path, name="provider")
 

@@ -7,7 +7,6 @@ Two pools run the same weights, so both entries have the same `model`.
 import pytest
 from msgspec.structs import replace
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import Site
 from support.waiting import within
 
@@ -39,7 +38,6 @@ def rename_one_of_two_pools(tmp_path, *, are_discovered):
         )
 
 
-@open_bug("J77", "expected the step to follow its model, but the job is")
 def test_steps_follow_a_renamed_model_whose_servers_are_discovered(tmp_path):
     rename_one_of_two_pools(tmp_path, are_discovered=True)
 

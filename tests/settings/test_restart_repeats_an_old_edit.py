@@ -8,7 +8,6 @@ from contextlib import nullcontext
 
 import pytest
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import ACME, NODES, Site
 from support.small_disk import fill, mounted
 from support.waiting import repeating
@@ -54,7 +53,6 @@ def restart_with_an_unchanged_file(tmp_path, *, was_disk_full):
         assert not seen, f"expected acme to stay confined, but the provider got {seen} requests"
 
 
-@open_bug("S82", "expected acme to stay confined, but the provider got")
 def test_a_restart_after_a_full_disk_commits_nothing(tmp_path):
     restart_with_an_unchanged_file(tmp_path, was_disk_full=True)
 

@@ -8,7 +8,6 @@ import time
 
 import pytest
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.site import ACME, Site
 from support.waiting import within
 
@@ -40,7 +39,6 @@ def remove_a_model_and_add_another(tmp_path, hosted_id):
         )
 
 
-@open_bug("S74", "expected steps with models = ['on-premises'] to reach")
 def test_a_step_does_not_run_on_another_name_at_other_servers(tmp_path):
     remove_a_model_and_add_another(tmp_path, "llama-70b")
 

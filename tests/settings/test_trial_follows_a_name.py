@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from support.job_calls import accept, ended
 from support.machines import machines_in
 from support.model_servers import chats
-from support.open_bugs import open_bug
 
 from keelhaul.jobs.bodies import TrialBody
 
@@ -38,7 +37,6 @@ def check(folder, vendors_name):
         assert not leaked, f"no step or trial named the vendor's model, yet it got {leaked}"
 
 
-@open_bug("S76", "no step or trial named the vendor's model, yet it got")
 def test_a_jobs_trial_does_not_pass_to_the_model_that_takes_its_name(tmp_path):
     check(tmp_path, "candidate")
 

@@ -1,6 +1,8 @@
 """What an operator should know about one machine's file."""
 
+import shlex
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 from keelhaul.config.schema import Config
 from keelhaul.runtime.cluster_settings import ClusterSettings
@@ -14,10 +16,11 @@ MAY_DIFFER_S = 10.0
 
 
 class FileAlerts:
-    def __init__(self, machine: str) -> None:
+    def __init__(self, machine: str, path: Path) -> None:
         # The file's entries, while they are the cluster's.
         self.matching: Entries | None = None
         self._machine = machine
+        self._apply = f"`keelhaul apply --config {shlex.quote(str(path))}"
         self._compared: tuple[Config | None, Settings | None] = None, None
         self._sections: list[str] = []
         self._matched_at: float | None = None
@@ -37,7 +40,8 @@ class FileAlerts:
         if settings is None or self._matched_at is None:
             return
         for each in left_out if self._sections else ():
-            message = f"The file of {name} asked for {each}, so that was left out."
+            asked = each.replace("`keelhaul apply", self._apply)
+            message = f"The file of {name} asked for {asked}, so that was left out."
             yield Alert("change_left_out", "ticket", message, (name,))
         if self._sections and cluster.is_in_touch and now - self._matched_at >= MAY_DIFFER_S:
             message = (

@@ -97,7 +97,7 @@ class Process(ABC):
         self._watches = watch_config
         # Only a node's first worker commits anything of the file.
         self._changes: FileChanges | None = None
-        self._file_alerts = FileAlerts(own.name)
+        self._file_alerts = FileAlerts(own.name, self._file)
 
     @abstractmethod
     def count_workers(self, config: Config) -> int:

@@ -110,8 +110,12 @@ def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> 
 
 
 def recovered(settings: Settings, cluster: bytes, file: Entries) -> Settings:
-    """The log may be from before a key's removal or a tenant's limit, so the file's are taken."""
-    wanted = replace(with_limits_of(file, settings.entries, settings), keys=file.keys)
+    """The log may be from before a key's removal, a tenant's limit or a longer retention.
+
+    So those are taken from the file, as far as they loosen nothing.
+    """
+    wanted = with_limits_of(file, settings.entries, settings)
+    wanted = replace(wanted, keys=file.keys, retention_s=file.retention_s)
     entries = within_limits(settings, wanted, file).entries
     entries = replace(entries, keys=sorted_keys(set(entries.keys).intersection(file.keys)))
     if locks_out(settings.entries.keys, entries.keys):

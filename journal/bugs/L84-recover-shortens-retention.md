@@ -1,0 +1,11 @@
+# L84: a recovery brought back a shorter retention
+
+**Found by** the independent tester of the operator's tools (a model).
+
+**How it showed.** `retention_s` had been raised since the backup. The recovered node erased 20 of 40 jobs by the old value, before `apply` could run.
+
+**Cause.** A recovery took only the keys from the node's file.
+
+**Fix.** It takes the longer of the file's and the log's `retention_s`, and nothing expires before that is committed. Expiring nothing until `apply` was not chosen: a cluster that never got one would fill its disks, and that `apply` is of the same file.
+
+**Tests.** `tests/recover/test_recover_keeps_retention.py`, and `test_a_recovery_takes_the_files_longer_retention`.
