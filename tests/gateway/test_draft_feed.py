@@ -197,6 +197,11 @@ async def test_text_from_an_executor_that_has_lost_the_job_displaces_nothing(sta
     partition.pause(stale)
     stage.executor = successor = partition.add_executor()
     partition.run(3)
+    stage.deliver()
+    stage.executor = stale
+    stage.write(job, 0, "Early", source=7)
+    assert watcher._unread is None
+    stage.executor = successor
     stage.write(job, 0, "New ", source=8)
     assert await read(watcher, 4) == "New "
     stage.executor = stale

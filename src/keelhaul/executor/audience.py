@@ -51,6 +51,10 @@ class Audience:
                 text = self._pieces[0][start : start + MOST_CHARS_A_PIECE]
                 piece = [subscriber.number], held.step, held.attempt, start, text, held.source
                 self._outbox.add(subscriber.to, self._handout, piece)
+        elif self._handout > 0:
+            # An earlier executor may wake and speak before this one has any text of its own.
+            empty = [subscriber.number], 0, 0, 0, "", subscriber.source
+            self._outbox.add(subscriber.to, self._handout, empty)
 
     def has_left(self, now: float) -> bool:
         self._subscriptions.lapse(now)

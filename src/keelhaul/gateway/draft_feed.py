@@ -147,7 +147,7 @@ class DraftFeed:
         for numbers, step, attempt, offset, text, source in drafts.pieces:
             for number in numbers:
                 watcher = self._watchers.get(number)
-                if watcher is not None and watcher.follows(drafts.handout):
+                if watcher is not None and watcher.follows(drafts.handout) and text:
                     watcher.receive(step, attempt, offset, text, source)
 
     def renew(self, watcher: Watcher) -> None:
