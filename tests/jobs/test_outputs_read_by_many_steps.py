@@ -7,8 +7,9 @@ import pytest
 
 from keelhaul.jobs.json_outputs import JsonOutputs, shallow_json
 from keelhaul.jobs.progress import JobProgress
-from keelhaul.jobs.request import ForEach, JobRequest, SkipIf, StepRequest
+from keelhaul.jobs.request import ForEach, JobRequest, Repeat, SkipIf, StepRequest, Until
 from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.steps import first_objection
 
 OUTPUTS = {
     "nested": "[" * 500_000 + "]" * 500_000,
@@ -63,3 +64,24 @@ def test_items_are_kept_once_however_many_names_their_output_has():
         job.commit(step, job.inputs(step).skipped_result())
     items = [job.inputs(step).item for step in job.ready()]
     assert len(items) == 10 and all(item is items[0] for item in items)
+
+
+def test_thousands_of_skipped_rounds_are_read_quickly():
+    fields = {"skip_if": SkipIf("a", "a", contains="x"), "prompt": "{{" + "a" * 100_000}
+    loop = [StepRequest(name=f"s{number}", **fields) for number in range(254)]
+    last = StepRequest(repeat=Repeat("s0", Until(contains="y"), 16), **fields)
+    request = JobRequest("In", (StepRequest(name="a"), *loop, last))
+    job, began = JobProgress(request, [StepResult("x", "", None, 0, "stop", 0)]), time.thread_time()
+    while ready := job.ready():
+        job.commit(ready[0], job.skipped_result(ready[0]))
+    assert [result.output for result in job.outputs.values()] == ["x"] * 4081
+    assert time.thread_time() - began < 1
+
+
+def test_an_append_counts_the_items_that_came_from_outputs():
+    found = [StepRequest(needs=("a",), for_each=ForEach(step="a"))] * 9
+    request = JobRequest("In", (StepRequest(name="a"), *found))
+    job = JobProgress(request, [StepResult(json.dumps([1] * 256), "", None, 0, "stop", 0)])
+    listed = [StepRequest(for_each=ForEach((1,) * 256))] * 9
+    place, objection = first_objection(listed, request.steps, job.graph_for_append())
+    assert (place, objection.field) == (7, "for_each")

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.prompt import Prompt, step_messages
 from keelhaul.jobs.inputs import StepRejectedError
-from keelhaul.jobs.messages import FunctionCall, ToolCall
+from keelhaul.jobs.messages import FunctionCall, Message, ToolCall
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
@@ -104,3 +104,10 @@ def test_a_result_is_judged_while_another_step_runs_only_if_its_call_is_known():
     job = JobProgress(begin(A, B).request, [calling(0)])
     assert "`needs`" in job.first_wrong_result(steps(result()))[1].cause
     assert job.first_wrong_result(steps(result(call_id="later"))) is None
+
+
+def test_a_call_gets_no_id_that_the_conversation_already_has():
+    earlier = [calling(0, call_id).tool_calls[0] for call_id in ("call_0", "call_0_0")]
+    history = (Message("assistant", tool_calls=tuple(earlier)),)
+    job = JobProgress(JobRequest(steps=steps({}), messages=history))
+    assert job.with_own_call_ids(0, calling(0)).tool_calls[0].id == "call_0_1"

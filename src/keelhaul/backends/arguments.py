@@ -1,10 +1,11 @@
 """Whether a tool call's arguments are ones that its tool could be run with."""
 
+from itertools import chain, repeat
 from typing import Any
 
 import msgspec
 
-# The schema is a tenant's, and this runs on the event loop. Past these, a call passes in doubt.
+# The schema is a tenant's, and this runs on the event loop. Past these, another process checks it.
 _MOST_STEPS, _MOST_DEPTH = 20_000, 64
 _TYPE_NAMES: dict[type, str] = {dict: "object", list: "array", type(None): "null"}
 
@@ -23,8 +24,10 @@ class Requirements:
     Other faults are left to the caller, whose library may well take "5" for a number.
     """
 
-    def __init__(self) -> None:
-        self._steps_left = _MOST_STEPS
+    def __init__(self, most_steps: float = _MOST_STEPS, most_depth: int = _MOST_DEPTH) -> None:
+        # Whether those limits have left anything unchecked.
+        self.has_given_up = False
+        self._steps_left, self._most_depth = most_steps, most_depth
         self._root: object = None
 
     def are_unmet(self, arguments: dict[str, Any], parameters: object) -> bool:
@@ -32,9 +35,10 @@ class Requirements:
         return self._lacks(arguments, parameters, 0)
 
     def _lacks(self, value: object, schema: object, depth: int) -> bool:
-        if not isinstance(schema, dict) or type(value) not in _TYPE_NAMES or depth > _MOST_DEPTH:
+        if not isinstance(schema, dict) or type(value) not in _TYPE_NAMES:
             return False
-        if self._steps_left <= 0:
+        if self._steps_left <= 0 or depth > self._most_depth:
+            self.has_given_up = True
             return False
         self._steps_left -= 1
         if value is None and not (schema.get("nullable") or self._admits(schema, value)):
@@ -49,15 +53,20 @@ class Requirements:
         parts = [(value, each) for each in (*self._list(schema, "allOf"), self._target(schema))]
         if isinstance(value, list):
             self._steps_left -= len(value) // 8
-            parts += [(item, schema.get("items")) for item in value if item is not None]
+            # Older drafts give a tuple's schemas as `items`.
+            leading = self._list(schema, "prefixItems") or self._list(schema, "items")
+            schemas = chain(leading, repeat(schema.get("items")))
+            parts += [pair for pair in zip(value, schemas, strict=False) if pair[0] is not None]
         elif isinstance(value, dict):
             required = {name for name in self._list(schema, "required") if isinstance(name, str)}
             if not required <= value.keys():
                 return True
-            if isinstance(properties := schema.get("properties"), dict):
-                self._steps_left -= len(value) // 8
-                given = (name for name in value if name in required or value[name] is not None)
-                parts += [(value[name], properties.get(name)) for name in given]
+            self._steps_left -= len(value) // 8
+            properties = found if isinstance(found := schema.get("properties"), dict) else {}
+            # Which members a pattern covers is too costly to find out here.
+            others = None if "patternProperties" in schema else schema.get("additionalProperties")
+            given = (name for name in value if name in required or value[name] is not None)
+            parts += [(value[name], properties.get(name, others)) for name in given]
         return any(self._lacks(part, its_schema, depth + 1) for part, its_schema in parts)
 
     def _admits(self, schema: object, value: object) -> bool:

@@ -183,7 +183,7 @@ class ModelClient:
         if stream.dialect is not USUAL:
             self._remember_dialect(stream, outcome)
         step = stream.prompt.step
-        has_format = step.response_format is not None
+        has_format = step.response_format is not None or stream.has_unchecked_arguments
         has_format |= bool(outcome.tool_calls and strict_schemas(step.tools or ()))
         is_ollama = stream.fingerprint == OLLAMA_FINGERPRINT
         may_be_cut = is_ollama or llama_cpp.may_be_cut(stream, outcome)
@@ -259,7 +259,7 @@ class ModelClient:
             attempt.is_being_judged = True
             if completion.finish_reason != "length" or prompt.has_own_limit:
                 attempt.is_being_checked = True
-                await self._require_format(prompt, completion)
+                await self._require_format(stream, completion)
                 attempt.is_being_checked = False
                 outcome = await self._scored(prompt, stream.model, completion)
         except AttemptError as error:
@@ -267,13 +267,16 @@ class ModelClient:
         del self._judging[attempt]
         self._report(stream, outcome)
 
-    async def _require_format(self, prompt: Prompt, completion: Completion) -> None:
+    async def _require_format(self, stream: Stream, completion: Completion) -> None:
+        prompt = stream.prompt
         step, tenant, calls = prompt.step, prompt.request.tenant, completion.tool_calls
         if calls is None:
             await self._formats.require(completion.text, step.response_format, tenant)
         else:
             whole = calls[:-1] if completion.finish_reason == "length" else calls
             await self._formats.require_strict_calls(whole, step.tools or (), tenant)
+            if stream.has_unchecked_arguments:
+                await self._formats.require_members(whole, step.tools or (), tenant)
 
     async def _scored(self, prompt: Prompt, model: Model, completion: Completion) -> Completion:
         """A scorer that fails costs the score, never the answer."""

@@ -27,10 +27,11 @@ from keelhaul.backends.schema_limits import (
     MOST_PROCESSES,
     TOO_SLOW,
     UNCHECKED,
+    Rigour,
     allowed_s,
 )
 from keelhaul.jobs.messages import ToolCall
-from keelhaul.jobs.tool_choice import strict_schemas
+from keelhaul.jobs.tool_choice import loose_schemas, strict_schemas
 
 _COMMAND = (sys.executable, "-P", "-m", "keelhaul.backends.schema_process")
 # A process may be killed from outside, or fail to start, which says nothing of the output.
@@ -42,7 +43,7 @@ _MISHAP_PAUSE_S = 0.2
 class _Check:
     text: str
     schema: str
-    is_strict: bool
+    rigour: Rigour
     cause: asyncio.Future[str | None]
     mishaps: int = 0
 
@@ -73,7 +74,8 @@ class FormatChecker:
         wrapper = response_format.get("json_schema")
         wanted = wrapper if isinstance(wrapper, dict) else response_format
         if isinstance(schema := wanted.get("schema"), dict):
-            cause = await self._check(text, schema, tenant, is_strict=wanted.get("strict") is True)
+            rigour: Rigour = "strict" if wanted.get("strict") is True else "usual"
+            cause = await self._check(text, schema, tenant, rigour)
         else:
             cause = _check_plain(text, is_object=response_format["type"] == "json_object")
         if cause is not None:
@@ -88,9 +90,19 @@ class FormatChecker:
         for call in calls:
             schema = schemas.get(call.function.name)
             text = call.function.arguments
-            if schema and (cause := await self._check(text, schema, tenant, is_strict=True)):
+            if schema and (cause := await self._check(text, schema, tenant, "strict")):
                 message = f"a tool call is invalid for its strict tool, as it {cause}"
                 raise DemandError(message, is_blameless=cause in UNCHECKED)
+
+    async def require_members(
+        self, calls: Sequence[ToolCall], tools: Sequence[dict[str, Any]], tenant: str | None
+    ) -> None:
+        """Raises AttemptError if a call of any other tool lacks a member that it requires."""
+        schemas = loose_schemas(tools)
+        for call in calls:
+            schema, text = schemas.get(call.function.name), call.function.arguments
+            if schema and (cause := await self._check(text, schema, tenant, "required")):
+                raise DemandError(f"a tool call {cause}", is_blameless=cause in UNCHECKED)
 
     async def aclose(self) -> None:
         for task in self._tasks:
@@ -100,14 +112,14 @@ class FormatChecker:
             await _end(process)
 
     def _check(
-        self, text: str, schema: object, tenant: str | None, *, is_strict: bool
+        self, text: str, schema: object, tenant: str | None, rigour: Rigour
     ) -> asyncio.Future[str | None]:
         if tenant not in self._waiting:
             self._waiting[tenant] = deque()
             self._keep(asyncio.create_task(self._serve(tenant)))
         cause = asyncio.get_running_loop().create_future()
         encoded = msgspec.json.encode(schema).decode()
-        self._waiting[tenant].append(_Check(text, encoded, is_strict, cause))
+        self._waiting[tenant].append(_Check(text, encoded, rigour, cause))
         return cause
 
     def _keep(self, task: asyncio.Task[None]) -> asyncio.Task[None]:
@@ -169,7 +181,7 @@ async def _run_batch(process: asyncio.subprocess.Process, batch: deque[_Check]) 
     """Settles checks from the front, and leaves the rest. Raises OSError if the process fails."""
     assert process.stdin is not None and process.stdout is not None
     if not process.stdin.is_closing():
-        checks = [(check.text, check.schema, check.is_strict) for check in batch]
+        checks = [(check.text, check.schema, check.rigour) for check in batch]
         process.stdin.write(msgspec.json.encode(checks) + b"\n")
     while (line := await process.stdout.readline()).endswith(b"\n"):
         if line == b"\n":

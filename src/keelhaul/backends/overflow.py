@@ -21,7 +21,7 @@ _FULL_CACHE = re.compile(
 )
 _TOO_LONG = re.compile(
     r"\b(exceed(s|ed|ing)?|(long|larg|great)er than)[ _]"
-    r"((the|this|model'?s?|available|max\w*)[ _])*"
+    r"((the|this|model'?s?|available|max[a-z]*)[ _]){0,6}"
     r"(context|model[ _]len|allowed|prompt)|context[ _-]\w+[ _](is |was |has been )?exceeded"
     r"|maximum (context|prompt) length is|(prompt|input) is too long|`inputs` (tokens|must)"
     r"|max_(completion_|new_|output_)?tokens\W* (is too|must be)",

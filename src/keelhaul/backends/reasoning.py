@@ -14,7 +14,7 @@ _MOST_BLOCKS = 8
 # Marks are paired this far to each side of a tag, so that a long line is not read for each mention.
 _QUOTE_CHARS = 2048
 _MARK = re.compile(r'"|`+')
-_FENCE_END = re.compile(r"`{3,}[ \t\r]*(\n|\Z)")
+_FENCE_END = re.compile(r"`{3,}+[ \t\r]*+(\n|\Z)")
 # The mark of a measure such as 5", or else a quotation, which may end in a digit too.
 _INCHES_OR_QUOTATION = re.compile(
     r'(?<=\w)(?<![A-Za-z])"(?=[ .,;:?!)])|(?<!\S)\d[\d./]*"\Z|("[^"]*")'

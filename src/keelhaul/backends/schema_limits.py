@@ -1,5 +1,11 @@
 """What checking outputs against schemas may cost."""
 
+from typing import Literal
+
+# "required" looks only for the members that a tool needs.
+Rigour = Literal["usual", "strict", "required"]
+
+
 # A check gets several times the CPU that an ordinary schema needs for an output of that length,
 # which is far less time than a model takes to write it. The schema's own length buys only the
 # time to read it.

@@ -5,6 +5,7 @@ valid output. An empty line ends the batch. A check that runs out of time ends t
 """
 
 import json
+import math
 import os
 import resource
 import select
@@ -17,15 +18,18 @@ from typing import NamedTuple
 
 from keelhaul.backends import schema_limits as limits
 from keelhaul.backends import schemas
+from keelhaul.backends.arguments import Requirements
 
 # Each level of a value takes about ten frames, and the usual 8 MiB of stack holds this many.
 _MOST_FRAMES = 8_000
+# This ends the search for required members in a schema that only refers to itself.
+_MOST_DEPTH = 1_000
 
 
 class _Check(NamedTuple):
     text: str
     schema: str
-    is_strict: bool = False
+    rigour: limits.Rigour = "usual"
 
 
 def main() -> None:
@@ -41,9 +45,9 @@ def main() -> None:
     sys.set_int_max_str_digits(0)
     for line in sys.stdin.buffer:
         ends_at = time.process_time() + limits.BATCH_S
-        for text, schema, is_strict in starmap(_Check, json.loads(line)):
+        for text, schema, rigour in starmap(_Check, json.loads(line)):
             signal.setitimer(signal.ITIMER_PROF, limits.allowed_s(text, schema))
-            cause = _cause(text, schema, is_strict=is_strict)
+            cause = _cause(text, schema, rigour)
             signal.setitimer(signal.ITIMER_PROF, 0)
             print(json.dumps(cause), flush=True)
             if time.process_time() > ends_at:
@@ -59,13 +63,16 @@ def _end_when_input_closes() -> None:
     os._exit(0)
 
 
-def _cause(text: str, schema: str, *, is_strict: bool) -> str | None:
+def _cause(text: str, schema: str, rigour: limits.Rigour) -> str | None:
     try:
         try:
             value = schemas.parse(text)
         except ValueError:
             return "is not JSON"
-        breach = schemas.first_breach(value, schemas.parse(schema), is_strict=is_strict)
+        if rigour == "required":
+            is_unmet = Requirements(math.inf, _MOST_DEPTH).are_unmet(value, schemas.parse(schema))
+            return "lacked an argument that its tool requires" if is_unmet else None
+        breach = schemas.first_breach(value, schemas.parse(schema), is_strict=rigour == "strict")
     except schemas.UncheckableError:
         return limits.UNREADABLE
     except RecursionError:

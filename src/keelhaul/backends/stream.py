@@ -104,6 +104,11 @@ class Stream(Exchange):
         return self._answer.final_usage
 
     @property
+    def has_unchecked_arguments(self) -> bool:
+        """Whether its calls were too large to search for missing members on the event loop."""
+        return self._answer.has_unchecked_arguments
+
+    @property
     def fingerprint(self) -> object:
         return self._answer.fingerprint
 

@@ -70,7 +70,7 @@ class ToolCalls:
         self._trusts_repeats = trusts_repeats
 
     def add(self, fragment: CallFragment) -> int:
-        """Returns how many characters it held. Raises AttemptError."""
+        """Returns how many characters it added. Raises AttemptError."""
         call, function = self._latest_by_index.get(fragment.index), fragment.function
         name = function.name or "" if function else ""
         arguments = function.arguments if function else None
@@ -91,6 +91,7 @@ class ToolCalls:
             call = _Call(call_id or call.id, call.name) if call and not name else _Call()
             self._latest_by_index[fragment.index] = call
             self._calls.append(call)
+        heading_chars = len(call.id) + len(call.name)
         call.id = call.id or call_id
         call.pieces += 1
         if name != call.name:  # some servers repeat the name in every fragment
@@ -99,7 +100,7 @@ class ToolCalls:
             call.arguments.append(arguments)
             call.size += len(arguments)
         call.is_named_again = not arguments and (call.is_named_again or bool(name))
-        return len(call_id) + len(name) + len(arguments)
+        return len(call.id) + len(call.name) - heading_chars + len(arguments)
 
     def _fills_in(self, call: _Call, call_id: str, name: str, text: str) -> bool:
         """A server may begin a call with `{}` in place of the arguments that are yet to come."""
@@ -124,6 +125,10 @@ class ToolCalls:
             return bool(call.arguments) or (call.name in self._declared and not is_a_piece)
         is_named = name or call.is_named_again
         return bool(is_named) and text.lstrip().startswith("{") and call.has_whole_arguments
+
+    @property
+    def has_unchecked_arguments(self) -> bool:
+        return self._requirements.has_given_up
 
     def latest_arguments(self) -> str:
         return "".join(self._calls[-1].arguments)

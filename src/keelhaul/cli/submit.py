@@ -12,6 +12,7 @@ from rich.progress import MofNCompleteColumn, Progress
 from keelhaul.cli._job_files import read_jobs, with_images
 from keelhaul.cli._remote import headline, one_line, print_job, print_json, remote
 from keelhaul.client import (
+    ApiError,
     AsyncClient,
     Denied,
     Job,
@@ -93,12 +94,19 @@ async def command(
 
     async def run(number: int) -> Job:
         try:
-            job = await client.submit(**requests[number - 1], idempotency_key=f"{name}:{number}")
+            job = await client.submit(
+                **requests[number - 1], idempotency_key=f"{name}:{number}", after_deletion=False
+            )
         except OutcomeUnknown as error:
             advice = f"Repeat the command with --idempotency-key {shlex.quote(name)}"
             raise _Hopeless(
                 f"The job may or may not have been saved. {advice} to be sure. {error.cause}"
             ) from None
+        except ApiError as error:
+            if error.code != "key_ended":
+                raise
+            advice = "To run it again, use another --idempotency-key."
+            raise KeelhaulError(f"The job was run before, and then deleted. {advice}") from None
         if wait and len(requests) == 1:
             click.echo(f"Waiting for {job.id}", err=True)
         try:

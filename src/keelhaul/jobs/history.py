@@ -110,7 +110,7 @@ class JobState:
             if isinstance(record, StepDone):
                 result = unpack_result(record.body)
                 if result.finish_reason == SKIPPED and not result.output:
-                    result = progress.inputs(record.step).skipped_result()
+                    result = progress.skipped_result(record.step)
                 progress.commit(record.step, result)
                 self.truncated |= result.finish_reason == "length"
             elif isinstance(record, Failed):

@@ -35,6 +35,7 @@ class JobProgress:
         "_found_items",
         "_items",
         "_items_left",
+        "_names",
         "_parsed",
         "_parts",
         "_ready",
@@ -66,6 +67,8 @@ class JobProgress:
         # steps can give one output many names.
         self._found_items: dict[tuple[str, str | None], Items] = {}
         self._parsed = JsonOutputs()
+        # By index: the names that a step's `prompt` and `skip_if` hold.
+        self._names: dict[int, set[str]] = {}
         # By a tool call's id: what has committed it, and what an executor has chosen it for.
         self._callers: dict[str, list[StepId]] = {}
         self._claimed_ids: dict[str, StepId] = {}
@@ -143,7 +146,7 @@ class JobProgress:
         else:
             seen = self._seen(step)
             earlier = [self.outputs[each] for each in seen]
-            named = self._named(step) if has_names else named
+            named = self._named(step, self._names_in(index)) if has_names else named
         return Inputs(
             self.request,
             step,
@@ -156,6 +159,16 @@ class JobProgress:
             None if asked.skip_if is None else self._parsed,
         )
 
+    def skipped_result(self, step: StepId) -> StepResult:
+        """For a reader, who may need thousands of these, and none of the rest of their inputs."""
+        return self._skip_inputs(step).skipped_result()
+
+    def graph_for_append(self) -> Graph:
+        """A copy of the whole graph, in which the items that came from outputs count too."""
+        graph = self.whole_graph().copy()
+        graph.parts += self._parts
+        return graph
+
     def first_wrong_result(self, more: Sequence[StepRequest]) -> tuple[int, Objection] | None:
         """The first of these new steps whose `tool_call_id` is already known to fail the job.
 
@@ -163,7 +176,7 @@ class JobProgress:
         """
         if all(step.tool_call_id is None for step in more):
             return None
-        graph, known = self.whole_graph().copy(), self.request.steps
+        graph, known = self.graph_for_append(), self.request.steps
         for step in more:
             graph.add(step)
         results = ToolResults([*known, *more], graph, self.finished, self._callers)
@@ -239,7 +252,9 @@ class JobProgress:
         return self.graph
 
     def _claim(self, call_id: str, step: StepId) -> bool:
-        return call_id not in self._callers and self._claimed_ids.setdefault(call_id, step) == step
+        if call_id in self._callers or call_id in self.request.earlier_call_ids:
+            return False
+        return self._claimed_ids.setdefault(call_id, step) == step
 
     def _tool_results(self) -> ToolResults:
         return ToolResults(self.request.steps, self.whole_graph(), self.finished, self._callers)
@@ -277,7 +292,7 @@ class JobProgress:
         """False if it has none to run, and is to be settled as a whole, without a server."""
         step, items = self.request.steps[index], self._find_items(index)
         assert step.for_each is not None and items is not None
-        if not items.texts or (step.skip_if and self.inputs(index).is_skipped()):
+        if not items.texts or (step.skip_if and self._skip_inputs(index).is_skipped()):
             return False
         if step.for_each.items is None:
             self._parts += len(items.texts)
@@ -343,20 +358,33 @@ class JobProgress:
             seen += unrolled[: unrolled.index(step)]
         return seen
 
-    def _named(self, step: StepId) -> dict[str, str]:
+    def _skip_inputs(self, step: StepId) -> Inputs:
+        """Only what its `skip_if` reads."""
+        asked = self.request.steps[index_of(step)]
+        assert asked.skip_if is not None
+        named = self._named(step, (asked.skip_if.step, asked.skip_if.use))
+        return Inputs(self.request, step, asked, (), (), named, parsed=self._parsed)
+
+    def _names_in(self, index: int) -> set[str]:
+        """A prompt may be megabytes, so it is not read again for each item and round."""
+        if index not in self._names:
+            step = self.request.steps[index]
+            self._names[index] = set(template.names_in(step.prompt or ""))
+            if step.skip_if is not None:
+                self._names[index] |= {step.skip_if.step, step.skip_if.use}
+        return self._names[index]
+
+    def _named(self, step: StepId, names: Iterable[str]) -> dict[str, str]:
         steps, index, turn = self.request.steps, index_of(step), round_of(step)
-        own_loop = self.graph.loops.get(index, range(index, index))
-        names, sees = (
-            [*template.names_in(steps[index].prompt or "")],
-            self.graph.sees[own_loop.start],
-        )
-        if (test := steps[index].skip_if) is not None:
-            names += test.step, test.use
-        places = [self.graph.places[name] for name in names if name in self.graph.places]
-        latest = {each: self.finished.get(each) for each in places if sees >> each & 1}
-        for each in own_loop:
-            last_turn = turn if each < index else turn - 1
-            latest[each] = self.outputs[round_id(each, last_turn)] if last_turn >= 0 else None
+        graph = self.whole_graph()
+        own_loop = graph.loops.get(index, range(index, index))
+        latest: dict[int, StepResult | None] = {}
+        for each in [graph.places[name] for name in names if name in graph.places]:
+            if each in own_loop:
+                last_turn = turn if each < index else turn - 1
+                latest[each] = self.outputs[round_id(each, last_turn)] if last_turn >= 0 else None
+            elif graph.sees[own_loop.start] >> each & 1:
+                latest[each] = self.finished.get(each)
         return {
             name: result.output if result else ""
             for each, result in latest.items()

@@ -192,6 +192,11 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         return in_any if step.prompt is None else in_kept
 
     @cached_property
+    def earlier_call_ids(self) -> frozenset[str]:
+        """Those of the tool calls in its messages."""
+        return frozenset(call.id for each in self.messages or () for call in each.tool_calls or ())
+
+    @cached_property
     def _has_images(self) -> tuple[bool, bool]:
         """In any message, and in one that a step's `prompt` does not replace."""
         messages = self.messages or ()

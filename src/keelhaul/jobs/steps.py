@@ -37,7 +37,7 @@ def first_objection(
             if objection := _to_fields(step) or _to_place(step, whole, len(earlier), graph):
                 return index - len(earlier), objection
         graph.add(step)
-        if graph.parts > MAX_PARTS:
+        if graph.parts > MAX_PARTS and (step.repeat or step.for_each):
             cause = f"passes the limit of {MAX_PARTS} items and rounds in a job"
             return index - len(earlier), Objection("repeat" if step.repeat else "for_each", cause)
     # What a step may name depends on its loop, which only a later step says.
