@@ -1,12 +1,17 @@
 import asyncio
 import errno
+import os
 import threading
+import time
 from random import Random
 from unittest.mock import Mock
+
+import pytest
 
 from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.replay import founding_batch
 from keelhaul.consensus.replica import Replica
+from keelhaul.disk.checkpoints import Checkpoints
 from keelhaul.disk.group_commit import GroupCommit
 from keelhaul.jobs.records import Accepted
 from keelhaul.storage import log as log_module
@@ -63,3 +68,17 @@ async def test_commits_go_on_beside_a_checkpoint_that_hangs_and_then_fails(tmp_p
     live = replica_of(log := WriteAheadLog(tmp_path)).shards[0].ledger.live
     log.close()
     assert list(live) == [b"before", b"beside", b"after"]
+
+
+@pytest.mark.parametrize(("age_s", "is_due"), [(0, False), (130, True)])
+async def test_a_restart_does_not_put_the_next_checkpoint_off(tmp_path, age_s, is_due):
+    replica_of(log := WriteAheadLog(tmp_path))
+    log.close()
+    for path in tmp_path.iterdir():
+        os.utime(path, (time.time() - age_s,) * 2)
+    replica, begun = replica_of(log := WriteAheadLog(tmp_path)), []
+    checkpoints = Checkpoints(replica, log, begun.append)
+    checkpoints.begin_if_due(asyncio.get_running_loop().time(), short_of_space=False)
+    await checkpoints.close()
+    log.close()
+    assert bool(begun) == is_due

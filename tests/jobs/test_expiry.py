@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from keelhaul.consensus.log import Log
+from keelhaul.consensus.shard import Reboot
 from keelhaul.jobs.expiry import expiry_period_s, next_expiry
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.records import Entry, Expired
@@ -48,7 +49,7 @@ def test_a_log_from_before_holds_existed_goes_on_expiring():
 def test_a_lowered_retention_holds_jobs_back_only_if_commits_were_late(is_stalled):
     ledger = Ledger()
     ledger.last_ended_s = 1.0
-    shard = SimpleNamespace(clock=float, ledger=ledger, log=Log(), commit=0)
+    shard = SimpleNamespace(clock=float, ledger=ledger, log=Log(), commit=0, reboot=None)
 
     def propose(now, _, record):
         ledger.apply(0, Entry(1, now, record))
@@ -58,3 +59,24 @@ def test_a_lowered_retention_holds_jobs_back_only_if_commits_were_late(is_stalle
         if not (is_stalled and 950 < tick < 1150):
             timekeeping.keep(tick / 10, 0, 86_400 if tick < 1170 else 5)
     assert (ledger.expired_through_s > 110) != is_stalled
+
+
+@pytest.mark.parametrize(("lost_s", "grace_s"), [(-500, 0), (0, 0), (600, 600), (10_000, 3600)])
+def test_an_outage_that_the_clock_has_missed_holds_expiry_back_too(lost_s, grace_s):
+    ledger = Ledger()
+    ledger.last_ended_s = 10_000.0
+    ledger.apply(0, Entry(1, 0.0, next_expiry(Expired(0.0, 9970.0), 10_000.0, 10_000.0, 3600.0)))
+    before_s, reboot = ledger.expired_through_s, Reboot(10_000.0, 10_000.0 + lost_s)
+    shard = SimpleNamespace(clock=float, ledger=ledger, log=Log(), commit=0, reboot=reboot)
+
+    def propose(now, _, record):
+        ledger.apply(0, Entry(1, now, record))
+
+    for passed_s in range(1, 8000, 30):
+        # A new leader neither forgets the hold nor begins it again.
+        timekeeping = Timekeeping(SimpleNamespace(shards=[shard], propose=propose))
+        timekeeping.keep(10_000.0 + passed_s, 0, 3600.0)
+        assert (ledger.expired_through_s == before_s) == (passed_s < grace_s) or (
+            0 < grace_s < passed_s < grace_s + 60
+        )
+        assert len(ledger.last_expiry.holds) <= 1
