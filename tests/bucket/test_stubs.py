@@ -20,6 +20,8 @@ from keelhaul.jobs.records import Facts, Verdict
 from keelhaul.jobs.uploads import Uploads
 from keelhaul.storage.any_format import copy_archive, remains_of
 from keelhaul.storage.archive import Archive, frames, listing, reader, segment, upkeep
+from keelhaul.storage.archive.read_back import ReadBack
+from keelhaul.storage.archive.remains import best_of
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket import expiry, upload
 from keelhaul.storage.bucket.client import Bucket
@@ -326,6 +328,29 @@ def test_a_stub_outlasts_the_loss_of_a_file(stubbed, far, tmp_path, lost):
         assert archive.find(slot_of("unused")) is None
         with far.reading():
             assert [archive.find(row.key_hash) for row in ROWS] == all_rows(archive, 0) == ROWS
+
+
+def test_a_segment_that_a_crash_left_beside_its_stub_goes_once_the_bucket_gives_it(tmp_path, far):
+    with closing(Archive(tmp_path)) as archive:
+        archive.store([RowRange(0, ROWS, 20)])
+        archive.seal()
+        left = {path: path.read_bytes() for path in tmp_path.glob("segments/*")}
+        far.add(0, ROWS)
+        assert far.offload(archive) == [True]
+    for path, content in left.items():
+        path.write_bytes(content)
+    with closing(Archive(tmp_path)) as archive:
+        (stray,) = archive.strays()
+        check = ReadBack(archive, 0, *stray.bounds(20), best_of(stray.rows(0, 0, 20)))
+        with pytest.raises(InBucket):
+            check.step()
+        archive.discard(stray, check)
+        assert stray.path.exists()
+        with far.reading():
+            while not check.is_done:
+                check.step()
+        archive.discard(stray, check)
+        assert not stray.path.exists()
 
 
 @pytest.mark.parametrize("how", ["backup", "recovery", "stray"])

@@ -1,6 +1,6 @@
 """Fails each file call of a node's life in turn, on a single node, on one of three and on all.
 
-No stored byte changes, so no node may ever deny a kept job, and in the end each must have them all.
+No kept job's bytes change, so no node may ever deny one, and in the end each must have them all.
 What each fault is like is drawn from its place and a seed. `KEELHAUL_SWEEP_SEEDS=20` tries more.
 """
 

@@ -18,6 +18,7 @@ from keelhaul.disk.opening import WorkerDisk
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import LOST
+from keelhaul.storage.any_format import copy_archive
 from keelhaul.storage.archive import Archive, text
 from keelhaul.storage.errors import DamagedRow
 from keelhaul.storage.files import set_aside
@@ -132,6 +133,25 @@ def test_the_blank_of_a_moved_row_closes_no_gap(folder):
     with closing(Archive(folder)) as archive, Sources(archive, []) as sources:
         runs = list(sources.whole_runs(shard_of(archive), 6))
     assert [(run.after, run.rows) for run in runs] == [(3, ROWS[3:])]
+
+
+@pytest.mark.parametrize("marker", [b"\x01", b"\0"], ids=["marked", "as 0.6.0 left it"])
+def test_a_torn_tail_does_not_void_the_batch_of_a_deleted_row(folder, monkeypatch, marker):
+    with monkeypatch.context() as patch, closing(Archive(folder)) as archive:
+        patch.setattr(text, "_DELETED", marker)
+        archive.store([RowRange(0, [deletion := deletion_row(7, "0-2")], 7, after=6)])
+    with segment_files(folder)[0].open("ab") as file:
+        file.write(b"half a batch")
+    archive, _ = without_its_segment(folder, "stray")
+    with closing(archive), Sources(archive, []) as sources:
+        archive.store(list(sources.whole_runs(shard_of(archive), 7)))
+        assert all_rows(archive, 0) == [ROWS[0], *ROWS[2:], deletion]
+
+
+def test_a_row_that_was_erased_ahead_of_its_deletion_does_not_stop_a_backup(folder, tmp_path):
+    with closing(Archive(folder)) as archive:
+        archive.erase_ahead(0, [deletion_row(9, "0-2")])
+        assert copy_archive(folder, tmp_path / "copy") == len(ROWS) - 1
 
 
 def test_the_blank_of_a_moved_row_is_not_read_as_a_deletion(folder):

@@ -1,9 +1,10 @@
-"""Fails chosen file calls of this process, so that a test can try each in turn. No byte changes.
+"""Fails chosen file calls of this process, so that a test can try each in turn.
 
     for place in places_of(folder, run):
         with intercepted(other_folder, Outage(place, calls=1)):
             run()
 
+A `pwrite` that fails has written half of its bytes. No other byte changes.
 Syncs are skipped, since a sweep makes thousands. SQLite's own reads of an old catalog are not seen.
 """
 
@@ -26,7 +27,6 @@ KINDS = frozenset({"read", "write", "sync", "rename", "unlink"})
 _is_watched = ContextVar("is_watched", default=True)
 _CALLS = {
     "pread": "read",
-    "pwrite": "write",
     "pwritev": "write",
     "truncate": "write",
     "ftruncate": "write",
@@ -114,6 +114,14 @@ def intercepted(root, fails, error=errno.EIO):
 
         return check_first
 
+    def pwrite(descriptor, content, offset, write=os.pwrite):
+        try:
+            check("write", descriptor)
+        except OSError:
+            write(descriptor, content[: len(content) // 2], offset)
+            raise
+        return write(descriptor, content, offset)
+
     def sendfile(target, source, *rest):
         check("read", source)
         check("write", target)
@@ -153,6 +161,7 @@ def intercepted(root, fails, error=errno.EIO):
             patch.setattr(os, name, checked(kind, getattr(os, name)))
         for name in "fsync", "fdatasync":
             patch.setattr(os, name, checked("sync", lambda _: None))
+        patch.setattr(os, "pwrite", pwrite)
         patch.setattr(os, "sendfile", sendfile)
         patch.setattr(os, "open", open_unsynced)
         patch.setattr(io, "open", open_file)

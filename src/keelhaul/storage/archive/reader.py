@@ -14,7 +14,7 @@ from keelhaul.jobs.aggregates import TICK_S, Dimension, Sums
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.records import Upload
 from keelhaul.jobs.row import Row
-from keelhaul.storage.archive import index, rollups, tally
+from keelhaul.storage.archive import index, rollups, tally, text
 from keelhaul.storage.archive.contents import Contents
 from keelhaul.storage.archive.index import Address
 from keelhaul.storage.archive.listing import Filters, Listing, Search
@@ -363,8 +363,12 @@ class Reader:
                 known[row.index] = row
 
     def _require_deleted(self, segment: Segment, blank: set[int]) -> None:
-        """A blank frame is no proof of that, since a row that a repair has moved leaves one too."""
-        listed = [found[2] for found in map(segment.describe, blank) if found]
+        """An unmarked blank is no proof of that, since a row that was moved leaves one too."""
+        listed = [
+            row
+            for address, _, row in filter(None, map(segment.describe, blank))
+            if not text.is_marked_deleted(segment.path("rows"), segment.info.mark, address)
+        ]
         keys = [(row.key_hash, row.index) for row in listed]
         if kept := {row.index for row in listed} - self._contents.view.deleted_among(segment, keys):
             message = f"{segment.path('rows')} has a blank in place of row {min(kept)}"

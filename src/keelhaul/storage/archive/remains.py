@@ -12,7 +12,8 @@ from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import text
 from keelhaul.storage.archive.contents import removed_ranges
-from keelhaul.storage.archive.segment import Info
+from keelhaul.storage.archive.index import ALL_ADDRESSES
+from keelhaul.storage.archive.segment import Info, Segment, SegmentFolder
 from keelhaul.storage.errors import Damaged, DamagedRow, is_damage
 
 _PAGE_BYTES = 4 << 20
@@ -148,8 +149,8 @@ class _Survey(NamedTuple):
     held: Coverage
     # By index: the rows that a repair has written after later ones.
     moved: dict[int, Row]
-    # The offset past its last damaged batch.
-    sound_from: int
+    # The offsets that each damaged batch takes up.
+    damaged: list[range]
     # None of the rows that it read is at or before this index.
     after: int
     # Whether the first and the last batch are sound, and so say where its range begins and ends.
@@ -190,9 +191,7 @@ class Stray:
 
     def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
         for batch, rows in self._batches(shard):
-            # A blank may be that of a row which was moved to a batch that is now damaged.
-            may_lack_rows = batch.has_blanks and batch.end <= self._survey.sound_from
-            if (ending := batch.ending) and not may_lack_rows:
+            if (ending := batch.ending) and not (batch.has_blanks and self._may_lack_rows(ending)):
                 low, high = max(after, ending.after), min(through, ending.through)
                 found = sorted(({row.index: row for row in rows} | self._survey.moved).items())
                 if low < high:
@@ -217,11 +216,32 @@ class Stray:
                     extents.append((frame.start, frame.end - frame.start))
         return extents
 
+    def _may_lack_rows(self, ending: text.Ending) -> bool:
+        """Whether a blank of this batch may be that of a row which was moved to a damaged one."""
+        if not any(offsets.start > ending.start for offsets in self._survey.damaged):
+            return False
+        missing = self._missing_rows
+        return missing is None or any(ending.after < row <= ending.through for row in missing)
+
+    @cached_property
+    def _missing_rows(self) -> set[int] | None:
+        """Those that its journal or index places in damaged batches. None if neither can say."""
+        named = Info(self.info.number, self.shard, self.info.mark)
+        try:
+            segment = Segment.load(SegmentFolder(self.path.parent), named)
+            with segment.index() as opened:
+                addresses = opened.query(ALL_ADDRESSES)
+        except Damaged:
+            return None
+        damaged = self._survey.damaged
+        placed = {row for row, start, *_ in addresses if any(start in each for each in damaged)}
+        return placed - self._survey.moved.keys()
+
     @cached_property
     def _survey(self) -> _Survey:
-        last = term = sound_from = 0
+        last = term = start = 0
         has_start = has_end = is_stub = False
-        moved, starts = {}, []
+        moved, starts, damaged = {}, [], []
         for batch, rows in self._batches(self.shard):
             starts += [row.index - 1 for row in rows[:1]]
             for row in rows:
@@ -235,9 +255,10 @@ class Stray:
                 if ending.start == 0:
                     has_start, is_stub = True, bool(ending.stub)
             else:
-                sound_from = batch.end
+                damaged.append(range(start, batch.end))
+            start = batch.end
         held, after = Coverage(last, term=term), min(starts, default=last)
-        return _Survey(held, moved, sound_from, after, has_start, has_end, is_stub)
+        return _Survey(held, moved, damaged, after, has_start, has_end, is_stub)
 
     def _batches(self, shard: int) -> Iterator[tuple[text.Batch, list[Row]]]:
         if shard == self.shard:

@@ -136,6 +136,8 @@ class Segment:
         self.info = info
         self._folder = folder
         self._dropped: list[int] = []
+        # The part of `to_erase` that is known to be of deleted rows.
+        self._deleted: set[Extent] = set()
         # The entries of the batches that a start found in the text alone.
         self._unjournaled: list[bytes] = []
 
@@ -326,12 +328,14 @@ class Segment:
             self._dropped += extents
             self._has_dropped = True
         to_erase = (*info.to_erase, *extents.values())
+        self._deleted.update(extents.values())
         self.info = replace(info, rows=info.rows - len(extents), to_erase=to_erase)
 
     def erase(self) -> None:
         # A power loss may tear a frame here. That voids its whole batch, unless an entry names it.
         self._complete_journal()
-        left = text.erase(self.path("rows"), self.info.mark, self.info.to_erase)
+        left = text.erase(self.path("rows"), self.info.mark, self.info.to_erase, self._deleted)
+        self._deleted.intersection_update(left)
         self.info = replace(self.info, to_erase=left)
         self.free_empty_text()
 

@@ -3,7 +3,7 @@
 import ctypes
 import os
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,6 +28,10 @@ _BLOCK_BYTES = 4096
 _PUNCH_HOLE = 3
 _fallocate = ctypes.CDLL(None).fallocate
 _fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
+
+# The first byte of a blank whose row was deleted. A row that a repair has moved leaves only zeros,
+# as any did under release 0.6.0, which does not look at this byte.
+_DELETED = b"\x01"
 
 # A frame's offset and length.
 Extent = tuple[int, int]
@@ -56,7 +60,7 @@ class Batch(NamedTuple):
     end: int
     # None if any of the batch is damaged, so that it may lack rows.
     ending: Ending | None
-    # Whether a row of it was erased, because it was deleted or was moved to a later batch.
+    # Whether it has a blank whose row may have been moved to a later batch.
     has_blanks: bool = False
     # Whether a read error may be all that is wrong with it.
     is_unread: bool = False
@@ -74,7 +78,7 @@ def batches(path: Path, mark: int, start: int = 0) -> Iterator[Batch]:
             is_unread |= frame.is_unread
         elif frame.kind == Kind.DATA:
             rows.append(frame)
-        elif frame.kind == Kind.ERASED:
+        elif frame.kind == Kind.ERASED and not frame.payload.startswith(_DELETED):
             last_blank_end = end
         elif frame.kind == Kind.END:
             ending = msgspec.msgpack.decode(frame.payload, type=Ending)
@@ -135,6 +139,14 @@ def read(path: Path, mark: int, shard: int, addresses: Sequence[Address]) -> lis
     return rows
 
 
+def is_marked_deleted(path: Path, mark: int, address: Address) -> bool:
+    (content,) = read_extents(path, [(address.start, address.length)])
+    if isinstance(content, str):
+        return False
+    kind, payload = frames.unpack(mark, address.start, content)
+    return kind == Kind.ERASED and payload[:1] == _DELETED
+
+
 def read_extents(path: Path, extents: Sequence[Extent]) -> Iterator[memoryview | str]:
     """The bytes of each, or else why not. Those that adjoin are read together."""
     runs: list[list[Extent]] = []
@@ -171,17 +183,21 @@ def rewrite(path: Path, mark: int, address: Address, encoded: bytes) -> bool:
     return True
 
 
-def erase(path: Path, mark: int, extents: Iterable[Extent]) -> tuple[Extent, ...]:
-    """Overwrites these frames. Returns any that must wait."""
+def erase(
+    path: Path, mark: int, extents: Iterable[Extent], deleted: Container[Extent]
+) -> tuple[Extent, ...]:
+    """Overwrites these frames, and marks the `deleted` as such. Returns any that must wait."""
     if not path.exists():
         return ()
     left, done = [], []
     with files.opened(path, os.O_WRONLY) as descriptor:
         for start, length in sorted(extents):
-            blank = frames.pack(mark, start, bytes(length - frames.HEADER.size), Kind.ERASED)
+            first = _DELETED if (start, length) in deleted else b"\0"
+            zeros = length - frames.HEADER.size - 1
+            blank = frames.pack(mark, start, first + bytes(zeros), Kind.ERASED)
             try:
                 frames.write_all(descriptor, blank, start)
-                done.append((start + frames.HEADER.size, length - frames.HEADER.size))
+                done.append((start + length - zeros, zeros))
             except OSError:
                 # Writing part of a block means reading it, and one bad block must not stop the
                 # archive. Nor must a hole that an earlier erasure made in a disk that is now full.
