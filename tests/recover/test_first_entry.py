@@ -39,6 +39,12 @@ def test_it_keeps_the_jobs_that_the_archive_has_not_seen_end():
     assert (ledger.rows_after, ledger.rows_since(0)) == (9, [])
 
 
+def test_a_key_that_is_used_again_within_the_tail_keeps_its_new_job():
+    second = Accepted(b"key", "second", "tenant", 0.0, b"")
+    records = [accepted(b"key"), Failed(b"key", "cancelled", ""), Deleted(b"key"), second]
+    assert recovered(records, (5, 4), {b"key": 3}).live[b"key"][0].record == second
+
+
 def test_entries_past_the_archive_count():
     records = [accepted(b"key"), None, Failed(b"key", "cancelled", ""), Deleted(b"old")]
     ledger = recovered(records, (5, 2), {})

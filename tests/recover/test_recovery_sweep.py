@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 
 import pytest
+from support.disk_faults import flip_bit
 from support.file_faults import Outage, intercepted, places_of
 from support.made_folders import accepted, ended, make_folder, served_jobs
 
@@ -35,12 +36,20 @@ def damaged_segment(root):
     text.write_bytes(text.read_bytes()[:-1])
 
 
+def damaged_text_and_another_disk(root):
+    segments = make_folder(root / "a", RECORDS) / "worker-0" / "archive" / "segments"
+    flip_bit(min(segments.glob("*.rows")), 40)
+    make_folder(root / "b", RECORDS)
+
+
 def recover_in(root):
     recover(root / "a", list(root.glob("b")))
 
 
 @pytest.mark.parametrize("calls", [1, 6, math.inf])
-@pytest.mark.parametrize("make", [last_disk, stale_disk_and_a_backup, damaged_segment])
+@pytest.mark.parametrize(
+    "make", [last_disk, stale_disk_and_a_backup, damaged_segment, damaged_text_and_another_disk]
+)
 def test_no_failing_call_costs_a_job(tmp_path, monkeypatch, make, calls):
     monkeypatch.setattr(time, "sleep", lambda _: None)
     make(made := tmp_path / "made")

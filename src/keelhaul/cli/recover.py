@@ -100,5 +100,13 @@ def _findings(found: Findings) -> Iterator[str]:
             "The endings and deletions in it are lost, unless a damaged file still showed them."
         )
     if jobs := found.unreadable_jobs:
-        shown = ", ".join(jobs[:_JOBS_SHOWN]) + " and more" * (len(jobs) > _JOBS_SHOWN)
-        yield f"no folder can read {shown}. Each answers 503 until it reads or is deleted."
+        yield f"no folder can read {_some(jobs)}. Each answers 503 until it reads or is deleted."
+    if jobs := found.doubtful_jobs:
+        yield (
+            f"that log is older than the retention, so {_some(jobs)} may since have ended or been "
+            "deleted. They are unfinished again."
+        )
+
+
+def _some(jobs: list[str]) -> str:
+    return ", ".join(jobs[:_JOBS_SHOWN]) + " and more" * (len(jobs) > _JOBS_SHOWN)

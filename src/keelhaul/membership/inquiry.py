@@ -100,3 +100,22 @@ class Inquiry(Waiting):
             # Members that its file does not list may still be about to call.
             return LISTEN_S if chosen.is_sole_voter else 0.0
         return _ASK_PEERS_S
+
+
+class Farewell(Waiting):
+    """A removed node answers for a moment before it exits, since a sole voter may wait for it."""
+
+    async def run(self) -> None:
+        await self._wait()
+
+    def _addresses(self) -> dict[str, str]:
+        return {}
+
+    def _greeted(self, peer: Identity, link: Link) -> None:
+        """It has nothing to learn."""
+
+    def _choose(self) -> Identity:
+        return self._identity
+
+    def _patience_s(self, chosen: Identity) -> float:
+        return _ASK_PEERS_S

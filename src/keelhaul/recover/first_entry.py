@@ -39,7 +39,7 @@ def _reconciled(shard: Shard, archive: Archive, held: Coverage) -> LedgerImage:
     ledger, accepted_at = Ledger(shard.ledger.image(through)), {}
     # Which jobs ended through that index is for the archive to say.
     for index, entry in tail:
-        if index <= through and not _makes_a_row(entry):
+        if index <= through and (not _makes_a_row(entry) or _has_ended_a_job(index, entry, newest)):
             ledger.apply(index, entry)
             if isinstance(entry.record, Accepted):
                 accepted_at[entry.record.key_hash] = index
@@ -68,6 +68,14 @@ def _add_uploads(known: Uploads, named: set[Upload]) -> None:
             rivals = set(known.between(upload.after, upload.through))
             known.kept = sorted({*known.kept, upload} - rivals, key=lambda each: each.after)
             known.announced = max(known.announced, upload.through)
+
+
+def _has_ended_a_job(index: int, entry: Entry, newest: dict[bytes, int]) -> bool:
+    """Such a job must leave the ledger at this place, or its key's next job would be ignored."""
+    key_hash = _key_of(entry)
+    if entry.record is None or key_hash is None or not ends_job(entry.record):
+        return False
+    return key_hash in newest and newest[key_hash] >= index
 
 
 def _key_of(entry: Entry) -> bytes | None:

@@ -58,7 +58,7 @@ def recover(data: Path, sources: Sequence[Path] = (), *, force: bool = False) ->
             if note is None:
                 note = _begin(survivors, force=force)
             _require_same_folders(note, folders)
-            alone = _alone(own, note.cluster_id, reading.generations_of(survivors)[1:])
+            alone = _alone(survivors, note)
             # A key moves only to a later partition, which is thus ready when the earlier one asks.
             for partition in reversed(range(len(note.partitions))):
                 _restart(survivors, partition, note, alone, force=force)
@@ -169,16 +169,19 @@ def _replace_log(worker: Path, first_batch: bytes) -> None:
     files.remove(worker / INCOMPLETE_FILE)
 
 
-def _alone(own: Survivor, cluster_id: bytes, generations: tuple[int, ...]) -> Identity:
-    """It is the only founder, and begins at the newest protocol as any new cluster does."""
+def _alone(survivors: list[Survivor], note: Recovery) -> Identity:
+    """It is the only founder. It keeps the old cluster's protocol, so it can still roll back."""
+    own = survivors[0]
+    reached = [each.identity.current.protocol for each in survivors]
+    reached += [found.protocol for found in note.partitions]
     old, former_ids = own.identity, (*own.layout.former_ids, own.layout.id)
     layout = ClusterLayout(
-        cluster_id,
+        note.cluster_id,
         own.layout.partitions,
         (),
         old.shards,
-        protocol.NEWEST,
+        max(protocol.OLDEST, *reached),
         former_ids,
-        generations=generations,
+        generations=reading.generations_of(survivors)[1:],
     )
     return Identity(DISK_FORMAT, old.name, (old.name,), os.urandom(16), layout)

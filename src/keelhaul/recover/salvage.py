@@ -11,7 +11,9 @@ from keelhaul.disk.dating import earliest, last_entry_at
 from keelhaul.disk.gaps import Sources, set_aside_beside
 from keelhaul.disk.opening import open_archive
 from keelhaul.jobs.coverage import Coverage
+from keelhaul.jobs.ledger import acceptance
 from keelhaul.membership.identity import worker_folder
+from keelhaul.peers.protocol import OLDEST
 from keelhaul.recover import survivors as reading
 from keelhaul.recover.merging import Merger
 from keelhaul.recover.survivors import Survivor
@@ -32,6 +34,10 @@ class Findings(msgspec.Struct):
     unreadable_jobs: list[str]
     unreadable_logs: list[str]
     damaged_logs: list[str] = []
+    # Unfinished in a log that is so old that they may since have ended and expired.
+    doubtful_jobs: list[str] = []
+    # The newest peer protocol that its logs have reached.
+    protocol: int = OLDEST
     # Whether the folder may since have been changed for good, so that it no longer shows all this.
     is_settled: bool = True
 
@@ -70,6 +76,8 @@ class Salvage:
             [job_id for each in copies for job_id in merger.mend(each)],
             self._unread_logs,
             [str(each) for each in logs if log.ends_at_damage(each)],
+            [job_id for shard in self.shards for job_id in _doubtful_jobs(shard, archive)],
+            max(shard.membership.protocol for shard in self.shards),
             is_settled=False,
         )
         self.require_nothing_hidden()
@@ -90,6 +98,9 @@ class Salvage:
         has_gaps = any(ended.gaps for ended in self._ended)
         # Only a whole log shows how far the archive beside it may reach.
         needed = [each for each in self._workers if has_gaps or not log.is_whole(each / "log")]
+        if self.findings.unreadable_jobs:
+            # Any other folder may have the text of those.
+            needed += [each for each in self._workers[1:] if each not in needed]
         others = [each for each in self._workers if each not in needed]
         # An error that has passed may have struck anywhere.
         has_passed = bool(self._read_errors) and all(map(_archives_can_be_read, others))
@@ -124,6 +135,14 @@ def hidden_jobs(place: str) -> StorageError:
         f"{place} gives read errors, and may hold jobs that no other does. Run this again once the "
         "disk reads, or add --force to give them up"
     )
+
+
+def _doubtful_jobs(shard: Shard, archive: Archive) -> list[str]:
+    if archive.expired(shard.number) <= shard.log.last_index:
+        return []
+    live = shard.ledger.live
+    ended = archive.likely_indexes(live.keys())
+    return [acceptance(history).job_id for key, history in live.items() if key not in ended]
 
 
 def _archives(worker: Path) -> list[Path]:

@@ -1,0 +1,99 @@
+"""Two ways in which a roll-back fails though the cluster was never finalized.
+
+The promise: "You can roll back until you finalize", keeping each data folder as it is.
+"""
+
+import shutil
+import time
+
+import pytest
+from support.machines import Machines
+from support.open_bugs import open_bug
+from support.recovering import recover
+from support.releases import release
+from support.waiting import within
+
+pytestmark = [pytest.mark.heavy, pytest.mark.idle]
+
+NODES = ["n1", "n2", "n3"]
+
+
+def switch(m, node, **how):
+    m.stop(node)
+    m.start(node, **how)
+    m.wait_ready(*NODES)
+
+
+def upgraded(m):
+    m.founders = NODES
+    m.start(*NODES, file=m.file(NODES), command=release("0.6.0"))
+    m.wait_ready(*NODES)
+    for node in NODES:
+        switch(m, node)
+
+
+def require_ready(m, node):
+    assert within(25, lambda: m.is_ready(node)), (m.call(node, "/readyz"), m.log(node)[-500:])
+
+
+def leader_dies(tmp_path, *, in_finalize):
+    with Machines(tmp_path, relays=True) as m:
+        upgraded(m)
+        time.sleep(5)
+        lead = m.leader()
+        others = [node for node in NODES if node != lead]
+        for node in others:
+            m.way(lead, node).lag(0.2)
+        time.sleep(1)
+
+        def written():
+            return max(p.stat().st_mtime_ns for p in m.folder(lead).glob("worker-0/log/*.segment"))
+
+        before = written()
+        if in_finalize:
+            m.spawn("finalize", ["finalize", "--url", m.url(lead)])
+            assert within(20, lambda: written() != before)
+        # The machine loses power, with the command and what the node had yet to send.
+        m.isolate(lead)
+        m.kill(lead)
+        m.kill(*["finalize"] * in_finalize)
+        m.completed(others[0], 3)
+        time.sleep(5)
+        again = m.run("finalize", "--url", m.url(others[0]))
+        assert f"Start {lead}. Nothing was changed." in again.stderr, again
+        m.mend()
+        m.start(lead, command=release("0.6.0"))
+        require_ready(m, lead)
+        for node in others:
+            switch(m, node, command=release("0.6.0"))
+
+
+def recovers(tmp_path, command):
+    with Machines(tmp_path) as m:
+        upgraded(m)
+        m.completed("n1", 3)
+        m.kill(*NODES)
+        shutil.rmtree(m.folder("n2")), shutil.rmtree(m.folder("n3"))
+        if command:
+            assert m.run("recover", "--data", m.folder("n1"), command=command).returncode == 0
+        recover(m, "n1")
+        m.stop("n1")
+        m.start("n1", command=release("0.6.0"))
+        require_ready(m, "n1")
+
+
+@open_bug("C146", "too old for peer protocol", always=False)
+def test_a_node_rolls_back_after_a_finalize_that_failed(tmp_path):
+    leader_dies(tmp_path, in_finalize=True)
+
+
+def test_a_recovery_does_not_finalize(tmp_path):
+    recovers(tmp_path, None)
+
+
+def test_control_the_leader_dies_before_finalize(tmp_path):
+    leader_dies(tmp_path, in_finalize=False)
+
+
+def test_control_the_old_release_recovers(tmp_path):
+    recovers(tmp_path, release("0.6.0"))
