@@ -21,8 +21,8 @@ The second phase now gathers again, so it reads the recovered archive a second t
 
 | lead | outcome |
 | --- | --- |
-| It ignores `worker-N.damaged-*` | [L100](bugs/L100-recover-ignores-set-aside-workers.md). |
-| An older backup's addresses hide a live majority | Every address that any folder has for a voter is now tried. |
+| It ignores `worker-N.damaged-*` | [L87](bugs/L87-recover-ignores-set-aside-workers.md). |
+| An older backup's addresses hide a live majority | [L88](bugs/L88-recover-overlooks-a-live-majority.md). |
 | A `--from` folder that is converting gives a false gap for each deleted job | Read, and left. Closing a gap keeps every row that any folder shows, so the report is only too gloomy. |
 | A refused run has already saved the identity as format 4 | Read, and left. Gathering converts the archive, which an earlier release must not open. |
 | A repeat as root leaves root's files | Read, and left. The node cannot open them until their owner is changed, and nothing is lost. |

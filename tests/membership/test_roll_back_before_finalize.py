@@ -33,7 +33,7 @@ def upgraded(m):
 
 
 def require_ready(m, node):
-    assert within(25, lambda: m.is_ready(node)), (m.call(node, "/readyz"), m.log(node)[-500:])
+    assert within(25, lambda: m.is_ready(node)), m.log(node)[-2000:]
 
 
 def leader_dies(tmp_path, *, in_finalize):

@@ -12,6 +12,7 @@ from keelhaul.disk.gaps import Sources, set_aside_beside
 from keelhaul.disk.opening import open_archive
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import acceptance
+from keelhaul.jobs.records import Accepted
 from keelhaul.membership.identity import worker_folder
 from keelhaul.peers.protocol import OLDEST
 from keelhaul.recover import survivors as reading
@@ -140,9 +141,10 @@ def hidden_jobs(place: str) -> StorageError:
 def _doubtful_jobs(shard: Shard, archive: Archive) -> list[str]:
     if archive.expired(shard.number) <= shard.log.last_index:
         return []
-    live = shard.ledger.live
-    ended = archive.likely_indexes(live.keys())
-    return [acceptance(history).job_id for key, history in live.items() if key not in ended]
+    jobs = list(map(acceptance, shard.ledger.live.values()))
+    jobs += [e.record for e in shard.log.after(shard.commit) if isinstance(e.record, Accepted)]
+    ended = archive.likely_indexes({job.key_hash for job in jobs})
+    return [job.job_id for job in jobs if job.key_hash not in ended]
 
 
 def _archives(worker: Path) -> list[Path]:
