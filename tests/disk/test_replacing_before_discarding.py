@@ -1,6 +1,8 @@
 """Stored text goes only once it is deleted, has expired, or was read back from another file."""
 
-from contextlib import closing
+import errno
+import os
+from contextlib import closing, contextmanager, nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -136,14 +138,18 @@ def test_the_blank_of_a_moved_row_closes_no_gap(folder):
 
 
 @pytest.mark.parametrize("marker", [b"\x01", b"\0"], ids=["marked", "as 0.6.0 left it"])
-def test_a_torn_tail_does_not_void_the_batch_of_a_deleted_row(folder, monkeypatch, marker):
+@pytest.mark.parametrize("is_readable", [True, False])
+def test_a_torn_tail_does_not_void_the_batch_of_a_deleted_row(
+    folder, monkeypatch, marker, is_readable
+):
+    fault = nullcontext if is_readable else bad_last_sector
     with monkeypatch.context() as patch, closing(Archive(folder)) as archive:
         patch.setattr(text, "_DELETED", marker)
         archive.store([RowRange(0, [deletion := deletion_row(7, "0-2")], 7, after=6)])
     with segment_files(folder)[0].open("ab") as file:
-        file.write(b"half a batch")
-    archive, _ = without_its_segment(folder, "stray")
-    with closing(archive), Sources(archive, []) as sources:
+        file.write(b"half a batch" * 200)
+    archive, old = without_its_segment(folder, "stray")
+    with fault(old), closing(archive), Sources(archive, []) as sources:
         archive.store(list(sources.whole_runs(shard_of(archive), 7)))
         assert all_rows(archive, 0) == [ROWS[0], *ROWS[2:], deletion]
 
@@ -194,17 +200,32 @@ def test_a_vouch_takes_the_sound_rows_of_a_tail_that_no_journal_names(folder):
         assert all_rows(archive, 0) == ROWS[:3] + ROWS[4:]
 
 
-def test_a_tail_behind_a_read_error_is_not_cut_off(folder, monkeypatch):
-    segment_files(folder, "journal")[0].write_bytes(b"")
-    bad, pread = segment_files(folder)[0].stat().st_size - 1, text.os.pread
+@contextmanager
+def bad_last_sector(path):
+    bad, pread = path.stat(), os.pread
 
     def fail_at_the_end(descriptor, size, offset):
-        if offset <= bad < offset + size:
-            raise OSError(5, "a bad sector")
+        if os.path.samestat(os.fstat(descriptor), bad) and offset < bad.st_size <= offset + size:
+            raise OSError(errno.EIO, "a bad sector")
         return pread(descriptor, size, offset)
 
-    with monkeypatch.context() as patch:
-        patch.setattr("os.pread", fail_at_the_end)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "pread", fail_at_the_end)
+        yield
+
+
+def test_a_journal_that_cannot_be_completed_holds_up_no_erasure_for_good(folder):
+    (journal,) = segment_files(folder, "journal")
+    flip_bit(journal, 30)
+    with failing("write", journal), closing(Archive(folder)) as archive:
+        archive.store([RowRange(0, [deletion_row(7, "0-2")], 7, after=6)])
+        archive.seal()
+    assert ROWS[1].records not in text_in(folder)
+
+
+def test_a_tail_behind_a_read_error_is_not_cut_off(folder):
+    segment_files(folder, "journal")[0].write_bytes(b"")
+    with bad_last_sector(segment_files(folder)[0]):
         archive = Archive(folder)
     with closing(archive):
         archive.seal()

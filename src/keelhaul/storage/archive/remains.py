@@ -227,12 +227,11 @@ class Stray:
     def _missing_rows(self) -> set[int] | None:
         """Those that its journal or index places in damaged batches. None if neither can say."""
         named = Info(self.info.number, self.shard, self.info.mark)
-        try:
-            segment = Segment.load(SegmentFolder(self.path.parent), named)
-            with segment.index() as opened:
-                addresses = opened.query(ALL_ADDRESSES)
-        except Damaged:
+        segment, is_described = Segment.described(SegmentFolder(self.path.parent), named)
+        if not is_described:
             return None
+        with segment.index() as opened:
+            addresses = opened.query(ALL_ADDRESSES)
         damaged = self._survey.damaged
         placed = {row for row, start, *_ in addresses if any(start in each for each in damaged)}
         return placed - self._survey.moved.keys()

@@ -148,10 +148,10 @@ class Segment:
         return segment
 
     @classmethod
-    def load(cls, folder: SegmentFolder, named: Info) -> "Segment":
-        """From its own files, which it does not change. Raises if they may lack confirmed rows."""
+    def described(cls, folder: SegmentFolder, named: Info) -> tuple["Segment", bool]:
+        """As far as its index and its journal know it, and whether those are sound."""
         segment = cls.new(folder, named)
-        has_journal = is_described = segment.path("journal").exists()
+        is_described = segment.path("journal").exists()
         if segment.path("index").exists():
             try:
                 image = Image(segment.path("index"))
@@ -160,7 +160,13 @@ class Segment:
                 is_described = True
             except Damaged:
                 is_described = False
-        is_described &= segment._replay()
+        return segment, segment._replay() and is_described
+
+    @classmethod
+    def load(cls, folder: SegmentFolder, named: Info) -> "Segment":
+        """From its own files, which it does not change. Raises if they may lack confirmed rows."""
+        segment, is_described = cls.described(folder, named)
+        has_journal = segment.path("journal").exists()
         described_end = segment.info.end
         if segment.has_tail:
             text.settle(segment.path("rows"))
@@ -333,7 +339,11 @@ class Segment:
 
     def erase(self) -> None:
         # A power loss may tear a frame here. That voids its whole batch, unless an entry names it.
-        self._complete_journal()
+        try:
+            self._complete_journal()
+        except OSError:
+            # Such a segment is due to be sealed, which this must not hold up. That names them too.
+            return
         left = text.erase(self.path("rows"), self.info.mark, self.info.to_erase, self._deleted)
         self._deleted.intersection_update(left)
         self.info = replace(self.info, to_erase=left)
