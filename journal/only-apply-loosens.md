@@ -21,5 +21,6 @@ and never sees what was edited. A start is a reload, and a recovery passes the s
 
 - A cluster that is run with `--watch-config` needs one `keelhaul apply` to raise a budget or a quota, to widen a tenant's list, or to undo a model's removal.
 - An edit that changes a tenant's list from one model to another takes the first away, and does not give the second. Keeping the first would send text where the file forbids it.
-- An old file still brings back its trials, workflows and servers. Those are things that a reload may add, and the settings keep no record of removed ones.
+- If all of a tenant's models would go in such an edit, its accepted jobs would fail. That edit of the models waits for `apply` as a whole.
+- An old file still brings back its workflows, its servers, and its trials of models that are not `listed_only`. Those are things that a reload may add, and the settings keep no record of removed ones.
 - `former_amounts` and `last_model_id` are no longer written. They stay in the settings, since 0.6.0 stored them and reads them after a rollback.

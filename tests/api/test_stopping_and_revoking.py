@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 from support.local_cluster import eventually
 from support.mock_cluster import ask, mock_cluster
-from support.scripted_api import JOB, until
+from support.scripted_api import JOB, scripted_api, until
 from support.scripted_server import HANG, answering
 
 from keelhaul.config.schema import Cluster, Key, Workflow
@@ -61,6 +61,20 @@ async def test_a_chat_that_outlasts_the_stop_is_told_its_job_which_goes_on(api):
     assert (reply.status, reply.headers["X-Should-Retry"]) == (504, "false")
     assert "/v1/jobs/job_0000" in reply.data["error"]["message"]
     assert [job.status for job in api.service.jobs.values()] == ["accepted"]
+
+
+async def test_a_chat_ends_whose_key_went_while_it_was_submitted():
+    async with scripted_api(keys=(Key("kept"), Key("gone", "acme"))) as api:
+        api.service.submit_gate = gate = asyncio.Event()
+        chat, key = CHAT | {"model": "review"}, {"Authorization": "Bearer gone"}
+        asking = api.ask("POST", "/v1/chat/completions", json=chat, headers=key)
+        chatting = asyncio.create_task(asking)
+        await until(lambda: gate._waiters)
+        api.service.config = replace(api.service.config, keys=(Key("kept"),))
+        # The server looks at its keys meanwhile.
+        assert not (await asyncio.wait([chatting], timeout=1.5))[0]
+        gate.set()
+        assert (await asyncio.wait_for(chatting, 5)).status == 401
 
 
 def test_waits_streams_and_chats_end_with_their_key(tmp_path):

@@ -1,7 +1,6 @@
 """A URL's query is a secret, and is never shown (docs/configuration.md, Secrets)."""
 
 from support.model_servers import answer, provider
-from support.open_bugs import open_bug
 from support.site import Site
 
 from keelhaul.config.schema import Model
@@ -18,7 +17,6 @@ def checked(folder, query="", **fields):
     return done.stdout + done.stderr
 
 
-@open_bug("S104", "expected no key in the output, got")
 def test_check_does_not_print_a_key_in_a_query(tmp_path):
     shown = checked(tmp_path, f"?key={SECRET}")
     assert SECRET not in shown, f"expected no key in the output, got: {shown}"

@@ -4,7 +4,6 @@ machine, and "replies, logs, spans, metrics and stored jobs show a server's URL 
 
 import json
 
-from support.open_bugs import open_bug
 from support.site import Site
 from support.waiting import within
 
@@ -29,7 +28,6 @@ def reload_a_file_with_a_mistake(tmp_path, *, repeats_the_url):
         assert not is_shown, f"expected no query in another node's /v1/status, got {shown}"
 
 
-@open_bug("S104", "expected no query in another node's /v1/status, got")
 def test_the_alert_about_a_refused_file_holds_no_query(tmp_path):
     reload_a_file_with_a_mistake(tmp_path, repeats_the_url=True)
 

@@ -388,3 +388,28 @@ def test_a_cluster_that_was_recovered_without_settings_spends_nothing_until_appl
 def test_a_recovery_takes_the_files_longer_retention():
     after = changes.recovered(first(file()), b"new id", declared(file(retention_s=900), SALT))
     assert after.entries.retention_s == 900
+
+
+def test_an_edit_of_model_in_a_stale_file_brings_its_prices():
+    small, dear = (stale := priced(5.0, 30.0)).models
+    cheap = replace(dear, model="cheap", cost=Cost(1.0, 1.0))
+    settings = apply(first(stale), file(models=(small, cheap)))
+    after = reload(settings, stale, file(models=(small, replace(dear, model="id-2")))).settings
+    assert (after.entries.models[1].model, after.entries.models[1].cost) == ("id-2", dear.cost)
+
+
+def test_only_apply_begins_a_trial_of_a_model_that_is_already_listed_only():
+    closed = file(models=(model("small"), model("large", listed_only=True)))
+    tried = replace(closed, trials=(Trial("try", 0.5, {"large": 1.0}),))
+    after = reload(settings := first(closed), closed, tried)
+    assert after.settings is settings and "`keelhaul apply`" in after.left_out[0]
+    without = file(models=(model("small"),))
+    assert reload(first(without), without, tried).settings.entries.trials == tried.trials
+
+
+def test_a_tenants_only_model_stays_until_apply_gives_it_the_next():
+    def with_own(name):
+        return file(models=(model("small"), model(name)), tenants=(Tenant("acme", 1.0, (name,)),))
+
+    after = reload(settings := first(with_own("old")), with_own("old"), with_own("new"))
+    assert after.settings is settings and "`keelhaul apply`" in after.left_out[0]

@@ -7,7 +7,6 @@ One script issues keys for many tenants, one after another, while a leaked key i
 import contextlib
 import time
 
-from support.open_bugs import open_bug
 from support.site import KEYS, Site
 from support.waiting import repeating
 
@@ -30,7 +29,6 @@ def remove_keys(tmp_path, *, is_issuing):
                 assert not done.returncode, f"expected apply {number} to work, got {done.stderr}"
 
 
-@open_bug("B123", "expected apply", always=False)
 def test_apply_succeeds_while_keys_are_issued(tmp_path):
     remove_keys(tmp_path, is_issuing=True)
 

@@ -436,3 +436,10 @@ def test_a_cluster_with_no_keys_issues_none(site):
     site.form(["n1"], keys=())
     assert site.call("n1", "/v1/keys", {"tenant": "acme"})[0] == 409
     assert site.call("n1", "/v1/keys")[0] == 409
+
+
+def test_a_file_that_cannot_be_loaded_is_not_said_to_need_replacing(site):
+    site.form(["n1"])
+    site.write("n1", keys=(*KEYS, Key("env:A_NEW_VARIABLE")))
+    assert site.apply(keys=(*KEYS, Key("its-value"))).returncode == 0
+    assert within(20, lambda: site.warns("A_NEW_VARIABLE is not set", "restart"))

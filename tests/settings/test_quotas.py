@@ -1,16 +1,16 @@
 """`tokens_per_minute`."""
 
 import random
-from collections import Counter
 
 import pytest
-from support.machines import job, machines_in
+from support.machines import Machines, job, machines_in
+from support.releases import release
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
 from support.waiting import within
 
 from keelhaul.client import Busy, Client, Step
 from keelhaul.config.schema import Cluster, Tenant
-from keelhaul.telemetry.token_window import Reported, TokenWindow
+from keelhaul.telemetry.token_window import LeadersWindow, Meter
 
 # About 1,000 tokens, of a quota of 3,500.
 TEXT = " ".join(f"{number:07}" for number in range(500))
@@ -73,42 +73,88 @@ def test_tokens_count_while_they_stream_and_the_job_still_finishes(tmp_path):
         assert (ended["error"], ended["status"]) == (None, "completed")
 
 
+@pytest.mark.heavy
+@pytest.mark.parametrize("old", ["n1", "r1"])
+def test_a_quota_holds_between_this_release_and_0_6_0(tmp_path, old):
+    """The node leads, and the runner uses the tokens."""
+    commands = {old: {"command": release("0.6.0")}}
+    with Machines(tmp_path, answer=answer, **SETTINGS) as machines:
+        file = machines.file(["n1"])
+        machines.start("n1", file=file, command=release("0.6.0"))
+        machines.wait_ready("n1")
+        machines.stop("n1")
+        machines.start("n1", file=file, **commands.get("n1", {}))
+        machines.start_runner("r1", file, **commands.get("r1", {}))
+        machines.wait_ready("n1", "r1")
+        assert not within(5, lambda: is_refused(machines, "r1"))
+        machines.completed("r1", 2, tenant="acme")
+        assert machines.loads("n1")[machines.api("r1")]["counters"]["output_tokens_used"]
+        assert not within(4, lambda: is_refused(machines, "n1"))
+        machines.completed("r1", 2, "more", tenant="acme")
+        assert within(5, lambda: is_refused(machines, "n1") and is_refused(machines, "r1"))
+
+
+def exchange(now, meter, leader, *, ahead_s=0.0, is_answered=True):
+    """The meter's clock is `ahead_s` ahead of the leader's."""
+    sent = meter.report(now + ahead_s)
+    news = leader.hear(now, meter.copy.position, sent)
+    if is_answered:
+        meter.hear(now + ahead_s, sent, news)
+
+
+def has_counted(now, meter, total):
+    return meter.copy.wait_s(now, "acme", total) > 0 == meter.copy.wait_s(now, "acme", total + 1)
+
+
 def test_copies_follow_the_last_minute_from_one_leader_to_the_next():
-    leader, copy = TokenWindow().fork(0.0, 1), TokenWindow()
+    copy = (meter := Meter(1)).copy
+    exchange(0.0, meter, leader := LeadersWindow(0.0, 1, copy), ahead_s=1000)
     for now, tokens in (0.0, 60), (10.0, 30), (20.0, 30):
-        leader.add(now, {"acme": tokens})
-        # The copy's clock is 1,000 s ahead.
-        copy.take(1000 + now, leader.news(now, copy.position))
+        meter.note(1000 + now, {"acme": tokens})
+        exchange(now, meter, leader, ahead_s=1000)
     waits = [copy.wait_s(1025.0, "acme", quota) for quota in (121, 120, 60, 1)]
     assert waits == [0, 35, 45, 55] and copy.wait_s(1025.0, "birch", 1) == 0
 
-    successor = copy.fork(1030.0, 2)
-    successor.add(1030.0, {"acme": 5})
-    copy.take(1030.0, successor.news(1030.0, copy.position))
+    exchange(1030.0, meter, successor := LeadersWindow(1030.0, 100, copy))
+    meter.note(1030.0, {"acme": 5})
+    exchange(1030.0, meter, successor)
     assert copy.wait_s(1031.0, "acme", 125) == 0, "other copies may still lack that batch"
     assert [copy.wait_s(1032.0, "acme", quota) for quota in (126, 125)] == [0, 28]
     assert copy.wait_s(1090.0, "acme", 1) == 0
 
 
+def test_tokens_that_are_reported_late_count_from_their_use():
+    meter = Meter(1)
+    exchange(0.0, meter, leader := LeadersWindow(0.0, 1, meter.copy))
+    meter.note(1.0, {"acme": 9})
+    exchange(41.0, meter, leader)
+    assert meter.copy.wait_s(41.0, "acme", 9) == 20
+
+
+def test_a_leader_with_an_empty_copy_learns_what_a_dead_process_used():
+    dead, survivor, fresh = Meter(1), Meter(2), Meter(3)
+    leader = LeadersWindow(0.0, 1, dead.copy)
+    dead.note(0.0, {"acme": 9})
+    for meter in dead, dead, survivor:
+        exchange(0.0, meter, leader)
+    leader = LeadersWindow(20.0, 100, fresh.copy)
+    fresh.note(20.0, {"acme": 1})
+    for now, meter in enumerate([fresh, fresh, survivor] * 5, 20):
+        exchange(float(now), meter, leader)
+    assert has_counted(40.0, fresh, 10) and has_counted(40.0, survivor, 10)
+
+
 @pytest.mark.parametrize("seed", range(20))
-@pytest.mark.parametrize("least_gap_s", [0, 1.25])
-def test_no_token_is_forgotten_however_the_lead_moves(seed, least_gap_s):
-    rng = random.Random(seed)
-    processes = [(Counter(), Reported(), TokenWindow()) for _ in range(4)]
-    leader, moved_at = TokenWindow().fork(0.0, 1), 0.0
+@pytest.mark.parametrize("lost_replies", [0, 0.3])
+def test_each_token_counts_once_however_the_lead_moves(seed, lost_replies):
+    rng, meters, total = random.Random(seed), [Meter(number) for number in range(4)], 0
+    leader = LeadersWindow(0.0, 1, meters[0].copy)
     for quarter in range(160):
-        now, (used, reported, copy) = quarter / 4, processes[quarter % 4]
+        now, meter = quarter / 4, meters[quarter % 4]
         if now < 30:
-            used["acme"] += rng.choice([0, rng.randrange(1000)])
-            if rng.random() < 0.2 and now - moved_at >= least_gap_s:
-                leader, moved_at = rng.choice(processes)[2].fork(now, 2 + quarter), now
-        report = used - reported.totals
-        leader.add(now, report)
-        news = leader.news(now, copy.position)
-        reported.note(now, report, news)
-        copy.take(now, news)
-    total = sum(used["acme"] for used, _, _ in processes)
-    for _, _, copy in processes:
-        assert copy.wait_s(40.0, "acme", total) > 0
-        # Some may count twice if the lead moves again before every process has heard of it.
-        assert copy.wait_s(40.0, "acme", total + 1) == 0 or not least_gap_s
+            total += (tokens := rng.choice([0, rng.randrange(1000)]))
+            meter.note(now, {"acme": tokens})
+            if rng.random() < 0.2:
+                leader = LeadersWindow(now, 1000 * (1 + quarter), rng.choice(meters).copy)
+        exchange(now, meter, leader, is_answered=now >= 30 or rng.random() >= lost_replies)
+    assert all(has_counted(40.0, meter, total) for meter in meters)

@@ -12,7 +12,8 @@ from support.site import ACME, NODES, Site
 from support.small_disk import fill, mounted
 from support.waiting import repeating
 
-from keelhaul.config.schema import Model, Tenant
+from keelhaul.config.schema import Model, Tenant, Workflow
+from keelhaul.jobs.request import StepRequest
 from keelhaul.local.processes import KEELHAUL
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -38,7 +39,7 @@ def restart_with_an_unchanged_file(tmp_path, *, was_disk_full):
             # The node gives up its own reserve of space once it has had to write.
             with repeating(lambda: site.send("Before.", ACME), pause_s=0.2):
                 time.sleep(15)
-            site.change(models=models, tenants=())
+            site.change(models=models, tenants=(), workflows=(Workflow("old", (StepRequest(),)),))
             site.edit("n1", models=models, tenants=CONFINED)
             time.sleep(1)
             site.stop("n3")
@@ -47,6 +48,7 @@ def restart_with_an_unchanged_file(tmp_path, *, was_disk_full):
         site.wait_ready(*NODES)
         time.sleep(3)
 
+        assert "old" not in [each["id"] for each in site.call("n1", "/v1/models")[1]["data"]]
         for number in range(10):
             site.finish(f"CONFIDENTIAL {number}", ACME)
         seen = len(chats(provider, "CONFIDENTIAL"))

@@ -7,7 +7,6 @@ Here two of three nodes are restarted in turn, as in runbook 02: a follower, and
 import time
 
 import pytest
-from support.open_bugs import open_bug
 from support.site import NODES, Site
 from support.waiting import within
 
@@ -43,7 +42,6 @@ def restart_two_nodes_in_turn(tmp_path, pause_s):
             )
 
 
-@open_bug("B106", "expected 429 within a minute of passing the quota, got", always=False)
 def test_a_quota_outlasts_a_hand_over_to_a_node_that_has_just_become_ready(tmp_path):
     restart_two_nodes_in_turn(tmp_path, pause_s=0)
 

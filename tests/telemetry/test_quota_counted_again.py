@@ -8,7 +8,6 @@ import time
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Tenant
@@ -40,7 +39,6 @@ def use_over_half(tmp_path, fault):
         )
 
 
-@open_bug("B107", "expected 202 after", always=False)
 def test_a_tenant_within_its_quota_is_served_after_a_runner_was_deaf_for_a_while(tmp_path):
     def deafen(machines):
         for node in machines.founders:

@@ -8,7 +8,6 @@ import time
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Tenant
 
@@ -35,7 +34,6 @@ def a_minute_later(tmp_path, fault):
         )
 
 
-@open_bug("B107", "expected 202, since the tenant has used nothing for 70", always=False)
 def test_an_idle_tenant_is_served_after_a_runner_was_cut_off_for_twenty_seconds(tmp_path):
     a_minute_later(tmp_path, lambda machines: machines.isolate("r1"))
 

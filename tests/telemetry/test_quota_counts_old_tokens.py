@@ -5,7 +5,6 @@ tenant has "used in the last 60 s". A tenant that has used none in that time is 
 import time
 
 import pytest
-from support.open_bugs import open_bug
 from support.site import ACME, Site
 
 from keelhaul.config.schema import Tenant
@@ -28,7 +27,6 @@ def use_tokens_and_later_set_a_quota(tmp_path, first_tenants):
         assert status == 202, f"expected 202 after 76 idle seconds, got {status} {reply}"
 
 
-@open_bug("B107", "expected 202 after 76 idle seconds, got", always=False)
 def test_a_quota_that_is_put_back_counts_only_the_last_minute(tmp_path):
     use_tokens_and_later_set_a_quota(tmp_path, QUOTA)
 

@@ -11,7 +11,6 @@ import time
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Tenant
@@ -54,7 +53,6 @@ def fail_overs(tmp_path, rest_s):
                 )
 
 
-@open_bug("B106", "s after ten times the quota was used, but got", always=False)
 def test_the_count_outlasts_a_fail_over_to_a_node_that_has_just_become_ready(tmp_path):
     for attempt in "abc":
         (tmp_path / attempt).mkdir()

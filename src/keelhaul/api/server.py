@@ -130,13 +130,11 @@ class ApiServer:
 
     async def _watch_keys(self) -> None:
         """End each wait, stream and chat whose key has been removed."""
-        keys = self._service.settings.keyring
         while True:
             await asyncio.sleep(_KEY_CHECK_S)
-            if keys is not self._service.settings.keyring:
-                keys = self._service.settings.keyring
-                for call in self.shared.waiting:
-                    try:
-                        call.check_key()
-                    except Problem as problem:
-                        call.interrupt(problem)
+            # A call may begin to wait only after the keys have changed, so each look covers all.
+            for call in self.shared.waiting:
+                try:
+                    call.check_key()
+                except Problem as problem:
+                    call.interrupt(problem)

@@ -8,6 +8,7 @@ import msgspec
 import uvloop
 
 from keelhaul.backends.inspection import Finding, inspect_servers
+from keelhaul.config.addresses import without_queries
 from keelhaul.config.discovery import Discovery
 from keelhaul.config.load import ConfigError, load_config
 from keelhaul.config.rules import is_loopback
@@ -66,6 +67,8 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
         if not offline:
             models = tuple(with_adapters_filled_in(config.models))
             report.servers = uvloop.run(inspect_servers(models, timeout_s))
+            for finding in report.servers:
+                finding.url = without_queries(finding.url)
             _try_bucket(config, report)
     report.ok = not report.errors and not any(finding.errors for finding in report.servers)
     if as_json:

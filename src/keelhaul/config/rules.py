@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import fields
 
+from keelhaul.config.addresses import without_queries
 from keelhaul.config.error import ConfigError
 from keelhaul.config.permitted import step_objection
 from keelhaul.config.schema import (
@@ -103,7 +104,7 @@ def _require_distinct(entries: Iterable[tuple[str, str]], *, secret: bool = Fals
     for key, value in entries:
         first = first_keys.setdefault(value, key)
         if first != key:
-            shown = "this value" if secret else f'"{value}"'
+            shown = "this value" if secret else f'"{without_queries(value)}"'
             raise ConfigError(f"{key}: {shown} is already used by {first}")
 
 

@@ -14,6 +14,7 @@ class FileWatch:
     def __init__(self, path: Path) -> None:
         # The file as it last was while it lay still. None if that has an error.
         self.config: Config | None = None
+        self.error: str | None = None
         self._path = path
         self._seen = self._loaded = _stamps([str(path)])
         self._load()
@@ -37,9 +38,9 @@ class FileWatch:
     def _load(self) -> None:
         named: list[str] = []
         try:
-            self.config = load_config(self._path, named)
-        except ConfigError:
-            self.config = None
+            self.config, self.error = load_config(self._path, named), None
+        except ConfigError as error:
+            self.config, self.error = None, str(error)
         # The stamps are from before the reading, so that a change during it is not missed.
         fresh = _stamps([str(self._path), *named])
         self._seen = self._loaded = {name: self._seen.get(name, fresh[name]) for name in fresh}

@@ -44,5 +44,7 @@ def _can_pay(request: JobRequest, index: int, model: Model, funds: Funds) -> boo
     tokens = funds.most_prompt_tokens(Inputs(request, index, step, (), (), unwritten), model)
     unwritten.pop(template.INPUT, None)
     tokens += _OUTPUT_CHARS * (index if step.prompt is None else len(unwritten))
-    worst_case = cost_of(model.cost, tokens, step.max_tokens or LEAST_OUTPUT_TOKENS)
+    # The router asks for no more than the context holds.
+    output_tokens = min(step.max_tokens or LEAST_OUTPUT_TOKENS, model.context_tokens)
+    worst_case = cost_of(model.cost, tokens, output_tokens)
     return worst_case <= funds.of(model).unspent

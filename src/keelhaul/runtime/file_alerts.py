@@ -34,8 +34,9 @@ class FileAlerts:
             self._matched_at = now
 
     def alerts(
-        self, now: float, cluster: ClusterSettings, left_out: Sequence[str]
+        self, now: float, cluster: ClusterSettings, left_out: Sequence[str], file_error: str | None
     ) -> Iterator[Alert]:
+        """With a `file_error`, the last file that could be loaded is the one compared."""
         name, settings = self._machine, cluster.committed
         if settings is None or self._matched_at is None:
             return
@@ -48,6 +49,12 @@ class FileAlerts:
                 f"The file of {name} differs from the cluster's settings, which are in force, in "
                 f"its {', '.join(self._sections)}. Replace the file, or `keelhaul apply` it."
             )
+            if file_error is not None:
+                message = (
+                    f"The file that {name} last took differs from the cluster's settings, and it "
+                    f"cannot load the present one: {file_error}. "
+                    "For a new `env:` secret, restart it."
+                )
             yield Alert("file_differs", "ticket", message, (name,))
         for model in models_lacking_secrets(settings.entries, cluster.config):
             message = (

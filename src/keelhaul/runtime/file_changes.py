@@ -1,7 +1,8 @@
 """Commits what a node's file asks for: the first settings, and then each entry that changes in it.
 
 The node's folder records the file as it was last read, with no secret in it. Backups leave that
-out, and it counts only on the disk and in the cluster where it was written.
+out, and it counts only on the disk and in the cluster where it was written. While the disk cannot
+take that record, the cluster keeps it, so that a restart does not commit the same edits again.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Config
 from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.eventloop.ticks import next_tick
+from keelhaul.jobs.compression import decompress
 from keelhaul.jobs.problem import Problem
 from keelhaul.membership.data_folder import LAST_READ_FILE
 from keelhaul.membership.identity import Identity
@@ -42,6 +44,15 @@ class _LastRead(msgspec.Struct):
     entries: Entries
 
 
+class _Unsaved(msgspec.Struct):
+    # It counts only while the folder still has this record.
+    in_folder: _LastRead | None
+    last: _LastRead
+
+
+_UNSAVED: msgspec.json.Decoder[_Unsaved | None] = msgspec.json.Decoder(_Unsaved | None)
+
+
 class FileChanges:
     def __init__(
         self,
@@ -58,6 +69,7 @@ class FileChanges:
         self._settings = settings
         self._path = data / LAST_READ_FILE
         self._cluster, self._disk = identity.layout.id, identity.disk_id
+        self._document = f"unsaved file {self._disk.hex()}"
         self._was_recovered = bool(identity.layout.former_ids)
         self._compare_files, self._has_reached = compare_files, has_reached
         # The last file whose changes are committed, and what the folder has and should have.
@@ -82,6 +94,8 @@ class FileChanges:
             if saving is not None:
                 await asyncio.wait([saving], timeout=_SAVING_S)
             self._settings.pending = ""
+            with suppress(Problem):
+                await self._commit_unsaved()
             if saving is not None:
                 await saving
             with suppress(TimeoutError):
@@ -111,13 +125,16 @@ class FileChanges:
 
     async def _commit(self) -> None:
         settings, file = self._settings, self._settings.file
-        if settings.inherited is not None:
-            await self._take_over(file)
-        elif settings.committed is None:
-            await self._propose_first(file)
+        try:
+            if settings.inherited is not None:
+                await self._take_over(file)
+            elif settings.committed is None:
+                await self._propose_first(file)
+        except ConfigError as error:
+            await self._wait_for_another_file(f"Mend this node's file, and reload it: {error}.")
         if settings.committed is None:
             return
-        if not settings.committed.keeps_fingerprints and self._has_reached(AFTER_0_6):
+        if not settings.committed.is_past_0_6 and self._has_reached(AFTER_0_6):
             own = declared(file, settings.committed.salt)
             await settings.change(lambda old: changes.with_fingerprints_of(old, own))
         if settings.committed is not None and self._handled is not file:
@@ -135,6 +152,8 @@ class FileChanges:
             )
             if self._has_reached(AFTER_0_6):
                 first = changes.with_fingerprints_of(first, entries)
+            else:
+                changes.check_0_6_can_read(entries)
             await settings.amend(
                 SETTINGS, lambda: None if SETTINGS in settings.documents else pack(first)
             )
@@ -145,10 +164,7 @@ class FileChanges:
                 return None
             return pack(changes.recovered(old, self._cluster, declared(file, old.salt)))
 
-        try:
-            await self._settings.amend(SETTINGS, body)
-        except ConfigError as error:
-            await self._wait_for_another_file(f"Mend this node's file, and reload it: {error}.")
+        await self._settings.amend(SETTINGS, body)
 
     async def _wait_for_another_file(self, cause: str) -> None:
         """A node that is in a minority gets the others' settings at any moment."""
@@ -161,6 +177,8 @@ class FileChanges:
     async def _commit_changes(self, file: Config, committed: Settings) -> None:
         origin = self._cluster + self._disk + committed.salt
         read = changes.storable(committed, declared(file, committed.salt))
+        if self._handled is None and (unsaved := self._committed_unsaved()):
+            self._last = unsaved.last if unsaved.in_folder == self._saved else self._saved
         last = self._last.entries if self._last and self._last.origin == origin else read
         outcome = None
 
@@ -176,6 +194,16 @@ class FileChanges:
         for each in self.left_out:
             _log.warning("this file asks for %s, so that is left out", each)
         self._handled, self._last = file, _LastRead(origin, outcome.read if outcome else read)
+
+    def _committed_unsaved(self) -> _Unsaved | None:
+        if (document := self._settings.documents.get(self._document)) is None:
+            return None
+        return _UNSAVED.decode(decompress(document.body))
+
+    async def _commit_unsaved(self) -> None:
+        wanted = _Unsaved(self._saved, self._last) if self._last and self._is_unsaved else None
+        if self._settings.is_in_touch and wanted != self._committed_unsaved():
+            await self._settings.amend(self._document, lambda: pack(wanted))
 
     def _save(self) -> None:
         """A full disk is tried again."""

@@ -12,7 +12,7 @@ from keelhaul.config.schema import Config
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Problem
 from keelhaul.peers.requests import ReportUsage
-from keelhaul.telemetry.token_window import Reported, TokenWindow, UsageNews
+from keelhaul.telemetry.token_window import LeadersWindow, Meter, UsageNews
 
 _REPORT_S, _PATIENCE_S = 1.0, 5.0
 
@@ -20,17 +20,21 @@ _REPORT_S, _PATIENCE_S = 1.0, 5.0
 class Metering:
     def __init__(self) -> None:
         self._quotas: dict[str, int] = {}
-        self._window = TokenWindow()
+        self._meter = Meter(random.getrandbits(63))
+        # All that each tenant which has had a quota had used here at the last reading.
+        self._totals = Counter[str]()
+        self._has_read = asyncio.Event()
         # The term in which this process last led the first partition, and what it added up then.
-        self._led: tuple[int, TokenWindow] | None = None
+        self._led: tuple[int, LeadersWindow] | None = None
 
     def configure(self, config: Config) -> None:
         self._quotas = {t.name: t.tokens_per_minute for t in config.tenants if t.tokens_per_minute}
+        self._totals.update(dict.fromkeys(self._quotas, 0))
 
     def refusal(self, tenant: str) -> Problem | None:
         if (quota := self._quotas.get(tenant)) is None:
             return None
-        if not (wait_s := self._window.wait_s(time.monotonic(), tenant, quota)):
+        if not (wait_s := self._meter.copy.wait_s(time.monotonic(), tenant, quota)):
             return None
         detail = f"This tenant has used its {quota:,} tokens a minute. Nothing was saved."
         return Problem(429, "quota_exceeded", detail, math.ceil(wait_s))
@@ -39,10 +43,10 @@ class Metering:
         """For the first partition's leader."""
         now = time.monotonic()
         if self._led is None or self._led[0] != term:
-            self._led = term, self._window.fork(now, random.getrandbits(63))
-        window = self._led[1]
-        window.add(now, report.used)
-        return window.news(now, report.known)
+            self._led = term, LeadersWindow(now, random.getrandbits(62), self._meter.copy)
+        if report.readings is None:
+            return self._led[1].hear_sum(now, report.known, report.used)
+        return self._led[1].hear(now, report.known, report.readings)
 
     async def run(
         self,
@@ -50,16 +54,32 @@ class Metering:
         ask_leader: Callable[[ReportUsage], Awaitable[UsageNews]],
     ) -> None:
         """`count` gives all that these tenants have used here, with what is still streaming."""
-        reported = Reported()
-        while True:
-            await next_tick(_REPORT_S)
-            if not self._quotas:
-                continue
-            # An estimate that proved too high is made up for by later reports.
-            used = count(self._quotas) - reported.totals
-            # A report with no answer is sent again, so it may count twice but is never lost.
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._report(ask_leader))
+            while True:
+                due_at = time.monotonic() + _REPORT_S
+                await next_tick(_REPORT_S)
+                if self._totals:
+                    # After a pause, the tokens were used before it.
+                    self._read(min(due_at, time.monotonic()), count(self._totals))
+
+    def _read(self, used_at: float, totals: Counter[str]) -> None:
+        # An estimate that proved too high is made up for by later readings.
+        used = totals - self._totals
+        self._totals.update(used)
+        if self._quotas:
+            self._meter.note(used_at, {name: used[name] for name in used if name in self._quotas})
+            self._has_read.set()
+
+    async def _report(self, ask_leader: Callable[[ReportUsage], Awaitable[UsageNews]]) -> None:
+        while await self._has_read.wait():
+            self._has_read.clear()
+            sent, known = self._meter.report(time.monotonic()), self._meter.copy.position
+            used = sum((Counter(reading.used) for reading in sent.lacking), Counter[str]())
             with suppress(Problem, TimeoutError):
                 async with asyncio.timeout(_PATIENCE_S):
-                    news = await ask_leader(ReportUsage(dict(used), self._window.position))
-                reported.note(time.monotonic(), used, news)
-                self._window.take(time.monotonic(), news)
+                    news = await ask_leader(ReportUsage(dict(used), known, sent))
+                self._meter.hear(time.monotonic(), sent, news)
+                if news.position[0] != known[0]:
+                    # A new leader has only now said what it lacks.
+                    self._has_read.set()

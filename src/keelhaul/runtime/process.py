@@ -302,9 +302,9 @@ class Process(ABC):
                 if self._changes and matching and is_still and settings.file is in_force:
                     self._changes.note_applied(matching)
             if self.service.worker is not None:
-                self.service.worker.alerts = self._alerts(now())
+                self.service.worker.alerts = self._alerts(now(), watch.error)
 
-    def _alerts(self, now: float) -> list[Alert]:
+    def _alerts(self, now: float, file_error: str | None) -> list[Alert]:
         config, name = self.service.config, self._own.name
         alerts = [
             Alert("servers_unreadable", "ticket", f"{cause}.", (model,))
@@ -314,7 +314,7 @@ class Process(ABC):
             message = f"{name} refused its file, and took nothing from it: {self._refusal}."
             alerts.append(Alert("reload_refused", "ticket", message, (name,)))
         left_out = self._changes.left_out if self._changes else ()
-        return [*alerts, *self._file_alerts.alerts(now, self._settings, left_out)]
+        return [*alerts, *self._file_alerts.alerts(now, self._settings, left_out, file_error)]
 
     def _in_force(self) -> Config:
         config = self._discovery.apply(self._settings.config)

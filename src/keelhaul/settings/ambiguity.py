@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from itertools import product
-from pathlib import PurePath
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Model
@@ -37,6 +36,6 @@ def _may_be_in_another_folder(old: Model, new: Model) -> bool:
     """A relative path leads elsewhere on each machine that a file is applied from."""
     if old.servers_file is None or new.servers_file is None:
         return False
-    first, second = PurePath(old.servers_file), PurePath(new.servers_file)
+    first, second = old.servers_file.split("/"), new.servers_file.split("/")
     is_alike = old.name == new.name or old.asked_for == new.asked_for
-    return is_alike and first != second and first.name == second.name
+    return is_alike and first != second and first[-1] == second[-1]

@@ -14,7 +14,7 @@ from keelhaul.settings.ambiguity import check_is_plain
 from keelhaul.settings.issuing import with_suspension
 from keelhaul.settings.keys import locks_out, sorted_keys
 from keelhaul.settings.limits import Allowed, with_limits_of, within_limits
-from keelhaul.settings.merging import comparable, merged
+from keelhaul.settings.merging import by_name, comparable, merged
 from keelhaul.settings.model_identity import earlier_names, former_models, with_ids
 from keelhaul.settings.queries import have_other_queries, without_fingerprints
 from keelhaul.settings.schema import Entries, HashedKey, Settings
@@ -44,17 +44,24 @@ def first_settings(
 
 def with_fingerprints_of(settings: Settings, file: Entries) -> Settings:
     """For when no machine of release 0.6.0 can join any more. No entry changes its meaning."""
-    if settings.keeps_fingerprints:
+    if settings.is_past_0_6:
         return settings
     entries = settings.entries
     if "models" not in differences(entries, file):
         pairs = zip(entries.models, file.models, strict=True)
         entries = replace(entries, models=tuple(replace(m, queries=f.queries) for m, f in pairs))
-    return replace(settings, entries=entries, keeps_fingerprints=True)
+    return replace(settings, entries=entries, is_past_0_6=True)
+
+
+def check_0_6_can_read(entries: Entries) -> None:
+    """For entries that are committed before the upgrade from that release is finalized."""
+    for index, model in enumerate(entries.models):
+        if model.vouched_for:
+            raise ConfigError(f"models[{index}].vouched_for: needs `keelhaul finalize` first")
 
 
 def storable(settings: Settings, entries: Entries) -> Entries:
-    return entries if settings.keeps_fingerprints else without_fingerprints(entries)
+    return entries if settings.is_past_0_6 else without_fingerprints(entries)
 
 
 def applied(
@@ -89,6 +96,7 @@ def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> 
         if differences(allowed.entries, settings.entries):
             check(allowed.entries)
             check_is_plain(settings.entries.models, allowed.entries.models)
+            _check_tenants_keep_a_model(settings.entries, allowed.entries, read)
         return allowed
 
     try:
@@ -158,6 +166,20 @@ def _changed(settings: Settings, entries: Entries) -> Settings:
         removed_keys=settings.removed_keys.union(settings.entries.keys).difference(entries.keys),
         former_models=former_models(settings, models),
     )
+
+
+def _check_tenants_keep_a_model(before: Entries, after: Entries, file: Entries) -> None:
+    """Accepted jobs would fail if a tenant's models went, and their successors were left out."""
+    ids, now, asked = {m.id for m in after.models}, by_name(after.tenants), by_name(file.tenants)
+    gone = {model.name for model in before.models if model.id not in ids}
+    for tenant in before.tenants:
+        if not tenant.models or not gone.issuperset(tenant.models) or now[tenant.name].models:
+            continue
+        if tenant.name not in asked or asked[tenant.name].models != ():
+            raise ConfigError(
+                f"models: every model of tenant {tenant.name} is removed, and giving it others "
+                "needs `keelhaul apply`"
+            )
 
 
 def _handled_keys(

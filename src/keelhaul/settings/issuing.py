@@ -32,4 +32,5 @@ def with_suspension(settings: Settings, *, suspended: bool) -> Settings:
 def _with_keys(settings: Settings, keys: tuple[IssuedKey, ...]) -> Settings:
     if keys == settings.issued_keys:
         return settings
-    return replace(settings, version=settings.version + 1, issued_keys=keys)
+    # The version stays, since `apply` is refused if that has changed, and replaces no issued key.
+    return replace(settings, issued_keys=keys)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from keelhaul.config.schema import Cost, Model, Tenant
+from keelhaul.jobs.trials import Trial
 from keelhaul.settings.keys import has_operator, locks_out, sorted_keys
 from keelhaul.settings.merging import by_name
 from keelhaul.settings.model_identity import ids_of_entries, locations, returning_models, with_ids
@@ -32,6 +33,7 @@ def within_limits(settings: Settings, wanted: Entries, file: Entries) -> Allowed
         wanted = replace(wanted, retention_s=before.retention_s)
     wanted = replace(wanted, models=tuple(_models(settings, wanted.models, left_out)))
     wanted = replace(wanted, tenants=tuple(_tenants(before, wanted, left_out)))
+    wanted = replace(wanted, trials=tuple(_trials(before, wanted, left_out)))
     return Allowed(replace(wanted, keys=_keys(settings, wanted, file, left_out)), left_out)
 
 
@@ -110,6 +112,18 @@ def _tenants(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[
             tenant = replace(tenant, models=tuple(m for m in tenant.models if m in models))
         if name in asked_for or tenant != unlimited:
             yield tenant
+
+
+def _trials(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[Trial]:
+    """A trial shows a `listed_only` model the text of jobs that do not name it."""
+    new_names = _new_names(before.models, wanted.models)
+    tried = {name for trial in before.trials for name, weight in trial.split.items() if weight}
+    closed = {model.name for model in before.models if not model.is_ordered} - tried
+    for trial in wanted.trials:
+        if any(trial.split.get(new_names[name]) for name in closed & new_names.keys()):
+            left_out.append(_needs_apply(f"the trial {trial.name} of a listed_only model"))
+        else:
+            yield trial
 
 
 def _new_names(before: Sequence[Model], after: Sequence[Model]) -> dict[str, str]:

@@ -70,8 +70,8 @@ class Settings(Section, frozen=True):
     is_spending_suspended: bool = False
     # Like `last_model_id`, this is only kept for release 0.6.0: its replaced budgets and prices.
     former_amounts: tuple[tuple[int, str, float], ...] = ()
-    # Whether queries are committed with fingerprints, which release 0.6.0 would drop.
-    keeps_fingerprints: bool = False
+    # Whether no machine can run 0.6.0, which drops fingerprints and cannot read `vouched_for`.
+    is_past_0_6: bool = False
 
 
 def pack(value: object) -> bytes:

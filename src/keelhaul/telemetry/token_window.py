@@ -1,59 +1,82 @@
 """The tokens that each tenant with a quota has used in the last minute, over the whole cluster.
 
-The first partition's leader adds up what every process reports, and each process keeps a copy.
-Nothing is stored: the next leader goes on from its own copy, and each process reports again what
-that copy lacked. Ages pass between machines, and never times, so no two clocks are compared.
+The first partition's leader adds up every process's numbered readings, and each process keeps a
+copy of that window. A window says which readings it has, so a process sends just those that it
+lacks, however often the lead moves or a reply is lost. Nothing is stored: the next leader goes on
+from the fullest copy. Ages pass between machines, and never times, so no two clocks are compared.
 """
 
-from collections import Counter, deque
-from itertools import islice, takewhile
+from bisect import insort
+from collections import Counter, defaultdict, deque
+from itertools import takewhile
+from typing import NamedTuple
 
 import msgspec
 
 WINDOW_S = 60.0
-# Reports are gathered for this long, so that the batches do not grow with the number of processes.
+# Readings are gathered for this long, so that the batches do not grow with the number of processes.
 _BATCH_S = 0.5
 # Every copy has a batch of this age. A refusal for a newer one could be undone by a fail-over.
 _SPREAD_S = 1.5
-# A report is kept for this long, in case the next leader's copy lacks it.
-_KEPT_S = 10.0
-# After more fail-overs than this between two reports of a process, its last few count twice.
-_MOST_INHERITED = 8
 
 ByTenant = dict[str, int]
-# Names a leader's window, and counts the batches that it has had.
+# Names a leader's window, and counts the batches of it and of those that it goes on from.
 Position = tuple[int, int]
+
+
+class Reading(msgspec.Struct, frozen=True, array_like=True):
+    """What one process used in about a second."""
+
+    number: int
+    age_s: float
+    used: ByTenant
 
 
 class UsageNews(msgspec.Struct, frozen=True, array_like=True):
     position: Position
     # With their ages: those that the asker lacks, or all if it has another leader's window.
     batches: list[tuple[float, ByTenant]]
-    # How far this window has those of earlier leaders, oldest first.
+    # The one copy that the leader's window goes on from. Release 0.6.0 may list earlier ones first.
     inherited: list[Position]
-    # Whether the latest reports are still to come, in the next batch.
+    # Whether the latest readings are still to come, in the next batch.
     is_gathering: bool
+    # By process: its last reading in the window. It is None from a leader of release 0.6.0.
+    counted: dict[int, int] | None = None
+
+
+class Readings(msgspec.Struct, frozen=True, array_like=True):
+    process: int
+    # The name of the window that lacks them.
+    window: int
+    lacking: list[Reading]
+    # The process's whole copy, if the leader began from one that had less.
+    copy: UsageNews | None
+
+
+class _Batch(NamedTuple):
+    used_at: float
+    number: int
+    used: ByTenant
 
 
 class TokenWindow:
     def __init__(self) -> None:
         self.position: Position = 0, 0
-        self._inherited: list[Position] = []
-        self._batches: deque[tuple[float, ByTenant]] = deque()
+        self.counted: dict[int, int] = {}
+        self._batches: list[_Batch] = []
         self._totals = Counter[str]()
-        self._gathered = Counter[str]()
 
     def wait_s(self, now: float, tenant: str, quota: int) -> float:
         """How long until the tenant is below its quota, if it uses nothing more."""
         self._expire(now)
         used, free_at = self._totals[tenant], now
-        newest = takewhile(lambda each: now - each[0] < _SPREAD_S, reversed(self._batches))
-        if used - sum(batch.get(tenant, 0) for _, batch in newest) < quota:
+        newest = takewhile(lambda each: now - each.used_at < _SPREAD_S, reversed(self._batches))
+        if used - sum(batch.used.get(tenant, 0) for batch in newest) < quota:
             return 0.0
-        for at, batch in self._batches:
+        for batch in self._batches:
             if used < quota:
                 break
-            used, free_at = used - batch.get(tenant, 0), at + WINDOW_S
+            used, free_at = used - batch.used.get(tenant, 0), batch.used_at + WINDOW_S
         return free_at - now
 
     def take(self, now: float, news: UsageNews) -> None:
@@ -61,56 +84,123 @@ class TokenWindow:
         if news.position[0] != self.position[0]:
             self._batches.clear()
             self._totals.clear()
-        for age_s, batch in news.batches:
-            self._append(now - age_s, batch)
-        self.position, self._inherited = news.position, news.inherited
+        self.position, self.counted = news.position, dict(news.counted or {})
+        for age_s, used in news.batches:
+            self._insert(now - age_s, used)
         self._expire(now)
 
-    def fork(self, now: float, name: int) -> "TokenWindow":
-        """For a new leader to add to."""
-        window = TokenWindow()
-        inherited = [*self._inherited, self.position][-_MOST_INHERITED:]
-        window.take(now, UsageNews((name, 0), self.news(now, (name, 0)).batches, inherited, False))
-        return window
+    def add(self, used_at: float, used: ByTenant) -> None:
+        self.position = self.position[0], self.position[1] + 1
+        self._insert(used_at, used)
 
-    def add(self, now: float, used: ByTenant) -> None:
-        self._gathered.update(used)
-        if self._gathered and (not self._batches or now - self._batches[-1][0] >= _BATCH_S):
-            self._append(now, dict(self._gathered))
-            self._gathered.clear()
-            self.position = self.position[0], self.position[1] + 1
-
-    def news(self, now: float, known: Position) -> UsageNews:
+    def news(self, now: float, known: Position | None = None) -> UsageNews:
         self._expire(now)
-        lacking = self.position[1] - known[1] if known[0] == self.position[0] else None
-        newest = [(now - at, batch) for at, batch in islice(reversed(self._batches), lacking)]
-        return UsageNews(self.position, newest[::-1], self._inherited, bool(self._gathered))
+        batches = self._batches
+        if known is not None and known[0] == self.position[0]:
+            batches = [batch for batch in batches if batch.number > known[1]]
+        aged = [(now - batch.used_at, batch.used) for batch in batches]
+        return UsageNews(self.position, aged, [], False, dict(self.counted))
 
-    def _append(self, at: float, batch: ByTenant) -> None:
-        self._batches.append((at, batch))
-        self._totals.update(batch)
+    def _insert(self, used_at: float, used: ByTenant) -> None:
+        batch = _Batch(used_at, self.position[1], used)
+        insort(self._batches, batch, key=lambda each: each.used_at)
+        self._totals.update(used)
 
     def _expire(self, now: float) -> None:
-        while self._batches and now - self._batches[0][0] >= WINDOW_S:
-            self._totals -= Counter(self._batches.popleft()[1])
+        while self._batches and now - self._batches[0].used_at >= WINDOW_S:
+            self._totals -= Counter(self._batches.pop(0).used)
 
 
-class Reported:
-    """What one process has reported, less what a fail-over has lost."""
+class LeadersWindow:
+    """What the first partition's leader adds up in one term."""
 
-    def __init__(self) -> None:
-        self.totals = Counter[str]()
-        # When each was made, and the batch that has it.
-        self._recent: list[tuple[float, Position, Counter[str]]] = []
+    def __init__(self, now: float, name: int, copy: TokenWindow) -> None:
+        self._names = set[int]()
+        self._go_on_from(now, name, copy.news(now))
 
-    def note(self, now: float, used: Counter[str], news: UsageNews) -> None:
-        """`news` answers the report of `used`."""
-        name, batches = news.position
-        self.totals += used
-        reports, self._recent = self._recent, [(now, (name, batches + news.is_gathering), used)]
-        inherited = dict(news.inherited)
-        for at, (window, batch), tokens in reports:
-            if window != name and inherited.get(window, 0) < batch:
-                self.totals -= tokens
-            elif now - at < _KEPT_S:
-                self._recent.append((at, (window, batch), tokens))
+    def hear(self, now: float, known: Position, readings: Readings) -> UsageNews:
+        if readings.copy is not None and self._is_better_start(*readings.copy.position):
+            # Under another name, so that the processes send again what this window had of theirs.
+            self._go_on_from(now, self._window.position[0] + 1, readings.copy)
+        # Another window may have had earlier readings that this one lacks.
+        if readings.window == self._window.position[0]:
+            for reading in readings.lacking:
+                last, _ = self._heard.get(readings.process, (0, now))
+                if reading.number > last:
+                    self._heard[readings.process] = reading.number, now
+                    self._gather(now, reading.age_s, reading.used)
+        return self._news(now, known)
+
+    def hear_sum(self, now: float, known: Position, used: ByTenant) -> UsageNews:
+        """A process of release 0.6.0 gives neither numbers nor ages."""
+        if used:
+            self._gather(now, 0.0, used)
+        return self._news(now, known)
+
+    def _is_better_start(self, name: int, batches: int) -> bool:
+        """A copy from this very term has nothing that its processes cannot send again."""
+        return name not in self._names and batches > self._origin[1]
+
+    def _go_on_from(self, now: float, name: int, copy: UsageNews) -> None:
+        self._names.add(name)
+        self._origin, self._window = copy.position, TokenWindow()
+        self._window.take(now, msgspec.structs.replace(copy, position=(name, copy.position[1])))
+        # By process: its last reading, whether batched or only gathered, and when that came.
+        self._heard = {process: (last, now) for process, last in self._window.counted.items()}
+        # By the second of their use. Under None are those that came in time to count as new.
+        self._gathered = defaultdict[int | None, Counter[str]](Counter)
+        self._batched_at = now - _BATCH_S
+
+    def _gather(self, now: float, age_s: float, used: ByTenant) -> None:
+        self._gathered[None if age_s < _SPREAD_S else round(now - age_s)].update(used)
+
+    def _news(self, now: float, known: Position) -> UsageNews:
+        if self._gathered and now - self._batched_at >= _BATCH_S:
+            for second, used in self._gathered.items():
+                self._window.add(now if second is None else second, dict(used))
+            self._gathered.clear()
+            self._batched_at = now
+            # No process still has a reading that old to send again.
+            self._heard = {p: each for p, each in self._heard.items() if now - each[1] < WINDOW_S}
+            self._window.counted = {process: last for process, (last, _) in self._heard.items()}
+        news, is_gathering = self._window.news(now, known), bool(self._gathered)
+        return msgspec.structs.replace(news, inherited=[self._origin], is_gathering=is_gathering)
+
+
+class Meter:
+    """One process's own readings of the last minute, and its copy of the leader's window."""
+
+    def __init__(self, process: int) -> None:
+        self.copy = TokenWindow()
+        self._process = process
+        self._readings = deque[_Batch]()
+        self._last_number = 0
+        self._is_ahead = False
+
+    def note(self, used_at: float, used: ByTenant) -> None:
+        if used:
+            self._last_number += 1
+            self._readings.append(_Batch(used_at, self._last_number, used))
+
+    def report(self, now: float) -> Readings:
+        while self._readings and now - self._readings[0].used_at >= WINDOW_S:
+            self._readings.popleft()
+        last = self.copy.counted.get(self._process, 0)
+        lacking = [Reading(n, now - at, used) for at, n, used in self._readings if n > last]
+        offered = self.copy.news(now) if self._is_ahead else None
+        return Readings(self._process, self.copy.position[0], lacking, offered)
+
+    def hear(self, now: float, sent: Readings, news: UsageNews) -> None:
+        """`news` answers the report that was `sent`."""
+        if news.counted is None:
+            # Release 0.6.0 has added them up, and no later window could say that it has them.
+            numbers = {reading.number for reading in sent.lacking}
+            last = max(numbers, default=self.copy.counted.get(self._process, 0))
+            self._readings = deque(each for each in self._readings if each.number > last)
+            self._is_ahead = False
+        else:
+            is_new = news.position[0] != self.copy.position[0]
+            is_fuller = self.copy.position[1] > news.inherited[-1][1]
+            self._is_ahead = is_new and is_fuller and sent.copy is None
+        if not self._is_ahead:
+            self.copy.take(now, news)

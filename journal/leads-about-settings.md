@@ -1,0 +1,12 @@
+# Six leads about settings, keys and money
+
+The independent tester of settings (a model) had no time for these. The first was seen once, and the others were only read.
+
+| lead | what was done | test |
+| --- | --- | --- |
+| Under mixed faults, one request of a newly confined tenant reached a forbidden model. | It was not traced. It fits S78, which is fixed. | |
+| An edit of `model` in a stale file kept the cluster's cheaper prices. | Such an edit now brings the file's `cost`, unless that is lower. | `test_an_edit_of_model_in_a_stale_file_brings_its_prices` |
+| The removal of the last operator's key was forgotten. | This is S85. | `test_a_removal_of_a_key_that_was_left_out_is_made_once_it_can_be` |
+| A chat whose submit was under way at its key's removal was not ended. | The server looked only once after each change. It now looks at every waiter each time. | `test_a_chat_ends_whose_key_went_while_it_was_submitted` |
+| With a new `env:` variable, `file_differs` compared the older file, and said to replace the right one. | The process cannot read that secret. The alert now gives the error, and says to restart. | `test_a_file_that_cannot_be_loaded_is_not_said_to_need_replacing` |
+| A job got `busy` because its `max_tokens` was priced past the model's context. | It is priced up to the context. | `test_max_tokens_past_the_context_are_not_priced` |

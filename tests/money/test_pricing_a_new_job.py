@@ -1,0 +1,17 @@
+"""What a new job is taken to cost, before any of it runs."""
+
+from keelhaul.backends.billing import most_prompt_tokens
+from keelhaul.config.schema import Config, Cost, Model
+from keelhaul.gateway.budget_check import budget_refusal
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.money.amounts import UNITS, Balance
+from keelhaul.money.funds import Funds
+
+
+def test_max_tokens_past_the_context_are_not_priced():
+    paid = Model("paid", context_tokens=4096, cost=Cost(3.0, 15.0), budget_per_day=1.0)
+    request = JobRequest(input="Why?", steps=(StepRequest(max_tokens=1_000_000),))
+    funds = Funds(most_prompt_tokens)
+    for spent, is_refused in (0.0, False), (0.95, True):
+        funds.balances = {"paid": Balance(UNITS, int(spent * UNITS))}
+        assert (budget_refusal(request, Config((), (paid,)), funds) is not None) == is_refused
