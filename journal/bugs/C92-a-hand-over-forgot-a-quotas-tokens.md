@@ -14,6 +14,6 @@ Stolen time is averaged over three readings. A host that steals 35% is then noti
 
 **Not built.** The leader could remember each process's last report by number, which would never count twice. Every batch would then grow with the number of processes.
 
-**What remains.** If the lead moves again before every process has heard of the last move, a few reports count twice. That was so for 4 of 20 seeds of the first test, which asked for exact sums.
+**What remains.** If the lead moves again before every process has heard of the last move, a few reports count twice. That was so for 4 of 20 seeds of the first test, which asked for exact sums. [Numbered readings](../counting-tokens-once.md) have since ended that.
 
-**Tests.** `test_no_token_is_forgotten_however_the_lead_moves` and `test_one_stolen_second_is_too_little_to_move_a_leader`. The test that failed is unchanged.
+**Tests.** `test_each_token_counts_once_however_the_lead_moves` and `test_one_stolen_second_is_too_little_to_move_a_leader`. The test that failed is unchanged.

@@ -6,6 +6,6 @@
 
 **Cause.** A recovery took only the keys from the node's file.
 
-**Fix.** It takes the longer of the file's and the log's `retention_s`, and nothing expires before that is committed. Expiring nothing until `apply` was not chosen: a cluster that never got one would fill its disks, and that `apply` is of the same file.
+**Fix.** It takes the longer of the file's and the log's `retention_s`. That file may have missed the raise too, so nothing expires until the first `apply`. An alert says so, since the disks would otherwise fill unnoticed.
 
 **Tests.** `tests/recover/test_recover_keeps_retention.py`, and `test_a_recovery_takes_the_files_longer_retention`.

@@ -6,6 +6,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
+from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cost, Model
 from keelhaul.money.amounts import UNITS, cost_of
@@ -149,3 +150,12 @@ def test_a_report_with_no_news_needs_no_commit():
     before = books.body
     purse.hear(books.take(purse.report()))
     assert not books.grants(purse, 20_000) and books.body == before
+
+
+@open_bug("K42", "the budget is granted again")
+def test_a_lost_machines_request_counts_for_a_day_from_a_late_bill():
+    books = Books()
+    assert books.grants(Purse(1), 10_000)
+    billed_at_s = 3 * 3600
+    books.clock_s = billed_at_s + DAY_S - 60
+    assert not books.grants(Purse(2), 10_000), "the budget is granted again"

@@ -44,7 +44,7 @@ def damaged_log(tmp_path, backup_is_older):
         assert not lost, f"{len(lost)} of 40 jobs are gone, with retention_s = 200.\n{printed}"
 
 
-def only_a_backup(tmp_path, backup_is_older):
+def only_a_backup(tmp_path, backup_is_older, filed=LONG):
     with machines_in(tmp_path, 1, cluster=SHORT) as m:
         jobs = m.completed("n1", 20)
         if backup_is_older:
@@ -55,9 +55,10 @@ def only_a_backup(tmp_path, backup_is_older):
         assert not denied(m, jobs)
         m.kill("n1")
         restore(m, "n1")
-        recover(m, "n1", cluster=LONG)
+        recover(m, "n1", cluster=filed)
         # Steps 4 to 6: the other machines are installed, and copy the jobs.
         time.sleep(16)
+        assert any("no job expires" in each for each in m.warnings("n1"))
         apply_long(m)
         lost = denied(m, jobs)
         assert not lost, f"{len(lost)} of 20 jobs are gone, with retention_s = 200"
@@ -69,6 +70,10 @@ def test_a_damaged_log_and_an_older_backup_erase_no_job(tmp_path):
 
 def test_no_job_expires_early_between_the_start_and_step_7(tmp_path):
     only_a_backup(tmp_path, backup_is_older=True)
+
+
+def test_no_job_expires_early_if_the_nodes_file_missed_the_raise_too(tmp_path):
+    only_a_backup(tmp_path, backup_is_older=True, filed=SHORT)
 
 
 def test_control_damaged_log_with_a_backup_from_after_the_raise(tmp_path):

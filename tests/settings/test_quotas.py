@@ -4,6 +4,7 @@ import random
 
 import pytest
 from support.machines import Machines, job, machines_in
+from support.open_bugs import open_bug
 from support.releases import release
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
 from support.waiting import within
@@ -71,6 +72,19 @@ def test_tokens_count_while_they_stream_and_the_job_still_finishes(tmp_path):
         assert machines.call("n1", path)[1]["status"] == "accepted"
         ended = machines.call("n1", f"{path}?wait=30", timeout_s=40)[1]
         assert (ended["error"], ended["status"]) == (None, "completed")
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+@open_bug("K41", "the count began again")
+def test_a_quota_outlasts_a_restart_of_every_node(tmp_path):
+    with machines_in(tmp_path, 1, answer=answer, **SETTINGS) as machines:
+        machines.completed("n1", 4, tenant="acme")
+        assert within(8, lambda: is_refused(machines, "n1"))
+        machines.stop("n1")
+        machines.start("n1")
+        machines.wait_ready("n1")
+        assert within(5, lambda: is_refused(machines, "n1")), "the count began again"
 
 
 @pytest.mark.heavy

@@ -115,8 +115,10 @@ class ClusterSettings:
     @property
     def retention_s(self) -> float:
         """It may have been raised, so nothing expires while the settings are in doubt."""
+        if self.committed is None or self.committed.awaits_apply:
+            return math.inf
         is_sure = self._copy.is_current(time.monotonic())
-        return self.committed.entries.retention_s if self.committed and is_sure else math.inf
+        return self.committed.entries.retention_s if is_sure else math.inf
 
     def trouble(self) -> str:
         """Why this process is not ready, if so."""

@@ -313,6 +313,9 @@ class Process(ABC):
         if self._refusal:
             message = f"{name} refused its file, and took nothing from it: {self._refusal}."
             alerts.append(Alert("reload_refused", "ticket", message, (name,)))
+        if self._settings.committed is not None and self._settings.committed.awaits_apply:
+            message = "The cluster was recovered, so no job expires until `keelhaul apply` is run."
+            alerts.append(Alert("expiry_suspended", "ticket", message))
         left_out = self._changes.left_out if self._changes else ()
         return [*alerts, *self._file_alerts.alerts(now, self._settings, left_out, file_error)]
 

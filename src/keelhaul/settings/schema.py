@@ -73,6 +73,11 @@ class Settings(Section, frozen=True):
     # Whether no machine can run 0.6.0, which drops fingerprints and cannot read `vouched_for`.
     is_past_0_6: bool = False
 
+    @property
+    def awaits_apply(self) -> bool:
+        """Whether they come from a recovery, and so may lack changes that were applied."""
+        return self.is_spending_suspended
+
 
 def pack(value: object) -> bytes:
     # JSON, since a workflow's steps are JSON everywhere else.
