@@ -9,7 +9,7 @@ WIDE = StepRequest(for_each=ForEach(items=tuple(range(20))))
 
 
 def test_branches_are_limited_and_shared_and_every_item_still_runs(monkeypatch):
-    monkeypatch.setattr(branching, "_MOST_NORMAL", 50)
+    monkeypatch.setattr(branching, "_LIMIT", 50)
     partition = ScriptedPartition(pool((4, 128)))
     executor = partition.add_executor()
     jobs = [partition.submit(step=WIDE, tenant="batch") for _ in range(10)]

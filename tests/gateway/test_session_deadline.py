@@ -2,8 +2,10 @@
 
 import time
 
+import pytest
 from support.job_calls import accept, ended
 from support.machines import machines_in
+from support.open_bugs import open_bug
 
 STEPS = [{"instruction": "Answer."}]
 HEADERS = {"Keelhaul-Session": "s", "Keelhaul-Deadline": "60"}
@@ -26,3 +28,18 @@ def test_a_sessions_deadline_outlasts_a_change_of_leader(tmp_path):
 
 def test_control_a_follower_stops(tmp_path):
     check(tmp_path, stops_leader=False)
+
+
+@pytest.mark.heavy
+@open_bug("W141", "sessions began their deadline again")
+def test_hundreds_of_sessions_keep_their_deadlines_through_a_restart(tmp_path):
+    def call_each():
+        sessions = [{"Keelhaul-Session": str(n), "Keelhaul-Deadline": "600"} for n in range(200)]
+        return [accept(m, STEPS, headers=headers)["deadline_s"] for headers in sessions]
+
+    with machines_in(tmp_path, 1) as m:
+        call_each()
+        m.stop("n1")
+        m.start("n1")
+        m.wait_ready("n1")
+        assert not (count := call_each().count(600)), f"{count} sessions began their deadline again"

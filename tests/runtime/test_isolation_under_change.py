@@ -71,7 +71,9 @@ class Story:
         if not self.confined:
             return None
         tenant = self.confined[-1] if random.random() < 0.7 else random.choice(self.confined)
-        return self._run(f"tenant {only_for(self.private)}", [{}], tenant=tenant, wait_s=0)
+        # While its limit holds, a step that asks for another model is refused.
+        step = {"models": [self.scarce.name]} if random.random() < 0.2 else {}
+        return self._run(f"tenant {only_for(self.private)}", [step], tenant=tenant, wait_s=0)
 
     def use_up_a_quota(self, random):
         return self._run("Metered.", [{}], tenant="metered")

@@ -38,7 +38,7 @@ def likeness(request: JobRequest) -> Hashable:
     bounds: set[Hashable] = set()
     prompt_chars = 0 if request.steps else request.input_chars
     most_tokens = given_chars = parts = 0
-    has_format = False
+    has_format = may_grow = False
     # Every offer pays for this, so the steps are gone through only once.
     for step in request.steps:
         extras = extra_options(step.sampling) if step.sampling else ()
@@ -48,12 +48,16 @@ def likeness(request: JobRequest) -> Hashable:
         given_chars += len(step.output or "")
         parts += 1 + len(step.for_each.items or ()) if step.for_each else 1
         has_format |= step.response_format is not None
+        # A loop, or items from an output, may be far more work than its one step suggests.
+        may_grow |= step.repeat is not None or bool(step.for_each and step.for_each.step)
     sizes = timeout_s, deadline_s, (prompt_chars + given_chars) >> 10, most_tokens, parts
     has_deadline = request.deadline_s is not None
     return (
         frozenset(bounds),
         request.messages is not None and any(map(request.sends_images, request.steps)),
         request.live,
+        request.open,
+        may_grow,
         request.continues_a_session,
         has_deadline,
         has_format,

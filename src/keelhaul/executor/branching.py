@@ -7,15 +7,13 @@ and the router's time. Past the limit a job still runs a step at a time, and wid
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.executor.run import MOST_BRANCHES, Branch, RunningJob
 
-# With so many steps a router refuses new jobs.
-_MOST_NORMAL = 62_500
-# A few times what an executor's slots can run.
-_MOST_BACKGROUND = 10_000
+# A few times what an executor's slots can run. Background jobs have as many again.
+_LIMIT = 10_000
 
 
 class Branching:
     def __init__(self) -> None:
-        self._normal, self._background = FairShare(_MOST_NORMAL), FairShare(_MOST_BACKGROUND)
+        self._normal, self._background = FairShare(_LIMIT), FairShare(_LIMIT)
 
     @property
     def count(self) -> int:

@@ -41,6 +41,8 @@ class RouterState:
         self.model_ids = ModelIds()
         # When a model was last removed, and the most context of those that went then.
         self.removed_at, self.removed_context_tokens = -math.inf, 0
+        # The same time, not counting the change from a file's models to the cluster's at a start.
+        self.saw_removal_at = -math.inf
         self.rests = rests.Rests()
         self.predictor = Predictor(self.models)
         # Steps that wait for any model, while every slot is taken.
@@ -69,6 +71,8 @@ class RouterState:
         kept = {config.id or config.name for config in models}
         if gone := [m for m in self.permits.models if (m.id or m.name) not in kept]:
             self.removed_at = now
+            if any(model.servers for model in self.permits.models):
+                self.saw_removal_at = now
             self.removed_context_tokens = max(config.context_tokens for config in gone)
         old_servers = self.leaving | self.servers
         self.models.clear()

@@ -32,6 +32,7 @@ class _Memo(msgspec.Struct, array_like=True):
     first_denied_s: float = math.inf
     # The lasting losses, on that same clock, each with the hash of its server's URL or else 0.
     losses: list[tuple[int, Loss]] = []
+    first_without_model_s: float = math.inf
 
 
 def write(now: float, step: Step) -> bytes:
@@ -69,6 +70,7 @@ def write(now: float, step: Step) -> bytes:
             for url, loss in losses
             if loss.stands(now)
         ],
+        history.first_without_model_at - accepted_at,
     )
     return msgspec.msgpack.encode(memo)
 
@@ -78,6 +80,7 @@ def recall(state: RouterState, now: float, step: Step, written: bytes) -> None:
         memo = msgspec.msgpack.decode(written, type=_Memo)
     except msgspec.DecodeError:
         return
+    step.history.first_without_model_at = step.job.task.accepted_at + memo.first_without_model_s
     allowed = fitting.allowed_models(step, state.models)
     if all(model.name in memo.barred for model in allowed):
         # It had an output, which is lost, or the models have changed.
