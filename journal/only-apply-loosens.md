@@ -23,4 +23,9 @@ and never sees what was edited. A start is a reload, and a recovery passes the s
 - An edit that changes a tenant's list from one model to another takes the first away, and does not give the second. Keeping the first would send text where the file forbids it.
 - If all of a tenant's models would go in such an edit, its accepted jobs would fail. That edit of the models waits for `apply` as a whole.
 - An old file still brings back its workflows, its servers, and its trials of models that are not `listed_only`. Those are things that a reload may add, and the settings keep no record of removed ones.
-- `former_amounts` and `last_model_id` are no longer written. They stay in the settings, since 0.6.0 stored them and reads them after a rollback.
+- `former_amounts` is written until `finalize`, since 0.6.0 needs it after a rollback.
+
+## Wrong guesses
+
+The first version took limits to belong to models alone, but servers can change models (S112). It committed the harmless-looking half of an edit even where that half alone caused an outage (B140).
+It also stopped writing `former_amounts` at once (S111).

@@ -22,9 +22,10 @@ from keelhaul.jobs.problem import Lag, Problem, conflict, in_doubt, invalid, una
 from keelhaul.jobs.records import Document
 from keelhaul.leader.protocol import Profile
 from keelhaul.peers.requests import Amend, ReadDocuments, Request
-from keelhaul.settings.changes import applied, check_0_6_can_read
+from keelhaul.settings.changes import applied
 from keelhaul.settings.copy import Copy, News, Refusal, known
 from keelhaul.settings.keys import Keyring, hashed_keys
+from keelhaul.settings.release_0_6 import check_0_6_can_read
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, unpack_settings
 from keelhaul.settings.secrets import as_config, declared_models, in_force, normalized
 

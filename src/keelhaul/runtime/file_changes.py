@@ -26,8 +26,10 @@ from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
 from keelhaul.settings import changes
+from keelhaul.settings.queries import with_fingerprints_from
+from keelhaul.settings.release_0_6 import check_0_6_can_read, storable
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack
-from keelhaul.settings.secrets import declared
+from keelhaul.settings.secrets import declared, declared_models
 from keelhaul.storage import files
 from keelhaul.storage.errors import Damaged
 
@@ -112,7 +114,7 @@ class FileChanges:
     def note_applied(self, entries: Entries) -> None:
         """The file on disk is the cluster's, so a later start must not commit it over again."""
         if self._is_done and self._last is not None and self._settings.committed is not None:
-            entries = changes.storable(self._settings.committed, entries)
+            entries = storable(self._settings.committed, entries)
             self._last, self.left_out = _LastRead(self._last.origin, entries), []
 
     @property
@@ -153,7 +155,7 @@ class FileChanges:
             if self._has_reached(AFTER_0_6):
                 first = changes.with_fingerprints_of(first, entries)
             else:
-                changes.check_0_6_can_read(entries)
+                check_0_6_can_read(entries)
             await settings.amend(
                 SETTINGS, lambda: None if SETTINGS in settings.documents else pack(first)
             )
@@ -176,10 +178,12 @@ class FileChanges:
 
     async def _commit_changes(self, file: Config, committed: Settings) -> None:
         origin = self._cluster + self._disk + committed.salt
-        read = changes.storable(committed, declared(file, committed.salt))
+        read = declared(file, committed.salt)
         if self._handled is None and (unsaved := self._committed_unsaved()):
             self._last = unsaved.last if unsaved.in_folder == self._saved else self._saved
         last = self._last.entries if self._last and self._last.origin == origin else read
+        if self._handled is not None:
+            last = with_fingerprints_from(declared_models(self._handled, committed.salt), last)
         outcome = None
 
         def change(settings: Settings) -> Settings:
@@ -193,7 +197,8 @@ class FileChanges:
         self.left_out = outcome.left_out if outcome else []
         for each in self.left_out:
             _log.warning("this file asks for %s, so that is left out", each)
-        self._handled, self._last = file, _LastRead(origin, outcome.read if outcome else read)
+        record = storable(committed, outcome.read if outcome else read)
+        self._handled, self._last = file, _LastRead(origin, record)
 
     def _committed_unsaved(self) -> _Unsaved | None:
         if (document := self._settings.documents.get(self._document)) is None:

@@ -13,10 +13,11 @@ from keelhaul.config.schema import Model
 from keelhaul.settings.ambiguity import check_is_plain
 from keelhaul.settings.issuing import with_suspension
 from keelhaul.settings.keys import locks_out, sorted_keys
-from keelhaul.settings.limits import Allowed, with_limits_of, within_limits
+from keelhaul.settings.limits import Allowed, with_limits_of, with_model_limits_of, within_limits
 from keelhaul.settings.merging import by_name, comparable, merged
 from keelhaul.settings.model_identity import earlier_names, former_models, with_ids
-from keelhaul.settings.queries import have_other_queries, without_fingerprints
+from keelhaul.settings.queries import have_other_queries, with_fingerprints_from
+from keelhaul.settings.release_0_6 import former_amounts, storable
 from keelhaul.settings.schema import Entries, HashedKey, Settings
 from keelhaul.settings.secrets import normalized
 
@@ -46,22 +47,8 @@ def with_fingerprints_of(settings: Settings, file: Entries) -> Settings:
     """For when no machine of release 0.6.0 can join any more. No entry changes its meaning."""
     if settings.is_past_0_6:
         return settings
-    entries = settings.entries
-    if "models" not in differences(entries, file):
-        pairs = zip(entries.models, file.models, strict=True)
-        entries = replace(entries, models=tuple(replace(m, queries=f.queries) for m, f in pairs))
+    entries = with_fingerprints_from(file.models, settings.entries)
     return replace(settings, entries=entries, is_past_0_6=True)
-
-
-def check_0_6_can_read(entries: Entries) -> None:
-    """For entries that are committed before the upgrade from that release is finalized."""
-    for index, model in enumerate(entries.models):
-        if model.vouched_for:
-            raise ConfigError(f"models[{index}].vouched_for: needs `keelhaul finalize` first")
-
-
-def storable(settings: Settings, entries: Entries) -> Entries:
-    return entries if settings.is_past_0_6 else without_fingerprints(entries)
 
 
 def applied(
@@ -79,8 +66,8 @@ def applied(
         )
     if locks_out(settings.entries.keys, entries.keys):
         raise ConfigError("keys: the last operator's key cannot be removed")
-    models = with_ids(settings, normalized(entries).models, own)
-    changed = _changed(settings, replace(entries, models=models))
+    models = with_ids(_as_known_from(own, settings), normalized(entries).models, own)
+    changed = _changed(settings, replace(entries, models=models), own)
     check_is_plain(settings.entries.models, changed.entries.models)
     changed = with_suspension(changed, suspended=False)
     if changed.is_spending_suspended:
@@ -90,6 +77,7 @@ def applied(
 
 def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> Reload:
     """Takes the edits between a node's `last` file and the one just `read` that loosen nothing."""
+    committed, settings = settings, _as_known_from(last.models, settings)
 
     def attempt(edited: Entries) -> Allowed:
         allowed = within_limits(settings, merged(settings, last, edited), read)
@@ -114,15 +102,16 @@ def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> 
         left_out = list(dict.fromkeys([clash, *held_back, *allowed.left_out]))
         allowed = Allowed(allowed.entries, left_out)
     keys = _handled_keys(last.keys, read.keys, allowed.entries.keys, settings)
-    return Reload(_changed(settings, allowed.entries), replace(taken, keys=keys), allowed.left_out)
+    changed = _changed(committed, allowed.entries, last.models)
+    return Reload(changed, replace(taken, keys=keys), allowed.left_out)
 
 
 def recovered(settings: Settings, cluster: bytes, file: Entries) -> Settings:
-    """The log may be from before a key's removal, a tenant's limit or a longer retention.
+    """The log may be from before a key's removal, a new limit or a longer retention.
 
     So those are taken from the file, as far as they loosen nothing.
     """
-    wanted = with_limits_of(file, settings.entries, settings)
+    wanted = with_limits_of(file, with_model_limits_of(file, settings), settings)
     wanted = replace(wanted, keys=file.keys, retention_s=file.retention_s)
     entries = within_limits(settings, wanted, file).entries
     entries = replace(entries, keys=sorted_keys(set(entries.keys).intersection(file.keys)))
@@ -152,7 +141,12 @@ def digests(entries: Entries) -> dict[str, bytes]:
     return {name: hashlib.blake2b(msgspec.json.encode(each)).digest() for name, each in sections}
 
 
-def _changed(settings: Settings, entries: Entries) -> Settings:
+def _as_known_from(own: Sequence[Model], settings: Settings) -> Settings:
+    """Until fingerprints are committed, only a machine's own file tells its servers apart."""
+    return replace(settings, entries=with_fingerprints_from(own, settings.entries))
+
+
+def _changed(settings: Settings, entries: Entries, own: Sequence[Model] = ()) -> Settings:
     """The models of `entries` have their ids."""
     ids = {model.name: model.id for model in entries.models}
     entries = storable(settings, normalized(entries))
@@ -164,7 +158,8 @@ def _changed(settings: Settings, entries: Entries) -> Settings:
         version=settings.version + 1,
         entries=replace(entries, models=models),
         removed_keys=settings.removed_keys.union(settings.entries.keys).difference(entries.keys),
-        former_models=former_models(settings, models),
+        former_models=former_models(_as_known_from(own, settings), models),
+        former_amounts=former_amounts(settings, replace(entries, models=models)),
     )
 
 
@@ -173,12 +168,14 @@ def _check_tenants_keep_a_model(before: Entries, after: Entries, file: Entries) 
     ids, now, asked = {m.id for m in after.models}, by_name(after.tenants), by_name(file.tenants)
     gone = {model.name for model in before.models if model.id not in ids}
     for tenant in before.tenants:
-        if not tenant.models or not gone.issuperset(tenant.models) or now[tenant.name].models:
+        if tenant.models is None or not (lost := gone.intersection(tenant.models)):
             continue
-        if tenant.name not in asked or asked[tenant.name].models != ():
+        left = now[tenant.name].models or ()
+        wanted = asked[tenant.name].models if tenant.name in asked else None
+        if (wanted != () and not left) or lost.intersection(wanted or ()).difference(left):
             raise ConfigError(
-                f"models: every model of tenant {tenant.name} is removed, and giving it others "
-                "needs `keelhaul apply`"
+                f"models: this removes {', '.join(sorted(lost))}, and giving tenant {tenant.name} "
+                "another model instead needs `keelhaul apply`"
             )
 
 

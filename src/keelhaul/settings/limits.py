@@ -13,9 +13,10 @@ from msgspec.structs import replace
 from keelhaul.config.schema import Cost, Model, Tenant
 from keelhaul.jobs.trials import Trial
 from keelhaul.settings.keys import has_operator, locks_out, sorted_keys
-from keelhaul.settings.merging import by_name
+from keelhaul.settings.merging import SERVER_FIELDS, by_name
 from keelhaul.settings.model_identity import ids_of_entries, locations, returning_models, with_ids
-from keelhaul.settings.schema import Entries, HashedKey, Settings
+from keelhaul.settings.queries import renamed
+from keelhaul.settings.schema import Entries, HashedKey, Settings, is_same
 
 
 class Allowed(NamedTuple):
@@ -50,6 +51,27 @@ def with_limits_of(file: Entries, entries: Entries, settings: Settings) -> Entri
     return replace(entries, tenants=tuple(tenants.values()))
 
 
+def with_model_limits_of(file: Entries, settings: Settings) -> Entries:
+    """The settings' entries, in which no model sees or costs more than the file lets it.
+
+    One that the file lacks may have been removed, so it gets only the steps that name it.
+    """
+    entries = settings.entries
+    ids = ids_of_entries(file.models, entries.models, settings.former_models)
+    filed = {ids[model.name]: model for model in file.models if model.name in ids}
+    models = []
+    for model in entries.models:
+        limit = filed.get(model.id, Model(model.name, listed_only=True))
+        models.append(model if model.base else _limited(model, [limit], []))
+    closed = {model.name for model in models if not model.is_ordered}
+    trials = [
+        trial
+        for trial in entries.trials
+        if closed.isdisjoint(trial.split) or any(is_same(trial, own) for own in file.trials)
+    ]
+    return replace(entries, models=tuple(models), trials=tuple(trials))
+
+
 def _needs_apply(change: str) -> str:
     return f"{change}, which needs `keelhaul apply`"
 
@@ -69,9 +91,35 @@ def _models(settings: Settings, wanted: Sequence[Model], left_out: list[str]) ->
             names.update(each.name for each in replaced)
         elif model.base in returning - names:
             left_out.append(_needs_apply(f"the adapter {model.name} of a removed model"))
+        elif model.id not in present:
+            owners = [each for each in present.values() if locations(each) & locations(model)]
+            yield _limited(model, [*replaced, *owners], left_out)
         else:
-            limits = [present[model.id]] if model.id in present else replaced
-            yield _limited(model, limits, left_out)
+            held = present[model.id]
+            limited = _limited(model, [held], left_out)
+            if (owner := _owner_of_new_servers(settings, held, limited)) is not None:
+                left_out.append(_needs_apply(f"servers of {owner} in the model {model.name}"))
+                kept, fields = renamed(held, model.name), (*SERVER_FIELDS, "draining", "api_key")
+                limited = replace(limited, **{field: getattr(kept, field) for field in fields})
+            yield limited
+
+
+def _owner_of_new_servers(settings: Settings, held: Model, model: Model) -> str | None:
+    """Names another model whose limits its servers would shed by joining this one."""
+    gained, present = locations(model) - locations(held), settings.entries.models
+    lists = [t.models for t in settings.entries.tenants if t.models and held.name in t.models]
+    for other in present:
+        if gained.isdisjoint(locations(other)):
+            continue
+        is_opened = model.is_ordered and not other.is_ordered
+        if other.cost or is_opened or any(other.name not in names for names in lists):
+            return other.name
+    ids = {each.id for each in present}
+    for former in settings.former_models:
+        is_alike = former.asked_for == model.asked_for and not gained.isdisjoint(former.servers)
+        if is_alike and former.id not in ids:
+            return former.name
+    return None
 
 
 def _limited(model: Model, limits: Sequence[Model], left_out: list[str]) -> Model:

@@ -19,7 +19,7 @@ from keelhaul.settings.schema import Entries, Settings, is_same
 _T = TypeVar("_T")
 _Named = TypeVar("_Named", Model, Tenant, Trial, Workflow)
 # These make sense only together.
-_SERVER_FIELDS = {"servers", "queries", "servers_file", "servers_dns"}
+SERVER_FIELDS = {"servers", "queries", "servers_file", "servers_dns"}
 
 
 def merged(settings: Settings, last: Entries, read: Entries) -> Entries:
@@ -109,7 +109,9 @@ def _targets(
     """By an entry's name: the cluster's model in which its edits are made."""
     present = settings.entries.models
     ids = ids_of_entries(read, present, settings.former_models)
-    namesakes = {model.name: model.id for model in present}
+    # An entry that stands for a removed model has nothing to do with the next one of its name.
+    known = ids.keys() | {name for name, its_id in earlier_ids.items() if its_id is not None}
+    namesakes = {model.name: model.id for model in present if model.name not in known}
     # The cluster may have an edit already, from `apply` or from another node.
     up_to_date = {
         entry.name: model.id
@@ -133,8 +135,8 @@ def _edited_model_fields(last: Model, read: Model) -> set[str]:
         edited.add("name")
     # A new path or query alone is the machine's own. With a new `model`, it may be another pool.
     is_replaced = "model" in edited and locations(old) != locations(read)
-    if edited & _SERVER_FIELDS or have_other_queries(old, read) or is_replaced:
-        edited |= {*_SERVER_FIELDS, "api_key"}
+    if edited & SERVER_FIELDS or have_other_queries(old, read) or is_replaced:
+        edited |= {*SERVER_FIELDS, "api_key"}
     if last.asked_for != read.asked_for and read.cost is not None:
         # The cluster's prices are those of what it asks for now.
         edited.add("cost")

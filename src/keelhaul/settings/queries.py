@@ -56,6 +56,16 @@ def without_fingerprints(entries: Entries) -> Entries:
     return replace(entries, models=tuple(models))
 
 
+def with_fingerprints_from(own: Sequence[Model], entries: Entries) -> Entries:
+    """Fills in those that are missing, from the `own` entries that list the same servers."""
+    known = {(model.name, model.servers, *model.queries): model.queries for model in own}
+    models = []
+    for model in entries.models:
+        queries = known.get((model.name, model.servers, *model.queries), model.queries)
+        models.append(model if _has_fingerprints(model) else replace(model, queries=queries))
+    return replace(entries, models=tuple(models))
+
+
 def have_other_queries(first: Model, second: Model) -> bool:
     """Whether the same names stand for other servers in the two."""
     if not (_has_fingerprints(first) and _has_fingerprints(second)):

@@ -68,7 +68,7 @@ class Settings(Section, frozen=True):
     issued_keys: tuple[IssuedKey, ...] = ()
     # A recovered log may lack some of the day's spending, so paid models wait for `keelhaul apply`.
     is_spending_suspended: bool = False
-    # Like `last_model_id`, this is only kept for release 0.6.0: its replaced budgets and prices.
+    # Also only for that release: replaced budgets and prices, as a model's id, a field and a value.
     former_amounts: tuple[tuple[int, str, float], ...] = ()
     # Whether no machine can run 0.6.0, which drops fingerprints and cannot read `vouched_for`.
     is_past_0_6: bool = False

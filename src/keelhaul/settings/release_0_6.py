@@ -1,0 +1,37 @@
+"""What the settings keep to while a machine may still run release 0.6.0, or go back to it."""
+
+from collections.abc import Iterator
+
+from keelhaul.config.error import ConfigError
+from keelhaul.settings.queries import without_fingerprints
+from keelhaul.settings.schema import Entries, Settings
+
+_FORMER_AMOUNTS = 1024
+
+
+def check_0_6_can_read(entries: Entries) -> None:
+    """For entries that are committed before the upgrade from that release is finalized."""
+    for index, model in enumerate(entries.models):
+        if model.vouched_for:
+            raise ConfigError(f"models[{index}].vouched_for: needs `keelhaul finalize` first")
+
+
+def storable(settings: Settings, entries: Entries) -> Entries:
+    return entries if settings.is_past_0_6 else without_fingerprints(entries)
+
+
+def former_amounts(before: Settings, after: Entries) -> tuple[tuple[int, str, float], ...]:
+    """That release takes an old file's budgets and prices unless it finds them among these."""
+    if before.is_past_0_6:
+        return ()
+    now = set(_amounts(after))
+    former = [a for a in (*before.former_amounts, *_amounts(before.entries)) if a not in now]
+    return tuple(former[-_FORMER_AMOUNTS:])
+
+
+def _amounts(entries: Entries) -> Iterator[tuple[int, str, float]]:
+    for model in entries.models:
+        if model.cost is not None and model.budget_per_day is not None:
+            yield model.id, "budget_per_day", model.budget_per_day
+            yield model.id, "cost.input", model.cost.input
+            yield model.id, "cost.output", model.cost.output
