@@ -22,3 +22,4 @@ With unique ids, a known id that a result does not see is known to be wrong even
 | **Leave it out of every protocol's reply** | Chosen. The reply still says that the limit was reached, and the job's step shows the text. |
 
 The last call is left out even if its JSON is whole, since it was not checked, and `{}` may stand for arguments that were yet to come.
+So a whole call that is followed by cut text is left out too. A stored step does not say which came last.

@@ -6,8 +6,8 @@
 
 **Cause.** The whole line was searched for each of 62 tags, and a live stream did that again for each new one.
 
-**Fix.** Marks are paired within 2,048 characters. A first version just cut the line there, which spoiled the pairing and let reasoning through. So in a longer line only the last tag can end the block. A live stream that keeps quoting the tag is held until its end.
+**Fix.** The work is estimated first, and a text that would need too much is no answer. Pairing marks only near each tag was tried first, and was wrong (W160). A live stream that keeps quoting the tag is held until its end.
 
 **Test.** `tests/backends/test_replies_in_doubt.py`.
 
-**Cost.** Such a stream's answer comes all at once.
+**Cost.** Such an output is retried. Such a stream's answer comes all at once.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a file's first size was read.
 
-**Fix.** GIF frames, and further headers of a PNG or JPEG, count too.
+**Fix.** GIF frames, and further headers of a PNG or JPEG, count too. A GIF with an empty extension is refused, since the next tester hid a frame behind one.
 
 **Test.** `tests/jobs/test_gif_passes_pixel_limit.py` and `tests/jobs/test_image_frames.py`.
 

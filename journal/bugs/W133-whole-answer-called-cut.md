@@ -6,7 +6,7 @@
 
 **Cause.** Any count at or above the limit was a cut.
 
-**Fix.** A count shows a cut only within eight tokens above the limit, with or without the reasoning.
+**Fix.** A count more than eight tokens above the limit is compared without its reasoning. See also W161.
 
 **Test.** `tests/backends/test_whole_answer_called_cut.py` and `tests/backends/test_replies_in_doubt.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Cuts were looked for only at servers known by their fingerprint.
 
-**Fix.** At any other, a count well below the prompt's words is an overflow. See [the decision](../replies-in-doubt.md).
+**Fix.** At any other, a count well below the prompt's words is an overflow. The next tester showed that the first version counted cached tokens twice, and saw no words in Chinese or compact JSON. See [the decision](../replies-in-doubt.md).
 
 **Test.** `tests/backends/test_proxy_hides_cut_prompt.py` and `tests/backends/test_replies_in_doubt.py`.
 

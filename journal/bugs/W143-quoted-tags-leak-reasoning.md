@@ -10,4 +10,4 @@
 
 **Test.** `tests/backends/test_replies_in_doubt.py`.
 
-**Cost.** A live stream whose reasoning ends in a line of over 2,048 characters is held until its end.
+**Cost.** A live stream whose reasoning ends in a line of over 20,000 characters is held until its end.

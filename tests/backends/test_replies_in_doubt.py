@@ -69,7 +69,7 @@ async def test_check_names_what_is_vouched_for():
 
 @pytest.mark.parametrize(
     ("written", "thoughts", "ending"),
-    [(3010, 3000, "stop"), (3010, None, "stop"), (3100, 3000, "length"), (102, 60, "length")],
+    [(3010, 3000, "stop"), (120, None, "length"), (3100, 3000, "length"), (102, 60, "length")],
 )
 async def test_a_count_shows_a_cut_only_at_the_limit(harness, written, thoughts, ending):
     script = counted(prompt_tokens=20, completion_tokens=written, reasoning_tokens=thoughts)
@@ -83,7 +83,8 @@ async def test_a_count_shows_a_cut_only_at_the_limit(harness, written, thoughts,
         ({"prompt_tokens": 500}, ("low_prompt_counts",), True),
         ({"prompt_tokens": 1000}, (), True),
         ({"prompt_tokens": 500, "total_tokens": 1001}, (), True),
-        ({"prompt_tokens": 500, "prompt_tokens_details": {"cached_tokens": 500}}, (), True),
+        ({"prompt_tokens": 500, "prompt_tokens_details": {"cached_tokens": 600}}, (), True),
+        ({"prompt_tokens": 500, "prompt_tokens_details": {"cached_tokens": 499}}, (), False),
     ],
 )
 async def test_a_prompt_has_a_token_for_each_word(harness, counts, vouched_for, is_answer):
@@ -143,8 +144,22 @@ def test_tags_that_are_quoted_in_a_long_text_take_little_time(filler):
     quoting = '"</think>" `</think>` ' * 31
     text = f"<think>{filler * 200_000}{quoting}\n</think>\nDone."
     began = time.thread_time()
-    assert after_reasoning(text, "think") == "Done."
+    assert after_reasoning(text, "think") == ""
     assert time.thread_time() - began < 2
+
+
+@pytest.mark.parametrize("answer", ["Cut at </think> first.", "Cut at `</think>` first."])
+@pytest.mark.parametrize("thoughts", ["So it goes. " * 900, "So:\n  ```\n  a</think>b```\nYes.\n"])
+def test_neither_a_long_line_nor_an_indented_fence_moves_the_answers_start(thoughts, answer):
+    assert after_reasoning(f"<think>{thoughts}</think>\n{answer}", "think") == answer
+
+
+@pytest.mark.parametrize(
+    "text", ["天地玄黄宇宙洪荒" * 1000, '{"name":"a","mark":12},' * 1000], ids=["zh", "json"]
+)
+async def test_a_cut_is_seen_in_a_prompt_without_spaces(harness, text):
+    script = counted(prompt_tokens=500, completion_tokens=1)
+    assert (await harness.play(script, task=task(text)))[0] is Fault.CONTEXT
 
 
 @pytest.mark.parametrize(
@@ -152,6 +167,10 @@ def test_tags_that_are_quoted_in_a_long_text_take_little_time(filler):
     [
         ({"format": "date-time"}, "2027-01-09T10:00:00Z", "2027-02-30T10:00:00Z"),
         ({"format": "duration"}, "P3D", "three days"),
+        ({"format": "duration"}, "PT1.5S", "1.5"),
+        ({"format": "date-time"}, "2027-01-09T14:30:00", "2027-01-09"),
+        ({"pattern": r"^[\w-\.]+@\w+$", "maxLength": None}, "a-b.c@d", "a b@d"),
+        ({"$ref": "urn:n", "$defs": {"n": {"$id": "urn:n", "type": "integer"}}}, 1, "a"),
         ({"format": "uri"}, "urn:a:b", "a b"),
         ({"format": "our-own", "maxLength": 1}, "a", "ab"),
         ({"not": {"format": "date"}}, "soon", "2027-01-09"),

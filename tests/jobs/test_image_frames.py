@@ -33,3 +33,9 @@ def test_a_later_size_counts_toward_the_limit_on_pixels(with_second_size):
     assert data_url(with_second_size(100))
     with pytest.raises(ValueError, match="pixels, and the limit"):
         data_url(with_second_size(13_000))
+
+
+@pytest.mark.parametrize("extension", [b"!\x01\0", b"!\xff\x0bNETSCAPE2.0\0"])
+def test_no_frame_hides_behind_an_extension_that_lacks_its_data(extension):
+    with pytest.raises(ValueError, match="damaged header"):
+        data_url(gif(13_000).replace(b"!\xfe\x01,\0", extension + b"\x01;\0"))

@@ -89,3 +89,16 @@ def test_a_list_shows_whether_an_adapter_would_run(asked, owner, base, adapter, 
 @pytest.mark.parametrize(("asked", "owner"), [("big:fastest", None), ("an-alias", "a-provider")])
 def test_a_gateway_is_not_taken_to_run_the_model_of_ours_that_it_lists(asked, owner):
     assert listed(Model("hosted", model=asked), owner, ("small", None), ("big", None)) is None
+
+
+def test_a_roll_back_ends_the_consent():
+    ids = answered((LARGE, "a", "large"), (LARGE, "b", "large"))
+    for new_id in "candidate", "large":
+        assert not ids.accepts(LARGE, "a", new_id, MODELS)
+        ids.note_reload(MODELS)
+    assert not ids.accepts(LARGE, "b", "candidate", MODELS)
+
+
+def test_a_provider_may_be_vouched_for_to_change_its_id():
+    hosted = Model("hosted", ("h",), vouched_for=("changing_ids",))
+    assert answered((hosted, "h", "one"), (hosted, "h", "two")).change(hosted, "h") is None

@@ -373,9 +373,15 @@ class Answer:
             return pieces == prompt.max_tokens
         if usage.output + (usage.prompt or 0) == self._model.context_tokens:
             return True
+        if not passes_limit(usage.output, prompt):
+            return usage.output >= prompt.max_tokens
         # Some providers' limit is for the answer alone, without the reasoning.
-        counts = usage.output, usage.output - (usage.reasoning or 0)
-        return any(each >= prompt.max_tokens and not passes_limit(each, prompt) for each in counts)
+        if usage.reasoning:
+            return usage.output - usage.reasoning >= prompt.max_tokens
+        if self._reasoning_chars:
+            return usage.output * (1 - self._reasoning_chars / self.chars) >= prompt.max_tokens
+        # A gateway may count a cut text anew, so only the chunks show that the limit was ignored.
+        return not passes_limit(pieces, prompt)
 
     def _checked_text(self, *, is_cut: bool) -> str:
         text = self._content = storable("".join(self._pieces))

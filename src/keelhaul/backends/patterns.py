@@ -8,6 +8,8 @@ import warnings
 
 _ESCAPE = r"\\[pP]\{[A-Z][a-z]?\}|\\."
 _PART = re.compile(rf"{_ESCAPE}|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTALL)
+# To ECMAScript, a hyphen after an escape such as `\w` begins no range.
+_IN_A_CLASS = re.compile(r"(\\[wdsWDS])-|\\.", re.DOTALL)
 # Python's `$` also matches before a last line break.
 _IN_PYTHON = {"$": r"\Z", r"\z": r"\Z", "(?<": "(?P<", "[^]": r"[\s\S]", r"\D": "[^0-9]"}
 
@@ -38,6 +40,7 @@ def _readings(pattern: str, alphabet: str) -> list[re.Pattern[str]]:
         if (part := match[0]) in _IN_PYTHON:
             return part if part == "$" and "(?m" in pattern else _IN_PYTHON[part]
         if part.startswith("["):
+            part = _IN_A_CLASS.sub(lambda inner: f"{inner[1]}\\-" if inner[1] else inner[0], part)
             return re.sub(_ESCAPE, lambda inner: members(inner[0]) or inner[0], part)
         return f"[{listed}]" if (listed := members(part)) else part
 

@@ -1,11 +1,17 @@
 """Find out from its count alone that a server of an unknown kind has dropped part of a prompt."""
 
+import re
+from itertools import chain, islice
+
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.prompt import Prompt, step_messages
 from keelhaul.backends.stream import Stream
 from keelhaul.backends.usage import Usage
 from keelhaul.routing.interface import Completion
 
+# Chinese and Japanese have no spaces, so four of their characters stand for a word.
+_UNSPACED = r"\u3040-\u30ff\u3400-\u9fff"
+_WORD = re.compile(rf'[{_UNSPACED}]{{1,4}}|[^\s{_UNSPACED}",:;=|()\[\]{{}}<>]+')
 # Hardly any token spans two words.
 _MOST_WORDS_PER_TOKEN = 1.2
 # No context is this small, so a lower count may be a gateway's placeholder.
@@ -17,9 +23,10 @@ _MANY_CHARS_PER_TOKEN = 5
 def shows_cut(stream: Stream, completion: Completion) -> bool:
     if completion.prompt_tokens is None or "low_prompt_counts" in stream.model.vouched_for:
         return False
-    # Some gateways leave a cached prompt out of its count.
-    cached = max(Usage.of(stream.final_usage).unexplained, completion.cached_tokens or 0)
-    read = completion.prompt_tokens + cached
+    # Most servers count a cached prompt in `prompt_tokens`, but some gateways count it apart.
+    read = completion.prompt_tokens + Usage.of(stream.final_usage).unexplained
+    if completion.cached_tokens is not None and completion.cached_tokens > read:
+        read += completion.cached_tokens
     return (
         read >= _LEAST_CUT_TOKENS
         and stream.prompt.inputs.prompt_chars() > _MANY_CHARS_PER_TOKEN * read
@@ -29,9 +36,6 @@ def shows_cut(stream: Stream, completion: Completion) -> bool:
 
 def _has_more_words(prompt: Prompt, most: int) -> bool:
     """Templates may leave out an assistant's reasoning or text, so that is not counted."""
-    for turn in step_messages(prompt, USUAL):
-        if turn.role != "assistant":
-            most -= len(turn.text.split(maxsplit=most))
-        if most < 0:
-            return True
-    return False
+    texts = (turn.text for turn in step_messages(prompt, USUAL) if turn.role != "assistant")
+    words = chain.from_iterable(map(_WORD.finditer, texts))
+    return next(islice(words, most, None), None) is not None

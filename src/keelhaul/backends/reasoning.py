@@ -8,13 +8,13 @@ USUAL_TAG = "think"
 
 # Text that mentions the closing tag more often than this is about the tag.
 _MOST_MENTIONS = 64
-# A text that streams is searched many times, so with more than these it waits for its end.
-_MOST_LIVE_MENTIONS = 16
 _MOST_BLOCKS = 8
-# Marks are paired this far to each side of a tag, so that a long line is not read for each mention.
-_QUOTE_CHARS = 2048
+# Marks are paired anew for each mention. A text that would take more work than this has no answer,
+# and one that streams waits for its end.
+_MOST_WORK, _MOST_LIVE_WORK = 200_000, 20_000
 _MARK = re.compile(r'"|`+')
 _FENCE_END = re.compile(r"`{3,}+[ \t\r]*+(\n|\Z)")
+_LEADING_FENCE = re.compile(r"\n[ \t]*+```")
 # The mark of a measure such as 5", or else a quotation, which may end in a digit too.
 _INCHES_OR_QUOTATION = re.compile(
     r'(?<=\w)(?<![A-Za-z])"(?=[ .,;:?!)])|(?<!\S)\d[\d./]*"\Z|("[^"]*")'
@@ -56,8 +56,6 @@ def after_reasoning(
     The opening tag may be missing, because some chat templates put it in the prompt. Of a text
     that is not whole, it gives only an answer that no more text can change.
     """
-    if not is_whole and text.count(f"</{tag}>") > _MOST_LIVE_MENTIONS:
-        return None
     opening = f"<{tag}>"
     answer = _after_block(text, tag, is_whole=is_whole, may_be_cut=may_be_cut)
     for _ in range(_MOST_BLOCKS):
@@ -68,10 +66,28 @@ def after_reasoning(
     return ""
 
 
+def _is_closed_once(text: str, tag: str) -> bool:
+    """A model that ends its text by itself has closed its block, even if the tag looks quoted."""
+    return start_of(text).startswith(f"<{tag}>") and text.count(f"</{tag}>") == 1
+
+
+def _work(text: str, closing: str) -> int:
+    """About how many marks and lines are looked at to tell which closing tags are quoted."""
+    lines = text.count("\n") if "```" in text else 0
+    work = 0
+    for mention in itertools.islice(re.finditer(re.escape(closing), text), _MOST_MENTIONS):
+        work += lines + sum(map(len, _line_around(text, *mention.span())))
+    return work
+
+
 def _after_block(text: str, tag: str, *, is_whole: bool, may_be_cut: bool) -> str | None:
-    opening = f"<{tag}>"
+    opening, closing = f"<{tag}>", f"</{tag}>"
+    if is_whole and not may_be_cut and _is_closed_once(text, tag):
+        return text.partition(closing)[2].lstrip("\r\n")
+    if _work(text, closing) > (_MOST_WORK if is_whole else _MOST_LIVE_WORK):
+        return "" if is_whole else None
     is_opened = start_of(text).startswith(opening)
-    found = re.finditer(re.escape(f"</{tag}>"), text)
+    found = re.finditer(re.escape(closing), text)
     closings = [match.span() for match in itertools.islice(found, _MOST_MENTIONS)]
     previous_end = 0
     for start, end in closings:
@@ -83,10 +99,6 @@ def _after_block(text: str, tag: str, *, is_whole: bool, may_be_cut: bool) -> st
             previous_end = end
     if not is_opened:
         return None
-    # Quotes may pair up by chance. A model that ended its text by itself has closed its block, so
-    # its only closing tag did that.
-    if len(closings) == 1 and is_whole and not may_be_cut:
-        return text[closings[0][1] :].lstrip("\r\n")
     return ""
 
 
@@ -106,8 +118,6 @@ def _is_part_of_answer(before: str, opening: str) -> bool:
 def _may_be_quoted(text: str, start: int, end: int) -> bool:
     """Whether a quotation is open at the tag, and text that is yet to come may close it."""
     before, after = _line_around(text, start, end)
-    if len(before) == _QUOTE_CHARS:
-        return True
     if _is_enclosed(before, after):
         return False
     is_open = _unpaired(before) or before.count("\u201c") > before.count("\u201d")
@@ -120,14 +130,11 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
         fence = text.find("```", end)
         line_start = text.rfind("\n", 0, fence)
         is_bare = line_start >= end and not text[line_start:fence].strip()
-        is_in_code = (text.startswith("```") + text.count("\n```", 0, start)) % 2
+        is_in_code = len(_LEADING_FENCE.findall("\n" + text[:start])) % 2
         follows_code = is_in_code and not text[fence - 1].isspace()
         if (is_bare or follows_code) and _FENCE_END.match(text, fence):
             return True
     before, after = _line_around(text, start, end)
-    if len(before) == _QUOTE_CHARS:
-        # Its marks cannot be paired, so only the last closing tag can be the real one.
-        return before[-1] + after[:1] in ('""', "``", "''") or text.find(text[start:end], end) >= 0
     # An apostrophe is rarely a quote, so it counts as one only directly beside the tag.
     if before.endswith(("'", "\u2018")) and after.startswith(("'", "\u2019")):
         return True
@@ -146,8 +153,7 @@ def _is_enclosed(before: str, after: str) -> bool:
 
 def _line_around(text: str, start: int, end: int) -> tuple[str, str]:
     """What is before and after a tag in its line, past which no quotation goes."""
-    before, after = text[max(start - _QUOTE_CHARS, 0) : start], text[end : end + _QUOTE_CHARS]
-    return before.rpartition("\n")[2], after.partition("\n")[0]
+    return text[:start].rpartition("\n")[2], text[end:].partition("\n")[0]
 
 
 def _unpaired(line: str) -> set[str]:

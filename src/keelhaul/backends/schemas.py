@@ -10,6 +10,7 @@ A short schema can ask for any amount of work, so this runs only in a process wi
 
 import functools
 import json
+import re
 from collections.abc import Callable, Iterable
 from decimal import Decimal
 from fractions import Fraction
@@ -97,6 +98,15 @@ def _standard_check(keyword: str, wanted: str) -> Callable[[str], bool]:
     return jsonschema_rs.Draft202012Validator({keyword: wanted}, validate_formats=True).is_valid
 
 
+def _spellings(format_name: str, value: str) -> list[str]:
+    """With the standard's form of what pydantic writes for a naive time or any duration."""
+    if format_name in ("date-time", "time"):
+        return [value, f"{value}Z"]
+    if format_name == "duration":
+        return [re.sub(r"^-|\.[0-9]+(?=S$)", "", value)]
+    return [value]
+
+
 def _canonical(value: object) -> str:
     return json.dumps(value, sort_keys=True)
 
@@ -175,7 +185,8 @@ class _Check:
             raise
         except Exception:
             # The library may raise anything for a malformed keyword. The others still hold.
-            self._doubts += 1
+            # Clients write null for a keyword that they leave out.
+            self._doubts += arguments[1] is not None
         return None
 
     def _judge(self, validator: Any, value: object, schema: object) -> _Verdict:
@@ -206,7 +217,7 @@ class _Check:
             return None
         if not self._is_strict:
             return self._passed_on(_Verdict(is_in_doubt=True))
-        return _breach(not _standard_check("format", name)(value))
+        return _breach(not any(map(_standard_check("format", name), _spellings(name, value))))
 
     def _matches(self, pattern: str, text: str) -> bool | None:
         """None if that is in doubt."""
@@ -215,8 +226,8 @@ class _Check:
             return verdicts[0]
         if not self._is_strict:
             return None
-        # Most strict schemas come from pydantic, to which `\w` is not only ASCII.
-        return verdicts[-1] if verdicts else _standard_check("pattern", pattern)(text)
+        # The schema's author may have meant either reading.
+        return any(verdicts) if verdicts else _standard_check("pattern", pattern)(text)
 
     def _pattern(self, validator: Any, pattern: str, value: object, schema: object) -> Errors:
         is_match = self._matches(pattern, value) if isinstance(value, str) else True
@@ -232,8 +243,7 @@ class _Check:
         return None
 
     def _ref(self, name: str, validator: Any, ref: str, value: object, schema: object) -> Errors:
-        if not ref.startswith("#"):
-            return self._passed_on(_Verdict(is_in_doubt=True))
+        # The registry is empty and fetches nothing, so a reference to the outside raises an error.
         follow = functools.partial(self._library[name], validator, ref, value, schema)
         # Keyed by the reference, since the schema that holds it may have a verdict of its own.
         return self._passed_on(self._remembered(ref, value, follow))

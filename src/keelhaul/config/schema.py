@@ -59,7 +59,9 @@ class Cost(Section, frozen=True):
 
 
 # The replies that a sound server and a broken one send alike. docs/model-servers.md has each.
-Doubt = Literal["unknown_endings", "repeated_calls", "uncounted_cuts", "low_prompt_counts"]
+Doubt = Literal[
+    "unknown_endings", "repeated_calls", "uncounted_cuts", "low_prompt_counts", "changing_ids"
+]
 
 
 class Model(Section, frozen=True):

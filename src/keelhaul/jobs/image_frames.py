@@ -11,6 +11,10 @@ Size = tuple[int, int]
 
 # Decoders pass over stray bytes between blocks.
 _GIF_BLOCK = re.compile(rb"[!,;]")
+# Decoders differ on where such an extension ends, and so on which frames follow.
+_SHORT_GIF_EXTENSION = re.compile(
+    rb"![^\xfe]\0|!\xff(?!\x0bNETSCAPE2\.0[^\0]).NETSCAPE2\.0", re.DOTALL
+)
 _JPEG_SEGMENT = re.compile(rb"\xff[\xc0-\xc7\xc9-\xcf\xda-\xef\xfe]")
 _JPEG_FRAMES = {*range(0xC0, 0xD0), 0xDE} - {0xC4, 0xC8, 0xCC}
 _JPEG_SCAN = 0xDA
@@ -41,6 +45,8 @@ def _gif_sizes(data: bytes, steps: int) -> Iterator[Size]:
         elif (block := _GIF_BLOCK.search(data, at)) is None or block[0] == b";":
             return
         elif block[0] == b"!":
+            if _SHORT_GIF_EXTENSION.match(data, block.start()):
+                raise ValueError("has a damaged header, with an extension that lacks its data")
             at, is_in_block = block.end() + 1, True
         else:
             left, top, wide, high, flags = struct.unpack_from("<HHHHB", data, block.end())

@@ -59,7 +59,7 @@ class ModelIds:
         for model in models:
             for url in model.servers:
                 seen = self._seen(model, url)
-                is_anothers = _is_asked_for(seen.latest, models)
+                is_anothers = seen.latest != model.asked_for and _is_asked_for(seen.latest, models)
                 # One that has only ever answered as another model is in the wrong list.
                 if seen.latest != seen.first and (seen.accepted or not is_anothers):
                     self._accept((model.asked_for, url), seen.latest)
@@ -70,6 +70,8 @@ class ModelIds:
         """Notes the id of a reply. False if anything shows that another model wrote it."""
         if self._lacks_adapter(model, url, model_id, models):
             return False
+        if "changing_ids" in model.vouched_for:
+            return True
         key, seen = (model.asked_for, url), self._seen(model, url)
         if seen.accepted and model_id == seen.first:
             is_its_own = True
@@ -86,7 +88,9 @@ class ModelIds:
     def change(self, model: Model, url: str) -> tuple[str, str] | None:
         """The id that the server gave at first and the one that it gives now, if they differ."""
         seen = self._seen(model, url)
-        return None if seen.first == seen.latest else (seen.first, seen.latest)
+        if seen.first == seen.latest or "changing_ids" in model.vouched_for:
+            return None
+        return seen.first, seen.latest
 
     def table(self) -> IdTable:
         return IdTable(self._reloads, list(self._servers.items()))
