@@ -6,7 +6,7 @@
 
 **Cause.** The total was checked only once the head had been parsed.
 
-**Fix.** A connection counts the bytes that its parser takes without giving a request or a part of a body, and refuses the request at 42 KiB. That covers trailers too.
+**Fix.** A connection counts the bytes that its parser takes without giving a request or a part of a body, and refuses the request at 42 KiB. That covers trailers too, and, since the next tester showed it, a head behind an offer to upgrade.
 
 **Test.** `test_headers_that_never_end_are_refused_at_their_limit` in `tests/api/test_http_framing.py`.
 

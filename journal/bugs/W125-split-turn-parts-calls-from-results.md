@@ -6,7 +6,7 @@
 
 **Cause.** Each message was restated by itself.
 
-**Fix.** Consecutive messages of one role are joined first, as that protocol defines.
+**Fix.** Consecutive messages of one role that hold calls or results are joined first. See also W163.
 
 **Test.** `tests/api/test_same_conversation.py`, with `messages_of_one_block`.
 

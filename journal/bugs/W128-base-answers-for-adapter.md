@@ -6,7 +6,7 @@
 
 **Cause.** A listed card counted as proof, and other models were known only by the ids that they are asked for.
 
-**Fix.** No answer is used if the server's list shows that the adapter would not run, or would run on another model. Nor is one under the base's id. A first id that a model with no `model` has given needs consent. Asking SGLang for `parent:id` by ourselves was the other option, but would send an id that the operator never wrote.
+**Fix.** No answer is used if the server's list shows that the adapter would not run, or would run on another model. Nor is one under the base's id, or, as the next tester showed, one from a server whose base has been seen to change. A first id that a model with no `model` has given needs consent. Asking SGLang for `parent:id` by ourselves was the other option, but would send an id that the operator never wrote.
 
 **Test.** `tests/routing/test_model_ids.py`.
 

@@ -192,3 +192,8 @@ async def test_the_largest_head_and_a_body_in_tiny_chunks_are_taken(api):
     head, _, chunks = CHUNKED.partition(b"\r\n\r\n")
     wire = POST + headers + head + b"\r\n\r\n" + b"1\r\n \r\n" * 50_000 + chunks + b"\r\n"
     assert statuses(await transcript(api, wire * 2 + LAST)) == [202, 202, 200]
+
+
+async def test_no_long_head_is_kept_behind_an_offer_to_upgrade(api):
+    offer = LAST.replace(b"close", b"upgrade\r\nUpgrade: websocket")
+    assert 202 not in statuses(await transcript(api, offer + POST + LONG_LINES))

@@ -18,6 +18,8 @@ from pydantic_ai.providers.openai import OpenAIProvider
 from support.machines import machines_in
 from support.scripted_server import DONE, delta, finish, streamed, usage
 
+from keelhaul.api.messages_request import as_chat
+
 pytestmark = pytest.mark.xdist_group("same-conversation")
 LIMIT = 500
 SYSTEM = "Be brief."
@@ -260,3 +262,12 @@ async def test_a_framework_sends_a_responses_reasoning_back(model, framework, is
     assert await run_agent(model, framework, is_streamed) == ["a"]
     _, said, _ = model.seen[-1]["messages"]
     assert (said["content"], said["reasoning_content"]) == ("Let me see.", "I should look.")
+
+
+def test_the_texts_of_consecutive_messages_never_run_together():
+    use = {"type": "tool_use", "id": "a", "name": "look", "input": {}}
+    turns = [("assistant", "12"), ("assistant", [use]), ("assistant", "34")]
+    turns += [("user", "56"), ("user", "78")]
+    history = [{"role": role, "content": content} for role, content in turns]
+    chat = as_chat({"model": "auto", "max_tokens": LIMIT, "messages": history})
+    assert [message["content"] for message in chat["messages"]] == ["12\n\n34", "56", "78"]

@@ -4,6 +4,7 @@ import json
 import time
 
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_server import (
     DONE,
     ScriptedServer,
@@ -91,6 +92,12 @@ async def test_a_prompt_has_a_token_for_each_word(harness, counts, vouched_for, 
     script, asked = counted(completion_tokens=1, **counts), task("        information" * 1000)
     outcome = await harness.play(script, task=asked, vouched_for=vouched_for)
     assert outcome.text == "Hi" if is_answer else outcome[0] is Fault.CONTEXT
+
+
+@open_bug("W164", "expected an overflow")
+async def test_a_cut_that_leaves_only_a_few_tokens_is_seen_without_a_fingerprint(harness):
+    await harness.play(counted(prompt_tokens=30, completion_tokens=1), task=task("word " * 8000))
+    assert [each.fault for each in harness.failures] == [Fault.CONTEXT], "expected an overflow"
 
 
 async def test_a_name_for_the_limit_that_the_server_ignores_is_not_kept(harness):

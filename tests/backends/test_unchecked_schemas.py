@@ -4,6 +4,8 @@ import json
 
 import pytest
 from support.job_calls import one_job
+from support.machines import machines_in
+from support.open_bugs import open_bug
 from support.scripted_server import answering
 
 DATE = {"type": "string", "format": "date"}
@@ -48,3 +50,11 @@ def test_an_output_that_breaks_its_schema_is_retried(tmp_path, case):
 @pytest.mark.parametrize("case", CASES)
 def test_control_the_same_rule_in_checked_keywords(tmp_path, case):
     check(tmp_path, *CASES[case][1:])
+
+
+@open_bug("J102", "expected a 422")
+def test_a_strict_schema_that_cannot_be_checked_is_refused_at_once(tmp_path):
+    schema = {"name": "x", "schema": {"$ref": "#/$defs/missing"}, "strict": True}
+    steps = [{"response_format": {"type": "json_schema", "json_schema": schema}}]
+    with machines_in(tmp_path, 1) as m:
+        assert m.call("n1", "/v1/jobs", {"input": "Hi", "steps": steps})[0] == 422, "expected a 422"

@@ -102,3 +102,9 @@ def test_a_roll_back_ends_the_consent():
 def test_a_provider_may_be_vouched_for_to_change_its_id():
     hosted = Model("hosted", ("h",), vouched_for=("changing_ids",))
     assert answered((hosted, "h", "one"), (hosted, "h", "two")).change(hosted, "h") is None
+
+
+def test_an_adapter_is_refused_where_its_base_has_changed():
+    ids = answered((SMALL, "s", "small"), (LEGAL, "s", "legal"))
+    assert not ids.accepts(SMALL, "s", "pretrained", MODELS)
+    assert not ids.accepts(LEGAL, "s", "legal", MODELS)

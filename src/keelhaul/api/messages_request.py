@@ -203,9 +203,25 @@ def _messages(request: TokenCountRequest) -> Iterator[_Fields]:
         for place, block in enumerate(turn.blocks):
             if (role := _ROLE_OF.get(type(block), turn.role)) != turn.role:
                 raise invalid(f"`messages[{index}].content[{place}]` needs the role {role}.")
-    # In this protocol, consecutive messages of one role are one turn.
     for role, turns in groupby(request.messages, lambda turn: turn.role):
-        yield from _split(role, [block for turn in turns for block in turn.blocks])
+        for blocks in _joined(list(turns)):
+            yield from _split(role, blocks)
+
+
+def _joined(turns: list[_Turn]) -> list[list[_Content]]:
+    """Consecutive messages of one role are one turn, which matters to calls and their results."""
+    blocks = [block for turn in turns for block in turn.blocks]
+    if len(turns) == 1 or not any(isinstance(b, _ToolUseBlock | _ToolResultBlock) for b in blocks):
+        return [turn.blocks for turn in turns]
+    # Some servers put nothing between parts, and some refuse an assistant's text in parts.
+    joined = [block for block in blocks if not isinstance(block, _Part)]
+    parts: list[_Content] = []
+    for kind, run in groupby([block for block in blocks if isinstance(block, _Part)], type):
+        if kind is _TextBlock:
+            parts.append(_TextBlock("\n\n".join(b.text for b in run if isinstance(b, _TextBlock))))
+        else:
+            parts += run
+    return [[*joined, *parts]]
 
 
 def _split(role: str, blocks: list[_Content]) -> Iterator[_Fields]:

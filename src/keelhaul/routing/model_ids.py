@@ -137,11 +137,13 @@ class ModelIds:
     def _lacks_adapter(
         self, model: Model, url: str, model_id: str, models: Collection[Model]
     ) -> bool:
-        """Whether the server answers for an adapter under the id that it gives for the base."""
+        """Whether the server answers for an adapter as its base, or has changed its base."""
         base = next((other for other in models if other.name == model.base), None)
         if base is None:
             return False
-        return model_id != model.asked_for and model_id == self._seen(base, url).latest
+        seen = self._seen(base, url)
+        has_other_base = bool(seen.accepted) and self.change(base, url) is not None
+        return has_other_base or (model_id != model.asked_for and model_id == seen.latest)
 
     def _seen(self, model: Model, url: str) -> _Seen:
         return self._servers.get((model.asked_for, url), _UNSEEN)
