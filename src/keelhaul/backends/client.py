@@ -61,6 +61,8 @@ class ModelClient:
         self.will_be_watched: Callable[[Attempt], bool] = lambda attempt: attempt.task.is_live
         # Asked whenever an attempt's request is about to be written. `close` must follow a no.
         self.may_send: Callable[[Attempt], bool] = lambda attempt: True
+        # The same for its request to a scorer. A no costs only the score.
+        self.may_score: Callable[[Attempt], bool] = lambda attempt: True
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
         self._configured: Callable[[], Iterable[Model]] | None = None
         # Those that wait for their server's list of models, each with any watcher.
@@ -261,7 +263,8 @@ class ModelClient:
                 attempt.is_being_checked = True
                 await self._require_format(stream, completion)
                 attempt.is_being_checked = False
-                outcome = await self._scored(prompt, stream.model, completion)
+                if self.may_score(attempt):
+                    outcome = await self._scored(prompt, stream.model, completion)
         except AttemptError as error:
             outcome = error.with_traceback(None)
         del self._judging[attempt]

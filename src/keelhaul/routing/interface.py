@@ -357,11 +357,11 @@ class Router(Protocol):
     def confine(self, now: float, tenants: TenantModels) -> None:
         """Set the tenants' lists of models, which bind every request from now on."""
 
-    def confirm(self, now: float, attempt: Attempt) -> bool:
-        """Whether the present settings let its text and key go to its server. If not, it is closed.
+    def allows(self, attempt: Attempt) -> bool:
+        """Whether the present settings let its text and key go where its `config` says."""
 
-        The driver asks just before it writes the request.
-        """
+    def confirm(self, now: float, attempt: Attempt) -> bool:
+        """As `allows`, just before the request is written. After a no, it is closed."""
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         """Refuse a new job, or count it as coming. `advance` or `drop` follows if admitted."""

@@ -125,6 +125,12 @@ class PolicyRouter:
                 self._recheck(now, step)
 
     def confirm(self, now: float, attempt: Attempt) -> bool:
+        if self.allows(attempt):
+            return True
+        self.preempt(now, attempt)
+        return False
+
+    def allows(self, attempt: Attempt) -> bool:
         if not isinstance(attempt, Run) or not attempt.live or attempt.config is None:
             return False
         permits, model = self.state.permits, attempt.config
@@ -134,10 +140,7 @@ class PolicyRouter:
         else:
             permitted = permits.of(request, index)
         # Whole models are compared, so that a changed key or price counts as much as a changed id.
-        if model in permitted and attempt.server in model.servers:
-            return True
-        self._dispatcher.preempt(now, attempt)
-        return False
+        return model in permitted and attempt.server in model.servers
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         if task.is_background:

@@ -81,7 +81,7 @@ class ExecutorHost:
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
         self._client = create_client(self._finished, self._failed)
         self._client.check_models(lambda: self.core.assignment.models)
-        self._client.may_send = self._may_send
+        self._client.may_send, self._client.may_score = self._may_send, self.core.router.allows
         self._client.will_be_watched, self._client.load = will_be_watched, load
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)

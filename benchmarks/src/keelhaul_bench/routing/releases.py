@@ -127,4 +127,5 @@ class Released:
 
 
 def _fields(source: object, names: Sequence[str]) -> dict[str, Any]:
-    return {name: getattr(source, name) for name in names}
+    # A field that has been removed since then keeps its default.
+    return {name: getattr(source, name) for name in names if hasattr(source, name)}
