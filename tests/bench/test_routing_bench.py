@@ -110,6 +110,9 @@ def test_a_rival_that_keeps_jobs_on_their_model_finds_more_cached(monkeypatch):
 class LateAttempt(Attempt):
     step_index: int = 0
 
+    def __post_init__(self):
+        self.inputs = self.task.progress.inputs(self.step_index)
+
 
 class Auditor:
     """Repeats each job's first step on the large model, after every commit."""
