@@ -287,3 +287,15 @@ async def test_the_next_leader_is_no_rival(tmp_path, lost):
         await successor.run(successor.uploader.erase)
         assert lost.stored() == successor.kept
         assert sum("/claims/" in name for name in lost.store.contents()) == 1
+
+
+async def test_a_clone_on_other_hosts_takes_no_silence_for_absence(tmp_path, lost):
+    async with leading(tmp_path / "clone", lost.store, b"a", (), "spare") as clone:
+        copy_state(lost.leader, clone)
+        clone.delete(1)
+        with pytest.raises(Contested):
+            await clone.run(clone.uploader.erase)
+        assert lost.stored() == lost.leader.kept
+        for work in clone.uploader.adopt, clone.uploader.erase:
+            await clone.run(work)
+        assert lost.stored() == clone.kept

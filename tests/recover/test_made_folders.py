@@ -119,6 +119,14 @@ def test_an_older_folders_addresses_do_not_hide_a_live_majority(tmp_path):
             recover(tmp_path / "a", [tmp_path / "b"])
 
 
+def test_partitions_that_only_the_log_knows_of_are_recovered(tmp_path):
+    data = make_folder(tmp_path / "a", ended(0), ended(1), generations=(2,))
+    identity = read_identity(data)
+    replace(identity, layout=replace(identity.layout, generations=())).save(data)
+    recover(data)
+    assert served_jobs(data) == IDS[:2]
+
+
 def printed_by_recover(data):
     done = CliRunner().invoke(main, ["recover", "--data", str(data)])
     assert done.exit_code == 0, done.output

@@ -34,13 +34,15 @@ class Leader:
     partition, retention_s, electing, is_leading = 0, 1000.0, False, True
     me, up, backfilling, term = 0, True, False, 1
 
-    def __init__(self, folder, store, cluster, former=()):
+    def __init__(self, folder, store, cluster, former=(), host="live"):
         self.shard = Shard(0, Membership.founding("a"), Coverage(), Outbox())
         self.shards, self.ledger, self.archive = [self.shard], self.shard.ledger, Archive(folder)
         self.archiver = Archiver(self.archive, self, pump=list, ask_peers=self.ask_peers)
         self.archiver.bucket._bucket = Bucket(lambda: store)
         layout = SimpleNamespace(id=cluster, former_ids=former)
-        self.uploader = uploader.Uploader(self.shard, self, layout, self.archiver, list)
+        self.uploader = uploader.Uploader(
+            self.shard, self, layout, self.archiver, list, lambda: [host]
+        )
         self.kept, self.peers, self.membership = {}, {}, SimpleNamespace(voters={0})
 
     def in_reach(self):

@@ -5,13 +5,22 @@ that adds a node needs no audit, since that node's copy has just been read.
 """
 
 import asyncio
+import logging
+from functools import partial
 
 from keelhaul.consensus.membership import Membership, Stage
+from keelhaul.consensus.messages import Page
 from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
+from keelhaul.jobs.problem import Problem
+from keelhaul.storage.bucket.upload import require_sound
+from keelhaul.storage.errors import BucketError
 
+_log = logging.getLogger(__name__)
 _POLL_S = 0.1
 _RETRY_S = 1.0
+_BUCKET_RETRY_S = 10.0
 _PAGE_BYTES = 4 << 20
 
 
@@ -49,8 +58,32 @@ class Audit:
                 if not self._is_wanted(membership):
                     return False
                 page = await self._archiver.read_page(shard.number, after, _PAGE_BYTES)
-                if page is None:
+                if page is None or (page.stub and not await self._may_rely_on(shard, page)):
                     await asyncio.sleep(_RETRY_S)
                     continue
                 after = page.through
         return True
+
+    async def _may_rely_on(self, shard: Shard, stub: Page) -> bool:
+        """A stub is no copy. So if a peer still has its text, its uploads must read back."""
+        try:
+            if await self._peer_has_text(stub):
+                for upload in shard.ledger.uploads.between(stub.after, stub.through):
+                    await self._archiver.bucket.call(partial(require_sound, upload=upload))
+        except Problem:
+            return False
+        except (BucketError, OSError) as error:
+            _log.warning("the change of nodes waits for the bucket", extra={"cause": str(error)})
+            await asyncio.sleep(_BUCKET_RETRY_S)
+            return False
+        return True
+
+    async def _peer_has_text(self, stub: Page) -> bool:
+        after = stub.after
+        while after < stub.through:
+            pages, _ = await self._archiver.copies(stub.shard, after)
+            rows = [row for page in pages if not page.stub for row in page.rows]
+            if any(row.index <= stub.through and not row.is_deletion for row in rows):
+                return True
+            after = min((p.through for p in pages if p.through > after), default=stub.through)
+        return False

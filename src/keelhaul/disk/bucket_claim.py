@@ -4,13 +4,17 @@ A shard's leader keeps a claim in each folder of the bucket that it may change. 
 object, named after an entry that it has committed. Every later leader of the same history has that
 entry, so any other claim is a rival's. While there is one, nothing is overwritten or removed.
 
-A copy may have every entry that the live leader has claimed. So a new leader waits before its first
-change, and a leader that sees a rival claims an entry that it has committed since.
+A copy may have every entry that the live leader has claimed. So a claim also names the hosts of its
+cluster, and is a rival's if it has none in common with this one. For a copy that runs under the
+same host names, a new leader waits before its first change, and a leader that sees a rival claims
+an entry that it has committed since.
 """
 
 import asyncio
+import hashlib
 import re
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
 from operator import methodcaller
 from typing import NamedTuple, TypeVar
 
@@ -23,7 +27,9 @@ from keelhaul.storage.errors import BucketError
 LOOK_S = 2.0
 # A copy that is older than this meets a rival's claim even if the live cluster is down.
 _RENEW_S = 60.0
-_NAME = re.compile(r"(.*)/claims/([0-9a-f]+)-(\d+)-(\d+)")
+_NAME = re.compile(r"(.*)/claims/([0-9a-f]+)-(\d+)-(\d+)((?:-[0-9a-f]+)*)")
+# A list that takes longer is made again, so that one lost request does not outlast a copy's wait.
+_FIRST_LIST_S = 3.0
 
 _T = TypeVar("_T")
 
@@ -37,11 +43,14 @@ class _Claim(NamedTuple):
     cluster: str
     term: int
     entry: int
+    # A short hash of each.
+    hosts: frozenset[str]
 
     @property
     def name(self) -> str:
         # A renewal sorts after the claim that it replaces, so no list misses both.
-        return f"{self.folder}/claims/{self.cluster}-{self.term:020}-{self.entry:020}"
+        words = self.cluster, f"{self.term:020}", f"{self.entry:020}", *sorted(self.hosts)
+        return f"{self.folder}/claims/{'-'.join(words)}"
 
 
 class BucketClaim:
@@ -51,6 +60,7 @@ class BucketClaim:
         cluster: bytes,
         link: BucketLink,
         folders: Callable[[], Sequence[str]],
+        hosts: Callable[[], Iterable[str]],
         prepare: Callable[[], Awaitable[None]],
         grace_s: float,
     ) -> None:
@@ -60,6 +70,7 @@ class BucketClaim:
         """
         self._shard, self._cluster, self._link = shard, cluster.hex(), link
         self._folders, self._prepare, self._grace_s = folders, prepare, grace_s
+        self._hosts = hosts
         self._now = asyncio.get_running_loop().time
         self._lock = asyncio.Lock()
         self._own: set[_Claim] = set()
@@ -115,25 +126,38 @@ class BucketClaim:
         is_behind = any(each.entry < self._shard.commit for each in self._own)
         if is_behind and self._now() - self._renewed_at > _RENEW_S:
             return False
-        return {each.folder for each in self._own} == set(folders)
+        hosts = self._hashed_hosts()
+        return {(each.folder, each.hosts) for each in self._own} == {(f, hosts) for f in folders}
 
     async def _claim(self, folders: Sequence[str], earlier: set[_Claim]) -> None:
         await self._prepare()
-        own = {_Claim(folder, self._cluster, *self._shard.committed) for folder in folders}
+        position, hosts = self._shard.committed, self._hashed_hosts()
+        own = {_Claim(folder, self._cluster, *position, hosts) for folder in folders}
         for each in own:
             await self._link.call(methodcaller("create", each.name, b""))
         await self._link.call(methodcaller("delete", [each.name for each in earlier - own]))
         self._own, self._renewed_at = own, self._now()
 
     async def _listed(self, folders: Sequence[str]) -> set[_Claim]:
-        names = await self._link.call(
-            lambda bucket: [name for each in folders for name in bucket.names(f"{each}/claims")]
-        )
-        matches = filter(None, map(_NAME.fullmatch, names))
-        return {_Claim(each[1], each[2], int(each[3]), int(each[4])) for each in matches}
+        def claims(bucket: Bucket) -> set[_Claim]:
+            names = [name for each in folders for name in bucket.names(f"{each}/claims")]
+            return {
+                _Claim(m[1], m[2], int(m[3]), int(m[4]), frozenset(m[5].split("-")[1:]))
+                for m in filter(None, map(_NAME.fullmatch, names))
+            }
+
+        with suppress(TimeoutError):
+            return await asyncio.wait_for(self._link.call(claims), _FIRST_LIST_S)
+        return await self._link.call(claims)
+
+    def _hashed_hosts(self) -> frozenset[str]:
+        return frozenset(hashlib.sha256(host.encode()).hexdigest()[:8] for host in self._hosts())
 
     def _is_rival(self, claim: _Claim) -> bool:
-        position = claim.term, claim.entry
-        if claim.cluster != self._cluster or position > self._shard.committed:
+        position, committed = (claim.term, claim.entry), self._shard.committed
+        if claim.cluster != self._cluster or position > committed:
             return True
-        return self._shard.contradicts(position)
+        if claim.term == committed[0]:
+            return False
+        is_elsewhere = bool(claim.hosts) and claim.hosts.isdisjoint(self._hashed_hosts())
+        return is_elsewhere or self._shard.contradicts(position)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import partial
 
 from keelhaul.api.service import Mending, WantedMending
@@ -39,9 +39,12 @@ class Offloader:
         replica: Replica,
         layout: ClusterLayout,
         pump: Callable[[], None],
+        hosts: Callable[[], Iterable[str]],
     ) -> None:
         self._archive, self._link, self._replica = archive, archiver.bucket, replica
-        self._uploaders = [Uploader(s, replica, layout, archiver, pump) for s in replica.shards]
+        self._uploaders = [
+            Uploader(s, replica, layout, archiver, pump, hosts) for s in replica.shards
+        ]
         self._now = asyncio.get_running_loop().time
         # By shard and kind of work: why it last failed, and since when it has.
         self._failures: dict[tuple[int, str], tuple[str, float]] = {}

@@ -54,7 +54,9 @@ class Uploader:
         layout: ClusterLayout,
         archiver: Archiver,
         pump: Callable[[], None],
+        hosts: Callable[[], Iterable[str]] = tuple,
     ) -> None:
+        """`hosts` gives those of the cluster's nodes, as far as they are known."""
         self._shard, self._replica, self._layout = shard, replica, layout
         self._archiver, self._link = archiver, archiver.bucket
         self._pump = pump
@@ -73,7 +75,13 @@ class Uploader:
         self._leftovers: dict[Upload, set[int]] = {}
         self._searched_at = self._link.settings
         self.claim = BucketClaim(
-            shard, layout.id, self._link, self._owned_folders, self._prepare_claim, 2 * SETTLING_S
+            shard,
+            layout.id,
+            self._link,
+            self._owned_folders,
+            hosts,
+            self._prepare_claim,
+            2 * SETTLING_S,
         )
 
     @property

@@ -40,6 +40,8 @@ class Recovery(msgspec.Struct):
     cluster_id: bytes
     folders: list[str]
     partitions: list[Findings]
+    # Each number of partitions that the cluster has had. A note of 0.6.0 leaves it out.
+    generations: tuple[int, ...] | None = None
 
 
 def recover(data: Path, sources: Sequence[Path] = (), *, force: bool = False) -> Recovery:
@@ -95,12 +97,16 @@ def _begin(survivors: list[Survivor], *, force: bool) -> Recovery:
         )
     # Opening an archive of an earlier format upgrades it, which that release must not meet.
     replace(own.identity, format=DISK_FORMAT).save(own.folder)
+    with noting_read_errors() as errors:
+        generations = reading.generations_of(survivors)
+    if errors and not force:
+        raise hidden_jobs("A log of partition 0")
     findings = []
-    for partition in range(reading.generations_of(survivors)[-1]):
+    for partition in range(generations[-1]):
         with salvaged(survivors, partition, force=force) as salvage:
             findings.append(salvage.findings)
     folders = [str(other.folder) for other in survivors[1:]]
-    note = Recovery(own.identity.name, os.urandom(16), folders, findings)
+    note = Recovery(own.identity.name, os.urandom(16), folders, findings, generations)
     _save_note(own.folder, note)
     return note
 
@@ -182,6 +188,6 @@ def _alone(survivors: list[Survivor], note: Recovery) -> Identity:
         old.shards,
         max(protocol.OLDEST, *reached),
         former_ids,
-        generations=reading.generations_of(survivors)[1:],
+        generations=(note.generations or reading.generations_of(survivors))[1:],
     )
     return Identity(DISK_FORMAT, old.name, (old.name,), os.urandom(16), layout)

@@ -16,6 +16,7 @@ from keelhaul.consensus.replay import replay
 from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.data_folder import is_unused_backup, split_drafts
+from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity, worker_folder
 from keelhaul.storage import files
 from keelhaul.storage.errors import Damaged, WrongFolder
@@ -121,7 +122,11 @@ def require_same_cluster(own: Survivor, other: Survivor) -> None:
 
 def generations_of(survivors: Sequence[Survivor]) -> tuple[int, ...]:
     """Each number of partitions that any folder knows of, also one that was only being founded."""
-    known = max((each.identity.generations for each in survivors), key=lambda g: g.opened)
+    found = [each.identity.generations for each in survivors]
+    # A node whose disk is full may have been unable to save its identity.
+    first = survivors[0].layout.partitions
+    found += [Generations.of(first, copy.shard.membership) for copy in logs_of(survivors, 0)[0]]
+    known = max(found, key=lambda each: each.opened)
     return tuple(dict.fromkeys([*known.counts, known.opened]))
 
 
