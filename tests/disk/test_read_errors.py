@@ -155,7 +155,9 @@ def test_a_recovery_keeps_a_log_up_to_a_bad_sector(tmp_path):
         segment = min(machines.folder("n1").glob("worker-0/log/*.segment"))
         at = segment.read_bytes().index(later.encode())
         disk.fail_reads(segment, start=at, end=at + 1)
-        assert recover(machines, disk) == 0 and "gives read errors" in machines.log("command")
+        assert recover(machines, disk) == 1 and "--force" in machines.log("command")
+        assert recover(machines, disk, "--force") == 0
+        assert "gives read errors, so only what came before" in machines.log("command")
         machines.start("n1", env=disk.env)
         machines.wait_ready("n1")
         assert statuses(machines, "n1", jobs) == {200}

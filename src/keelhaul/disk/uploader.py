@@ -35,7 +35,7 @@ _PAUSE_A_ROW_S = 60e-6
 # row and the reason why that is gone.
 SETTLING_S = READ_S + 1.0
 _POLL_S = 0.05
-# Remaking may read a whole upload, so the pause after a failure is this many times the try.
+# Remaking may read a whole upload, so the pause after finding no copy is this many times the try.
 _RESTING = 20
 # An empty object, which shows that this is where the shard's uploads are.
 _HOME = "home"
@@ -193,15 +193,19 @@ class Uploader:
         self._lost = {each: None for each in self._lost if each.through > kept[0].after}
         self._leftovers = {u: r for u, r in self._leftovers.items() if u.through > kept[0].after}
         while self._lost and self._now() >= self._rests_until:
+            # A new leader's wait is no part of the try, and must not lengthen the rest after it.
+            await self.claim.require_alone()
             began, first = self._now(), next(iter(self._lost))
             self._lost[first] = self._lost.pop(first)
             try:
                 await self._mend(first)
-            except BucketError as error:
+            except NoCopy:
                 self._rests_until = began + _RESTING * (self._now() - began)
-                if not isinstance(error, NoCopy):
-                    raise
                 break
+            except BucketError:
+                # This may pass, and the uploads that are merely suspected then raise no alert.
+                self._rests_until = began + 2 * (self._now() - began)
+                raise
         if self._lost:
             raise Missing(
                 f"some of {min(map(name_of, self._lost))} is missing or cannot be read. Put it "
