@@ -83,6 +83,7 @@ async def test_a_count_shows_a_cut_only_at_the_limit(harness, written, thoughts,
         ({"prompt_tokens": 500}, (), False),
         ({"prompt_tokens": 500}, ("low_prompt_counts",), True),
         ({"prompt_tokens": 1000}, (), True),
+        ({"prompt_tokens": 500, "cache_creation_input_tokens": 500}, (), True),
         ({"prompt_tokens": 500, "total_tokens": 1001}, (), True),
         ({"prompt_tokens": 500, "prompt_tokens_details": {"cached_tokens": 600}}, (), True),
         ({"prompt_tokens": 500, "prompt_tokens_details": {"cached_tokens": 499}}, (), False),
@@ -144,6 +145,11 @@ async def test_a_closing_tag_that_a_parser_leaves_is_cut_from_draft_and_output(h
     script = streamed(delta(reasoning="Hm."), delta(text), finish(), DONE)
     assert (await harness.play(script, reasoning_tag=tag)).text == "It is 4."
     assert shown_live(text, tag, reasoned=True) == "It is 4."
+
+
+async def test_an_answer_may_begin_by_naming_the_closing_tag(harness):
+    text = "</think> is the tag."
+    assert (await harness.play(answering(text))).text == shown_live(text, None, size=1) == text
 
 
 @pytest.mark.parametrize("filler", ['""', "```\n"])

@@ -4,7 +4,13 @@ from collections.abc import Callable
 
 from keelhaul.backends.checks import is_blank
 from keelhaul.backends.chunks import storable
-from keelhaul.backends.reasoning import USUAL_TAG, after_reasoning, begins_with_tag, start_of
+from keelhaul.backends.reasoning import (
+    USUAL_TAG,
+    after_reasoning,
+    begins_with_tag,
+    start_of,
+    tag_of,
+)
 
 # Called with an offset in code points, and the text that starts there.
 Watcher = Callable[[int, str], None]
@@ -69,9 +75,9 @@ class DraftStream:
             if fresh.isspace():
                 return None
             start = start_of(self._held)
-            if f"<{tag}".startswith(start) or f"</{tag}".startswith(start):
+            if f"<{tag}".startswith(start) or f"</{tag}>".startswith(start):
                 return None
-            self._is_opened = begins_with_tag(start, tag)
+            self._is_opened = bool(tag_of(start, self._tag)) and begins_with_tag(start, tag)
             self._tag, fresh = tag if self._is_opened else "", self._held
         if not self._tag:
             return None if is_blank(fresh) else self._held

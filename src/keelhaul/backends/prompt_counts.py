@@ -6,12 +6,13 @@ from itertools import chain, islice
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.prompt import Prompt, step_messages
 from keelhaul.backends.stream import Stream
-from keelhaul.backends.usage import Usage
+from keelhaul.backends.usage import Usage, count
 from keelhaul.routing.interface import Completion
 
 # Chinese and Japanese have no spaces, so four of their characters stand for a word.
 _UNSPACED = r"\u3040-\u30ff\u3400-\u9fff"
 _WORD = re.compile(rf'[{_UNSPACED}]{{1,4}}|[^\s{_UNSPACED}",:;=|()\[\]{{}}<>]+')
+_ANTHROPICS_COUNTS = ("cache_creation_input_tokens", "cache_read_input_tokens")
 # Hardly any token spans two words.
 _MOST_WORDS_PER_TOKEN = 1.2
 # No context is this small, so a lower count may be a gateway's placeholder.
@@ -27,6 +28,8 @@ def shows_cut(stream: Stream, completion: Completion) -> bool:
     read = completion.prompt_tokens + Usage.of(stream.final_usage).unexplained
     if completion.cached_tokens is not None and completion.cached_tokens > read:
         read += completion.cached_tokens
+    if isinstance(stream.final_usage, dict):
+        read += sum(count(stream.final_usage.get(name)) or 0 for name in _ANTHROPICS_COUNTS)
     return (
         read >= _LEAST_CUT_TOKENS
         and stream.prompt.inputs.prompt_chars() > _MANY_CHARS_PER_TOKEN * read

@@ -35,7 +35,8 @@ def tag_of(text: str, setting: str | None) -> str:
     """The tag whose block is cut from this text, or "". By default the text must begin with it."""
     if setting is not None:
         return setting
-    return USUAL_TAG if begins_with_tag(text, USUAL_TAG) else ""
+    is_a_word = start_of(text).startswith(f"</{USUAL_TAG}> ")
+    return USUAL_TAG if begins_with_tag(text, USUAL_TAG) and not is_a_word else ""
 
 
 def after_lone_closing(text: str, tag: str) -> str | None:
