@@ -40,7 +40,7 @@ Counting calls would not repeat, since file names and timers are random. Real pr
 
 On f6b6b4c1, with one argument of the opening left out, seed 0 showed kept jobs denied (L63), only stand-ins left on all three nodes (L64),
 a segment gone from all three (L65), a converted job lost (L66), and clusters that stayed down. On the fixed code it found nothing.
-A tester then found five flaws in the fixes within minutes (L90, and C130 to C133). The sweep has no change of nodes, no full disk and no fault that never ends, and its failed writes tore nothing. They now do.
+A tester then found six flaws in the fixes within minutes (L90, L92, and C130 to C133). The sweep has no change of nodes, no full disk and no fault that never ends, and its failed writes tore nothing. They now do.
 
 ## The leads
 

@@ -245,7 +245,9 @@ def back_up_and_check(node, target):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize(("struck", "count"), [(1, 1), (1, 3), (3, 3)])
+@pytest.mark.parametrize(
+    ("struck", "count"), [(1, 1), *[pytest.param(n, 3, marks=pytest.mark.heavy) for n in (1, 3)]]
+)
 @pytest.mark.parametrize(
     "prepare", [sound, damaged, pytest.param(half_converted, marks=pytest.mark.heavy)]
 )

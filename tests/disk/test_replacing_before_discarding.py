@@ -160,6 +160,18 @@ def test_a_row_that_was_erased_ahead_of_its_deletion_does_not_stop_a_backup(fold
         assert copy_archive(folder, tmp_path / "copy") == len(ROWS) - 1
 
 
+def test_the_blank_of_a_moved_row_closes_no_gap_after_a_survey_that_failed(folder):
+    with closing(Archive(folder)) as archive, failing("read", *segment_files(folder)):
+        assert archive.mend(0, ROWS[1])
+    archive, old = without_its_segment(folder, "stray")
+    with closing(archive):
+        (stray,) = archive.strays()
+        with failing("read", old):
+            stray.held(0)
+        assert [run.rows for run in stray.readable(0, 0, 6)] == [ROWS[3:]]
+        assert [run.rows for run in archive.strays()[0].readable(0, 0, 6)] == [ROWS[:3], ROWS[3:]]
+
+
 def test_the_blank_of_a_moved_row_is_not_read_as_a_deletion(folder):
     move_and_spoil_a_row(folder)
     segment_files(folder, "journal")[0].write_bytes(b"")

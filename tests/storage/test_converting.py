@@ -14,6 +14,7 @@ from support.archive_rows import all_rows, deletion_row, job_row, text_in
 from support.disk_faults import PAGE, flip_bit, overwrite
 from support.old_archives import written_by
 
+from keelhaul.disk.archiver import Archiver
 from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.records import Verdict
@@ -122,6 +123,15 @@ def test_a_damaged_job_keeps_its_file_until_it_is_whole_and_counts_once(tmp_path
         archive.mend(0, job) if cure == "a peer's copy" else flip_bit(path, at)
         archive.seal()
         assert answers(archive) == expected and not archive.is_converting
+
+
+async def test_no_audit_passes_until_it_has_ended(tmp_path):
+    archive = open_archive(of_format_3(tmp_path))
+    archiver = Archiver(archive, SimpleNamespace(electing=False), pump=None, ask_peers=None)
+    assert not await archiver.check_indexes()
+    archive.seal()
+    assert await archiver.check_indexes()
+    await archiver.close()
 
 
 @pytest.mark.heavy

@@ -218,6 +218,9 @@ class Stray:
 
     def _may_lack_rows(self, ending: text.Ending) -> bool:
         """Whether a blank of this batch may be that of a row which was moved to a damaged one."""
+        if any(ending.start in offsets for offsets in self._survey.damaged):
+            # A read error has passed since the survey, which so cannot say what was moved.
+            return True
         if not any(offsets.start > ending.start for offsets in self._survey.damaged):
             return False
         missing = self._missing_rows
