@@ -34,6 +34,9 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Which of the router's mechanisms earn their lines](router-ablations.md)
 - [Time with scores, and agents' calls: levers that were not kept](time-and-conversations.md)
 - [A search of the real router without scores](last-search-without-scores.md)
+- [A tag's bound, when wall clocks are days wrong](bounds-by-the-logs-clock.md)
+- [Checking a request as what it is when it is sent](checked-as-sent.md)
+- [Telling later text from earlier](ordering-hand-outs.md)
 
 ## Learning quality
 
@@ -81,6 +84,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [A submit goes straight to its leader](one-retry-loop.md)
 - [Carrying drafts to their watchers](draft-feed.md)
 - [Live text goes past the leader](live-text-past-the-leader.md)
+- [Tool calls and their results](tool-calls-and-results.md)
 
 ## Model servers
 
@@ -89,6 +93,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Reading model streams](stream-reading.md)
 - [Fewer events, fewer reads, and a small module in C](fewer-reads.md)
 - [Lending slots between partitions and executors](lending-slots.md)
+- [Replies that a sound and a broken server send alike](replies-in-doubt.md)
 
 ## Replication and membership
 
@@ -118,12 +123,19 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Retention through an outage](retention-and-outages.md)
 - [Ended jobs in a bucket](bucket.md)
 - [Writing a lost upload again](remaking-uploads.md)
+- [Keeping two clusters from erasing in one place](bucket-claims.md)
+- [`recover` and read errors](recover-and-read-errors.md)
+- [Replacing before discarding](replacing-before-discarding.md)
 
 ## Operations
 
 - [One list of alerts](alerts.md)
 - [How long a planned stop waits](planned-stops.md)
 - [The Helm chart](kubernetes.md)
+- [Counting each token once](counting-tokens-once.md)
+- [Six leads about settings, keys and money](leads-about-settings.md)
+- [Which model an entry stands for](model-identity.md)
+- [Only `apply` loosens a limit](only-apply-loosens.md)
 
 ## Speed and scale
 

@@ -70,6 +70,40 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [L60](L60-uploads-go-to-a-mistyped-bucket.md): uploads went to a mistyped bucket
 - [L61](L61-copies-go-after-a-part-was-cut.md): nodes dropped their copies of a part that had been cut short
 - [L62](L62-marker-expires-a-backups-own-jobs.md): the old cluster's expiry took the jobs that a backup still held
+- [L63](L63-denied-while-abandoning.md): a node answered 404 while it gave up a segment
+- [L63](L63-failed-abandon-denies-jobs.md): a node denied its jobs after its disk had failed for ten seconds
+- [L64](L64-stand-ins-replace-text.md): nodes replaced their sound files with each other's stand-ins
+- [L65](L65-segment-deleted-before-its-copy.md): slow disks deleted a segment everywhere before anything was copied
+- [L66](L66-read-error-while-converting.md): a passing read error during the conversion destroyed converted jobs
+- [L67](L67-mended-job-vanishes.md): a job that was once mended vanished when its segment was copied again
+- [L68](L68-idle-node-needs-a-vouch.md): a single node that had been idle could not make its manifest again
+- [L68](L68-unread-manifest.md): a read error at a start overwrote a sound manifest
+- [L69](L69-torn-erasure.md): a kill and then a power loss cost a single node a batch
+- [L70](L70-recover-gives-up-a-log.md): `recover` gave up a whole log for a passing read error
+- [L71](L71-repeated-recover-gives-up.md): a repeated `recover` gave up the jobs behind a read error
+- [L72](L72-recover-prefers-a-stub.md): `recover` preferred a dead stub to the text in another backup
+- [L73](L73-recover-dates-too-late.md): jobs from before the printed time were lost
+- [L74](L74-recover-needs-the-identity.md): one bad bit in `identity` made `recover` refuse a folder
+- [L75](L75-one-key-two-jobs.md): after a `repartition`, one backup gave a key two jobs
+- [L76](L76-done-of-a-grown-second-cluster.md): `reconfigure` said `Done` of an empty second cluster
+- [L77](L77-erasure-writes-back-a-bad-read.md): an erasure wrote a bad read over another job
+- [L78](L78-damage-before-the-copies-go.md): nodes dropped sound copies after an object was damaged
+- [L79](L79-lost-index-loses-parts.md): one bad bit in an index lost its intact parts
+- [L80](L80-copy-destroys-live-jobs.md): a rehearsal or a clone destroyed the live cluster's jobs
+- [L81](L81-new-partition-uploads-to-a-mistyped-url.md): a new partition uploaded to a mistyped `url`
+- [L82](L82-unreadable-object-is-never-mended.md): an object that was listed but unreadable was never mended
+- [L83](L83-late-erase-after-a-fast-clock.md): a late erasure destroyed later jobs after a clock was days wrong
+- [L84](L84-recover-shortens-retention.md): a recovery brought back a shorter retention
+- [L85](L85-recover-swaps-a-job-for-a-deleted-one.md): `recover` dropped a job, and revived its key's deleted one
+- [L86](L86-recover-gives-up-text.md): `recover` left jobs damaged for a passing read error of the backup
+- [L87](L87-recover-ignores-set-aside-workers.md): `recover` ignored what a node had set aside when it joined afresh
+- [L88](L88-recover-overlooks-a-live-majority.md): an older backup made `recover` overlook a live majority
+- [L89](L89-reboot-skips-the-hold.md): jobs expired at once after an outage with a reboot
+- [L90](L90-shrink-to-an-unreadable-disk.md): a change of nodes left only a disk that could not read
+- [L100](L100-change-of-nodes-counts-a-stub.md): a change of nodes counted a stub as the remaining copy
+- [L101](L101-recover-reuses-an-uploads-indexes.md): `recover` used indexes that an upload already had
+- [L102](L102-stub-is-a-stray-after-a-full-disk.md): a crash on a full disk left a stub as a stray
+- [L103](L103-recover-misses-partitions.md): `recover` left out partitions that only the log knew of
 
 ## Wrong answers
 
@@ -193,6 +227,34 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W119](W119-a-failures-time-is-unknown.md): most of a failed job's time showed as unknown
 - [W120](W120-answer-cut-after-parsed-reasoning.md): an answer that showed `</think>` after parsed reasoning lost its start
 - [W121](W121-empty-call-lost-under-a-shared-id.md): a tool call with `{}` vanished where all calls had one id
+- [W122](W122-result-answers-another-call.md): a tool's result was given as the answer to another step's call
+- [W123](W123-cut-call-is-run.md): a cut tool call became a whole one, and an agent ran it
+- [W124](W124-reasoning-returns-as-the-user.md): reasoning came back to the model as the user's words
+- [W125](W125-split-turn-parts-calls-from-results.md): a turn in several messages parted calls from their results
+- [W126](W126-namespace-not-passed-on.md): a namespace's description was dropped, and its tools could not be chosen
+- [W127](W127-accepted-result-fails-the-job.md): an accepted tool result failed the job, with an untrue reason
+- [W128](W128-base-answers-for-adapter.md): the base model's text was committed as an adapter's
+- [W129](W129-apply-accepts-a-later-swap.md): an unrelated `apply` accepted a later swap
+- [W130](W130-unanimous-swap-accepted.md): a swap was accepted once every server had made it
+- [W131](W131-filtered-text-committed.md): text that a provider's filter cut was committed as whole
+- [W132](W132-unknown-ending-is-whole.md): an unknown `finish_reason` counted as `stop`
+- [W133](W133-whole-answer-called-cut.md): a whole answer was called cut, and its call went unchecked
+- [W134](W134-reasoning-committed.md): reasoning was committed as the answer
+- [W135](W135-strict-schema-unchecked.md): outputs that broke a strict schema were committed
+- [W136](W136-proxy-hides-cut-prompt.md): behind a proxy, the answer to a cut prompt was committed
+- [W137](W137-servers-cap-passes-for-the-limit.md): a server's own cap passed for the step's limit
+- [W138](W138-call-with-a-shared-id-vanishes.md): one of two tool calls with the same id vanished
+- [W139](W139-woken-process-ends-live-chats.md): a leader or an executor that woke from a pause ended sound live chats
+- [W140](W140-leftover-tag-breaks-a-live-chat.md): a closing tag that a parser left broke a live chat
+- [W141](W141-sessions-wrong-deadlines.md): a refused call gave its session a deadline, and a change of leader restarted one
+- [W143](W143-quoted-tags-leak-reasoning.md): reasoning that quoted its closing tag was committed
+- [W144](W144-output-read-as-servers-words.md): a model's output, quoted in an error, took away later system messages
+- [W145](W145-required-member-unchecked.md): a tool call that lacked a required member was committed
+- [W160](W160-answer-cut-at-the-wrong-tag.md): after a long line of reasoning, an answer lost its start
+- [W161](W161-high-count-hides-a-cut.md): a count past the limit hid a cut
+- [W162](W162-consent-outlasts-a-roll-back.md): consent to a model id outlasted its roll-back
+- [W163](W163-joined-messages-run-together.md): two messages of one role ran together
+- [W164](W164-small-count-hides-a-cut-prompt.md): behind a proxy, some cut prompts still go unseen
 
 ## Leaks
 
@@ -255,6 +317,43 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [S70](S70-plain-api-by-default.md): keys and text crossed the network unencrypted by default
 - [S71](S71-revoked-key-at-a-stale-node.md): a revoked key read jobs at a node that was down for the edit
 - [S72](S72-labels-outbid-other-tenants.md): one tenant's labels outbid the others for the strong model
+- [S73](S73-new-pool-takes-anothers-servers.md): a new pool took another's servers
+- [S74](S74-step-runs-on-a-later-model.md): a step ran at a provider that was added later
+- [S75](S75-key-goes-to-another-server.md): a model's key went to servers that were never listed with it
+- [S76](S76-trial-follows-a-name.md): a job's trial passed to the model that took its name
+- [S77](S77-side-request-sends-the-next-step.md): a side request sent the job's next step to a forbidden model
+- [S78](S78-returning-runner-ignores-a-limit.md): a runner that returned from a cut sent new jobs to a forbidden model
+- [S79](S79-recover-swaps-models.md): after a recovery, a model's id meant another model
+- [S80](S80-scorer-gets-images.md): the scoring service was sent whole images
+- [S81](S81-older-file-lifts-a-limit.md): one node's older file lifted a tenant's limit
+- [S82](S82-restart-repeats-an-edit.md): a restart after a full disk committed an old edit again
+- [S83](S83-rename-lifts-listed-only.md): a rename in a stale file lifted `listed_only`
+- [S84](S84-key-without-its-limit.md): a reload committed a tenant's key without its limit
+- [S85](S85-operator-key-outlives-rotation.md): a replaced operator's key went on working
+- [S86](S86-old-file-raises-spending.md): an old file made a paid model free, or raised its budget
+- [S87](S87-recover-keeps-spending.md): a recovered cluster spent a second budget
+- [S88](S88-refused-value-lifts-the-limit.md): one refused `max_tokens` lifted every later limit
+- [S89](S89-reasoning-escapes-counts.md): reasoning outside `completion_tokens` escaped quotas, usage and the price
+- [S90](S90-rebuild-revives-deleted.md): an index that was made again listed a deleted job
+- [S91](S91-deletions-behind-a-job.md): on full disks, deletions erased nothing
+- [S92](S92-text-stays-on-a-full-follower.md): a deleted job's text stays in the log of a full follower
+- [S93](S93-text-in-a-damaged-log.md): an erased job stayed in the copy of a damaged log
+- [S94](S94-deleted-text-stays-in-the-bucket.md): deleted text stayed in the bucket
+- [S95](S95-restart-puts-the-checkpoint-off.md): each restart set the log's two-minute timer back
+- [S96](S96-nested-output-freezes-nodes.md): one job with a deeply nested output froze two nodes of three
+- [S97](S97-copies-of-items.md): one job of skipped `for_each` steps used up the memory of two nodes
+- [S98](S98-namespace-uses-up-memory.md): one request of 1.2 MB used up a node's memory
+- [S99](S99-unfinished-headers-hold-memory.md): callers with no key held 935 MiB with unfinished headers
+- [S102](S102-open-jobs-pass-the-share.md): one tenant's open jobs passed its share and shut others out
+- [S103](S103-gif-passes-pixel-limit.md): a GIF of 68 bytes passed the limit on pixels
+- [S104](S104-query-is-shown.md): a URL's query was shown
+- [S105](S105-items-crash-the-pool.md): one job with items or parallel steps crashed the whole pool
+- [S106](S106-recover-revives-a-long-deleted-job.md): `recover` revives a job whose end and deletion have both expired
+- [S110](S110-edit-lands-in-a-namesake.md): an edit of a removed model was made in its namesake
+- [S111](S111-roll-back-raises-a-budget.md): a rollback raised a budget
+- [S112](S112-old-file-undoes-a-split.md): an old file moved a limited model's servers into a free one
+- [S113](S113-recovery-loosens-models.md): a recovery dropped limits on models
+- [S114](S114-removed-scorer-gets-text.md): a scorer got text after `apply` had ruled it out
 
 ## The cluster
 
@@ -373,6 +472,34 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C92](C92-a-hand-over-forgot-a-quotas-tokens.md): a hand-over forgot a quota's latest tokens, and one short stall could cause it
 - [C93](C93-a-cut-off-node-called-a-new-key-unknown.md): a node that was cut off called a new key unknown
 - [C102](C102-four-slow-leaks.md): gone servers, CPU accounts and hung-up chats stayed in memory
+- [C103](C103-overload-of-one-model.md): an overload of jobs that were bound to one model was admitted
+- [C104](C104-no-text-window-after-growth.md): after a repartition, a flood of text never got `busy`
+- [C105](C105-flood-of-appends.md): a flood of appends on narrow links stopped the cluster
+- [C106](C106-background-items-swamp-executors.md): a thousand background `for_each` jobs stalled the nodes
+- [C107](C107-reasoning-passes-the-size-limit.md): reasoning beside tool calls escaped a job's size limit
+- [C113](C113-recover-crawls.md): `recover` all but hung on a cut file
+- [C114](C114-recover-failed-sync.md): `recover` reported success after a failed sync
+- [C115](C115-conversion-doubles-the-disk.md): with 256 unreadable jobs the conversion freed no file
+- [C116](C116-backup-after-a-crash.md): `backup` called a sound folder past repair
+- [C118](C118-up-kills-its-nodes.md): `keelhaul up` killed sound nodes
+- [C119](C119-leader-cannot-read.md): a leader that could not read its disk kept the lead
+- [C120](C120-batch-cannot-be-listed.md): a batch in the bucket could be neither listed nor erased
+- [C121](C121-feed-stops-at-labelled-jobs.md): the feed stopped at labelled jobs in a distant bucket
+- [C122](C122-cancel-in-an-outage.md): running jobs could not be cancelled by tag while the bucket was down
+- [C123](C123-short-object-kills-threads.md): a part that was cut short killed threads
+- [C124](C124-sound-uploads-pass-for-lost.md): sound or expired uploads passed for lost ones
+- [C126](C126-error-wording-hangs-nodes.md): one small job hung each node that ran it
+- [C127](C127-quoted-tags-freeze-nodes.md): quoted closing tags in a long line froze nodes
+- [C128](C128-skipped-rounds-slow-to-read.md): each read of a job with skipped rounds froze its node for seconds
+- [C129](C129-appended-items-escape-admission.md): appended items shut other tenants out
+- [C130](C130-torn-tail-and-a-deletion.md): a passing error stopped the cluster if a job had been deleted in the open segment
+- [C131](C131-backup-after-erasing-ahead.md): `backup` refused a sound archive after a deletion on a full disk
+- [C132](C132-bad-sector-in-a-torn-write.md): a bad sector in an unconfirmed write kept a single node's jobs unreadable
+- [C133](C133-journal-with-a-bad-block.md): a bad block in a journal stopped a node's archive
+- [C145](C145-growth-never-ends.md): a `repartition` behind a closed port can stay unfinished
+- [C146](C146-no-roll-back-after-a-failed-finalize.md): the leader of a `finalize` that never committed cannot roll back
+- [C147](C147-sole-node-waits-for-removed-ones.md): after a change to one node, a restart waited for the removed ones
+- [C148](C148-ending-long-jobs-stalls-leaders.md): long jobs that timed out together stalled every leader in turn
 
 ## Jobs and routing
 
@@ -459,6 +586,16 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J72](J72-chat-is-silent-while-its-step-runs-again.md): a live chat was silent while its step ran again
 - [J73](J73-word-weights-drift.md): the weights of some words drifted without end
 - [J76](J76-begun-sessions-refused-like-new-ones.md): a shortage of CPU refused begun sessions like new ones
+- [J77](J77-rename-strands-steps.md): renaming a discovered model stranded its steps
+- [J87](J87-gateways-answers-discarded.md): paid answers were thrown away if the provider also listed one of our models
+- [J88](J88-missing-adapter-fails-server.md): a server that lacked one adapter went out of service
+- [J94](J94-call-id-repeats-in-a-chat.md): the Agents SDK failed on servers that number each reply's calls anew
+- [J95](J95-repeated-names-count-as-output.md): a call of 78 kB failed as over 1 MiB
+- [J96](J96-open-jobs-get-closed-ones-refused.md): refusals of open jobs were repeated for closed ones that had room
+- [J97](J97-wait-for-a-removed-model-starts-again.md): a batch whose model was removed did not fail after five minutes
+- [J100](J100-sound-outputs-fail-strict-schemas.md): sound outputs failed strict schemas
+- [J101](J101-routing-provider-unusable.md): a provider that picks a model for each request could not be used
+- [J102](J102-uncheckable-schema-is-accepted.md): a strict schema that cannot be checked gets no 422
 
 ## Other faults
 
@@ -559,6 +696,22 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B98](B98-new-name-and-model-start-a-new-budget.md): a paid model with a new `name` and a new `model` started its day's budget again
 - [B99](B99-busy-node-blames-the-bucket.md): a node that was short of CPU blamed a sound bucket
 - [B104](B104-plan-keeps-refusals-in-a-larger-pool.md): a plan kept a full pool's refusals in a far larger pool
+- [B105](B105-removed-server-gets-work.md): a removed server got work again
+- [B106](B106-fail-over-resets-quotas.md): a fail-over to a new node reset every quota
+- [B107](B107-tokens-count-twice-or-late.md): tokens counted twice, or late
+- [B123](B123-issuing-blocks-apply.md): `apply` failed while keys were issued
+- [B124](B124-plan-behind-nginx.md): behind the shipped nginx file, a plan ended in 504
+- [B131](B131-dashboard-loses-its-place.md): the dashboard lost its reader's place, and did not fit a phone
+- [B132](B132-dashboard-keeps-quiet.md): the dashboard kept quiet about a link, and lost the keyboard's focus
+- [B133](B133-responses-lose-reasoning.md): on the Responses API, reasoning never returned with its calls
+- [B134](B134-submit-revives-an-erased-job.md): a second `keelhaul submit` ran a job that had been erased
+- [B135](B135-appended-items-pass-the-limit.md): a job ran 4,608 items
+- [B136](B136-recover-finalizes.md): `recover` finalized an upgrade unasked
+- [B137](B137-cut-off-runner-ends-chats-late.md): a cut-off runner ends chats after 10.7 s, not 9
+- [B140](B140-reload-empties-a-tenants-list.md): a reload took a tenant's only model
+- [B141](B141-rename-before-finalize.md): a rename before `finalize` stranded steps
+- [K41](K41-quota-is-not-stored.md): a quota's count is not stored (open)
+- [K42](K42-late-bill-of-a-lost-machine.md): a lost machine's request may be billed after it has stopped counting (open)
 
 ## Tests
 
@@ -577,3 +730,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T11](T11-a-simulated-lone-node-started-without-its-archive.md): a simulated lone node started without its archive
 - [T12](T12-the-audit-did-not-wait-for-a-late-job.md): the audit of a story run did not wait for a job that was submitted late
 - [T13](T13-a-late-acknowledgement-was-never-audited.md): a job that was acknowledged after its client gave up was never audited
+- [T14](T14-checker-excused-too-much.md): the promise checker excused events that no promise excuses

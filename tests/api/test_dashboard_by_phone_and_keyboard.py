@@ -5,6 +5,7 @@ from support.browser import dashboard, needs_chromium, submit
 
 from keelhaul.config.schema import Key
 from keelhaul.jobs.aggregates import ReportRow
+from keelhaul.jobs.spans import Span, Timing
 
 pytestmark = needs_chromium
 
@@ -44,9 +45,13 @@ async def test_opening_a_job_goes_to_it_each_time():
 
 
 async def test_the_times_on_the_axis_stay_apart_at_320_pixels():
+    async def timing(job_id, tenant):
+        return Timing(123.4, 0.0, {"running": 123.4}, [Span("running", 0.0, 123.4)])
+
     async with dashboard() as (api, page):
+        api.service.timing = timing
         await page.set_viewport_size({"width": 320, "height": 600})
-        api.service.jobs[await submit(api)].duration_s = 123.4
+        await submit(api)
         await page.goto(api.url)
         await expect(page.locator("#job-ticks")).to_contain_text("123.4 s")
         boxes = await page.locator("#job-ticks > :visible").evaluate_all(
