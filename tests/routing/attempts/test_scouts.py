@@ -1,6 +1,7 @@
 """A job's parallel steps follow the first two, once those have shown that they crash nothing."""
 
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.jobs.request import ForEach, StepRequest
@@ -14,17 +15,29 @@ JOBS = {
 }
 
 
-@pytest.mark.parametrize("job", JOBS)
-def test_a_job_that_crashes_servers_costs_five_at_most(job):
+def crash_servers(job, *, after_text):
     partition = ScriptedPartition(pool((16, 4)))
     executor = partition.add_executor()
     partition.submit(**JOBS[job])
     for _ in range(300):
         for attempt in [each for each in executor.attempts if not each.is_control]:
-            partition.dead.add(attempt.server)
-            executor.failed(partition.now, attempt, Failure(Fault.DISCONNECTED, "reset"))
+            if after_text and not attempt.streamed_chars:
+                attempt.streamed_chars = 1
+            else:
+                partition.dead.add(attempt.server)
+                executor.failed(partition.now, attempt, Failure(Fault.DISCONNECTED, "reset"))
         partition.run(0.1)
-    assert 2 <= len(partition.dead) <= 5
+    assert 2 <= len(partition.dead) <= 5, f"it crashed {len(partition.dead)} servers"
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_a_job_that_crashes_servers_costs_five_at_most(job):
+    crash_servers(job, after_text=False)
+
+
+@open_bug("S105", "it crashed")
+def test_so_does_one_that_crashes_them_after_its_first_text():
+    crash_servers("items", after_text=True)
 
 
 @pytest.mark.parametrize("job", ["items", "parallel steps"])
