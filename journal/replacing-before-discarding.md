@@ -59,3 +59,10 @@ A tester then found six flaws in the fixes within minutes (L90, L92, and C130 to
 | K8: a mount falls between a check and its call | Read, not reproduced. Only that one call can hit the new disk. Archive files have random names and small files are written as drafts, so it would have to be the creation or removal of a log segment of the same number. That is one node's damaged log. Closing it means opening every file relative to a descriptor, which SQLite does not do. |
 | K8: an old-format backup has an uncommitted tail | No fix is possible, since those backups record no term for their rows. |
 | K8: `backup` passes a node that is apart or recovering | Read. The copy is true to that disk and says how new it is. Refusing would stop the backup that one wants just before a recovery. Left. |
+
+The tester of the fixes left these, all from reading. None was tried.
+
+- An erasure that waits for its journal is reported nowhere, and on a disk with no room to seal it waits until there is some.
+- Erasing in a stray can tear, which voids that batch for filling gaps.
+- A set-aside folder that must stay keeps its deleted text, as does a stray while the bucket cannot be read back.
+- Rows that are mended into a stub can take it past the size of one page.
