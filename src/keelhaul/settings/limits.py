@@ -5,6 +5,7 @@ start or a recovery would commit passes `within_limits`, which compares it with 
 force. It never looks at what was edited. See journal/only-apply-loosens.md.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ from keelhaul.jobs.trials import Trial
 from keelhaul.settings.keys import has_operator, locks_out, sorted_keys
 from keelhaul.settings.merging import SERVER_FIELDS, by_name
 from keelhaul.settings.model_identity import ids_of_entries, locations, returning_models, with_ids
-from keelhaul.settings.queries import renamed
+from keelhaul.settings.queries import base_of, renamed, still_listed
 from keelhaul.settings.schema import Entries, HashedKey, Settings, is_same
 
 
@@ -54,7 +55,8 @@ def with_limits_of(file: Entries, entries: Entries, settings: Settings) -> Entri
 def with_model_limits_of(file: Entries, settings: Settings) -> Entries:
     """The settings' entries, in which no model sees or costs more than the file lets it.
 
-    One that the file lacks may have been removed, so it gets only the steps that name it.
+    One that the file lacks may have been removed, so it gets only the steps that name it. A server
+    that the file does not list for a model gets none.
     """
     entries = settings.entries
     ids = ids_of_entries(file.models, entries.models, settings.former_models)
@@ -62,7 +64,18 @@ def with_model_limits_of(file: Entries, settings: Settings) -> Entries:
     models = []
     for model in entries.models:
         limit = filed.get(model.id, Model(model.name, listed_only=True))
-        models.append(model if model.base else _limited(model, [limit], []))
+        if model.base is not None:
+            models.append(model)
+            continue
+        draining = tuple(
+            url
+            for url in model.servers
+            if url in model.draining or not still_listed([url], model, limit)
+        )
+        limited = replace(_limited(model, [limit], []), draining=draining)
+        if model.quality_url not in (None, limit.quality_url):
+            limited = replace(limited, quality="none", quality_url=None)
+        models.append(limited)
     closed = {model.name for model in models if not model.is_ordered}
     trials = [
         trial
@@ -82,9 +95,21 @@ def _models(settings: Settings, wanted: Sequence[Model], left_out: list[str]) ->
     returning = returning_models(settings, wanted)
     ids, names = {model.id for model in wanted}, {model.name for model in wanted} - returning
     gone = [model for model in present.values() if model.id not in ids]
+    successors = {model.id: model for model in wanted}
+    givers = {
+        model.id: [m for m in present.values() if _gives_servers(m, successors.get(m.id), model)]
+        for model in wanted
+    }
+    # A giver keeps its servers too, or the next node's reload would find them with no owner.
+    unmoved = set[int]()
+    for model in [each for each in wanted if each.id in present]:
+        if owners := _stricter_owners(settings, present[model.id], model, givers[model.id]):
+            whose = " and ".join(owners.values())
+            left_out.append(_needs_apply(f"servers of {whose} in the model {model.name}"))
+            unmoved |= {model.id, *owners}
     for model in wanted:
         # A new id must be no way round the limits of the model that had the name or the servers.
-        replaced = [m for m in gone if m.name == model.name or locations(m) & locations(model)]
+        replaced = [m for m in gone if m.name == model.name or m in givers[model.id]]
         if model.name in returning:
             left_out.append(_needs_apply(f"the return of the removed model {model.name}"))
             yield from (each for each in replaced if each.name not in names)
@@ -92,34 +117,44 @@ def _models(settings: Settings, wanted: Sequence[Model], left_out: list[str]) ->
         elif model.base in returning - names:
             left_out.append(_needs_apply(f"the adapter {model.name} of a removed model"))
         elif model.id not in present:
-            owners = [each for each in present.values() if locations(each) & locations(model)]
-            yield _limited(model, [*replaced, *owners], left_out)
+            yield _limited(model, [*replaced, *givers[model.id]], left_out)
         else:
-            held = present[model.id]
-            limited = _limited(model, [held], left_out)
-            if (owner := _owner_of_new_servers(settings, held, limited)) is not None:
-                left_out.append(_needs_apply(f"servers of {owner} in the model {model.name}"))
-                kept, fields = renamed(held, model.name), (*SERVER_FIELDS, "draining", "api_key")
+            limited = _limited(model, [present[model.id]], left_out)
+            if model.id in unmoved:
+                kept = renamed(present[model.id], model.name)
+                fields = *SERVER_FIELDS, "draining", "api_key"
                 limited = replace(limited, **{field: getattr(kept, field) for field in fields})
             yield limited
+    yield from (each for each in gone if each.id in unmoved and each.name not in names)
 
 
-def _owner_of_new_servers(settings: Settings, held: Model, model: Model) -> str | None:
-    """Names another model whose limits its servers would shed by joining this one."""
-    gained, present = locations(model) - locations(held), settings.entries.models
+def _gives_servers(giver: Model, its_successor: Model | None, taker: Model) -> bool:
+    if giver.id == taker.id:
+        return False
+    # An older file may write the query otherwise, so the address of a server that it loses counts.
+    kept = () if its_successor is None else its_successor.servers
+    lost = Counter(map(base_of, giver.servers)) - Counter(map(base_of, kept))
+    return bool(locations(giver) & locations(taker) or lost.keys() & map(base_of, taker.servers))
+
+
+def _stricter_owners(
+    settings: Settings, held: Model, model: Model, givers: Sequence[Model]
+) -> dict[int, str]:
+    """By id: the names of other models whose limits their servers would shed by joining this."""
+    if not (gained := locations(model) - locations(held)):
+        return {}
     lists = [t.models for t in settings.entries.tenants if t.models and held.name in t.models]
-    for other in present:
-        if gained.isdisjoint(locations(other)):
-            continue
+    owners = {}
+    for other in givers:
         is_opened = model.is_ordered and not other.is_ordered
         if other.cost or is_opened or any(other.name not in names for names in lists):
-            return other.name
-    ids = {each.id for each in present}
+            owners[other.id] = other.name
+    ids = {m.id for m in settings.entries.models}
     for former in settings.former_models:
         is_alike = former.asked_for == model.asked_for and not gained.isdisjoint(former.servers)
         if is_alike and former.id not in ids:
-            return former.name
-    return None
+            owners[former.id] = former.name
+    return owners
 
 
 def _limited(model: Model, limits: Sequence[Model], left_out: list[str]) -> Model:
