@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import partial
 
 from keelhaul.api.service import Mending, WantedMending
+from keelhaul.config.schema import Config
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
@@ -40,7 +41,9 @@ class Offloader:
         layout: ClusterLayout,
         pump: Callable[[], None],
         hosts: Callable[[], Iterable[str]],
+        config: Callable[[], Config],
     ) -> None:
+        self._config = config
         self._archive, self._link, self._replica = archive, archiver.bucket, replica
         self._uploaders = [
             Uploader(s, replica, layout, archiver, pump, hosts) for s in replica.shards
@@ -159,7 +162,9 @@ class Offloader:
     def _period_s(self) -> float:
         """How often an upload is made, and a segment sealed."""
         local_s = self._link.settings.local_s if self._link.settings else math.inf
-        return min(SPAN_S, max(local_s, self._replica.retention_s / _UPLOADS_A_RETENTION, _ROUND_S))
+        # The replica's own is infinite while expiry is held up, as after a recovery.
+        retention_s = self._config().cluster.retention_s
+        return min(SPAN_S, max(local_s, retention_s / _UPLOADS_A_RETENTION, _ROUND_S))
 
     async def _repeat(
         self,
