@@ -104,6 +104,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [L101](L101-recover-reuses-an-uploads-indexes.md): `recover` used indexes that an upload already had
 - [L102](L102-stub-is-a-stray-after-a-full-disk.md): a crash on a full disk left a stub as a stray
 - [L103](L103-recover-misses-partitions.md): `recover` left out partitions that only the log knew of
+- [L91](L91-shrink-while-converting.md): a shrink during a conversion counted a repair that was only in memory
+- [L92](L92-error-passes-during-the-survey.md): mended jobs vanished if a read error cleared between two passes over a stray
 
 ## Wrong answers
 
@@ -354,6 +356,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [S112](S112-old-file-undoes-a-split.md): an old file moved a limited model's servers into a free one
 - [S113](S113-recovery-loosens-models.md): a recovery dropped limits on models
 - [S114](S114-removed-scorer-gets-text.md): a scorer got text after `apply` had ruled it out
+- [S115](S115-second-reload-moves-servers.md): the second node's reload moved the servers that the first had left out
+- [S116](S116-query-hides-a-paid-server.md): a URL's query hid a paid server from the limits
+- [S117](S117-recovery-uses-old-servers.md): a recovery sent text to servers that the file no longer had
 
 ## The cluster
 
