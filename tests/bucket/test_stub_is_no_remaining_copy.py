@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, only_in_the_bucket, overwrite
 from support.machines import Machines
+from support.open_bugs import open_bug
 from support.sick_disk import THREE
 
 from keelhaul.storage.bucket.client import Bucket
@@ -25,16 +26,16 @@ def change(m, file, stays, jobs, *, is_faulty):
         assert is_faulty
         return
     assert done.returncode == 0, done
-    m.kill(*m.children.keys() - {stays})
+    m.kill(*m.children.keys() - {*stays})
     time.sleep(15)
-    found = Counter(m.call(stays, f"/v1/jobs/{each}")[0] for each in ids_of(jobs))
+    found = Counter(m.call(stays[0], f"/v1/jobs/{each}")[0] for each in ids_of(jobs))
     assert found == {200: 20}, f"{dict(found)} after: {done.stdout[-100:]!r}"
 
 
-def shrink_to_stubs(tmp_path, *, is_faulty):
+def shrink_to_stubs(tmp_path, *, is_faulty, swaps=False):
     with running_seaweed(tmp_path / "seaweed") as seaweed, Machines(tmp_path) as m:
         settings = seaweed.settings()
-        for node, local_s in zip(THREE, (0, 3600, 3600), strict=True):
+        for node, local_s in zip(THREE, (0, 0 if swaps else 3600, 3600), strict=True):
             m.start(node, file=m.file(THREE, node, archive=replace(settings, local_s=local_s)))
         m.wait_ready(*THREE)
         jobs = m.completed("n1", 20)
@@ -43,11 +44,15 @@ def shrink_to_stubs(tmp_path, *, is_faulty):
             m.stop(leader)
             m.start(leader)
             m.wait_ready(*THREE)
-        only_in_the_bucket(m, ["n1"], ids_of(jobs))
+        only_in_the_bucket(m, THREE[: 1 + swaps], ids_of(jobs))
         for name, content in objects(bucket := Bucket.of(settings)).items():
             if is_faulty and not name.endswith("index"):
                 overwrite(bucket, name, content[::-1])
-        change(m, m.file(["n1"], "one", archive=settings), "n1", jobs, is_faulty=is_faulty)
+        stays = ["n1", "n2", "n4"] if swaps else ["n1"]
+        file = m.file(stays, "after", archive=settings)
+        if swaps:
+            m.start("n4", file=file)
+        change(m, file, stays, jobs, is_faulty=is_faulty)
 
 
 def test_a_stub_is_no_remaining_copy(tmp_path):
@@ -56,3 +61,12 @@ def test_a_stub_is_no_remaining_copy(tmp_path):
 
 def test_control_the_uploads_are_sound(tmp_path):
     shrink_to_stubs(tmp_path, is_faulty=False)
+
+
+@open_bug("L104", "{503: 20} after", always=False)
+def test_a_stub_is_no_copy_for_a_new_node(tmp_path):
+    shrink_to_stubs(tmp_path, is_faulty=True, swaps=True)
+
+
+def test_control_a_swap_with_sound_uploads(tmp_path):
+    shrink_to_stubs(tmp_path, is_faulty=False, swaps=True)
