@@ -25,6 +25,8 @@ from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Attempt, Fault, Task
 
+DRAFT_7 = "http://json-schema.org/draft-07/schema#"
+
 
 def task(text="Question", **step):
     """The harness asks for 100 tokens, so `max_tokens=100` makes that the step's own limit."""
@@ -184,6 +186,11 @@ async def test_a_cut_is_seen_in_a_prompt_without_spaces(harness, text):
         ({"format": "date-time"}, "2027-01-09T14:30:00", "2027-01-09"),
         ({"pattern": r"^[\w-\.]+@\w+$", "maxLength": None}, "a-b.c@d", "a b@d"),
         ({"$ref": "urn:n", "$defs": {"n": {"$id": "urn:n", "type": "integer"}}}, 1, "a"),
+        ({"dependencies": {"a": ["b"]}}, {"a": 1, "b": 2}, {"a": 1}),
+        ({"items": [{}], "additionalItems": False}, [1], [1, 2]),
+        ({"$schema": DRAFT_7, "prefixItems": [{"type": "integer"}], "items": False}, [1], ["a"]),
+        ({"$schema": DRAFT_7, "dependentRequired": {"a": ["b"]}}, {"b": 1}, {"a": 1}),
+        ({"pattern": r"^[^\D]\D$"}, "1a", "\u0661a"),
         ({"format": "uri"}, "urn:a:b", "a b"),
         ({"format": "our-own", "maxLength": 1}, "a", "ab"),
         ({"not": {"format": "date"}}, "soon", "2027-01-09"),
@@ -205,3 +212,9 @@ def test_nothing_passes_a_strict_schema_in_doubt(schema):
     assert schemas.first_breach("a", schema) is None
     with pytest.raises(schemas.UncheckableError):
         schemas.first_breach("a", schema, is_strict=True)
+
+
+@pytest.mark.parametrize("end", ["", "\nIt ends at `</think>`."])
+def test_a_long_answer_may_share_its_line_with_the_closing_tag(end):
+    answer = '{"a": "b"}, ' * 30_000 + end
+    assert after_reasoning(f"Hm.</think>{answer}", "think") == answer

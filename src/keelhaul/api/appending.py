@@ -31,6 +31,8 @@ async def append(call: Call) -> web.Response:
             tenant = (await _read(call)).tenant
         try:
             check_models(wanted.steps, config, tenant)
+            if uncheckable := await call.shared.schemas.refusal(wanted.steps, call.tenant):
+                raise uncheckable
         except Problem:
             # The settings may have allowed an earlier try. Where steps are, none can be added.
             found = await _read(call)

@@ -44,6 +44,8 @@ async def submit_chat(
     fields = protocol.as_chat(given)
     try:
         chat, request = allowed_job(call, fields, digest)
+        if uncheckable := await call.shared.schemas.refusal(request.steps, call.tenant):
+            raise uncheckable
     except Problem as problem:
         if key is None:
             raise

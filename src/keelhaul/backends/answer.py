@@ -373,7 +373,14 @@ class Answer:
             return pieces == prompt.max_tokens
         if usage.output + (usage.prompt or 0) == self._model.context_tokens:
             return True
-        if not passes_limit(usage.output, prompt):
+        # Reasoning that is counted apart may be outside the limit, and the sum near it by chance.
+        is_past_limit = passes_limit(usage.output, prompt) or (
+            usage.has_reasoning_apart
+            and usage.output > prompt.max_tokens
+            and self._calls is not None
+            and self._calls.is_last_closed
+        )
+        if not is_past_limit:
             return usage.output >= prompt.max_tokens
         # Some providers' limit is for the answer alone, without the reasoning.
         if usage.reasoning:

@@ -52,7 +52,7 @@ def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
         300 <= stream.status < 500 and stream.status != _TIMED_OUT
     ) or stream.status in _TURNED_AWAY:
         return NOTHING
-    prompt, output, _, _, unexplained = Usage.of(stream.final_usage)
+    prompt, output, _, _, unexplained, _ = Usage.of(stream.final_usage)
     if prompt is None or output is None or prompt + output + unexplained >= _MOST_BELIEVED_TOKENS:
         return None
     # It is priced as reasoning as far as the limit had room for that.

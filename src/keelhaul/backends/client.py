@@ -123,6 +123,7 @@ class ModelClient:
 
     def _open(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> None:
         listed = self._listings.other_model(attempt.server, model)
+        attempt.base_id = self._listings.base_id(attempt.server)
         interval = None
         if model.cost is not None:
             self.bills[attempt] = None
@@ -192,7 +193,7 @@ class ModelClient:
         is_of_step = attempt.graded is None and not attempt.is_control
         if not may_be_cut and prompt_counts.shows_cut(stream, outcome):
             cause = "the server cut the prompt, since it counted fewer tokens than that has words"
-            self._report(stream, AttemptError(Fault.CONTEXT, cause))
+            self._on_failed(attempt, Failure(Fault.CONTEXT, cause, cut_prompt=True))
         elif has_format or may_be_cut or (model.quality == "url" and is_of_step):
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:

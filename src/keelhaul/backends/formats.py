@@ -56,6 +56,15 @@ class _Check:
             self.cause.set_result(cause)
 
 
+def wanted_json(response_format: dict[str, Any]) -> dict[str, Any] | None:
+    """The part that may hold `schema` and `strict`, or None if the format is not JSON."""
+    if response_format.get("type") not in ("json_object", "json_schema"):
+        return None
+    # llama.cpp also takes a schema beside `type`.
+    wrapper = response_format.get("json_schema")
+    return wrapper if isinstance(wrapper, dict) else response_format
+
+
 class FormatChecker:
     def __init__(self) -> None:
         self._waiting: dict[str | None, deque[_Check]] = {}
@@ -68,11 +77,8 @@ class FormatChecker:
         self, text: str, response_format: dict[str, Any] | None, tenant: str | None
     ) -> None:
         """Raises AttemptError unless the text is valid."""
-        if not response_format or response_format.get("type") not in ("json_object", "json_schema"):
+        if not response_format or (wanted := wanted_json(response_format)) is None:
             return
-        # llama.cpp also takes a schema beside `type`.
-        wrapper = response_format.get("json_schema")
-        wanted = wrapper if isinstance(wrapper, dict) else response_format
         if isinstance(schema := wanted.get("schema"), dict):
             rigour: Rigour = "strict" if wanted.get("strict") is True else "usual"
             cause = await self._check(text, schema, tenant, rigour)
@@ -103,6 +109,10 @@ class FormatChecker:
             schema, text = schemas.get(call.function.name), call.function.arguments
             if schema and (cause := await self._check(text, schema, tenant, "required")):
                 raise DemandError(f"a tool call {cause}", is_blameless=cause in UNCHECKED)
+
+    async def try_schemas(self, schemas_json: str, tenant: str | None) -> str | None:
+        """None if this list of strict schemas can be checked. Otherwise one of `UNCHECKED`."""
+        return await self._check(schemas_json, {}, tenant, "schemas")
 
     async def aclose(self) -> None:
         for task in self._tasks:

@@ -51,14 +51,24 @@ class OtherModel(NamedTuple):
     objection: str | None = None
 
 
-def other_model(listing: bytes, model: Model, configured: Iterable[Model]) -> OtherModel | None:
+def _cards(listing: bytes) -> list[_Card]:
     if len(listing) > _MOST_PARSED_BYTES:
-        return None
+        return []
     try:
-        cards = msgspec.json.decode(listing, type=_Listing).data
+        return msgspec.json.decode(listing, type=_Listing).data
     except (ValueError, msgspec.DecodeError, RecursionError):
-        return None
-    asked = model.asked_for
+        return []
+
+
+def _base_of_adapters(listing: bytes) -> str | None:
+    """None if it has several ids, since the list does not show which of them its replies give."""
+    cards = _cards(listing)
+    bases = [card for card in cards if card.parent in (None, card.id)]
+    return _short(bases[0].id) if len(bases) == 1 < len(cards) else None
+
+
+def other_model(listing: bytes, model: Model, configured: Iterable[Model]) -> OtherModel | None:
+    cards, asked = _cards(listing), model.asked_for
     stem, _, tag = asked.partition(":")
     ours = {each.name: each.asked_for for each in configured}
     # Ollama adds its default tag, and SGLang is asked for an adapter as `base:adapter`.
@@ -93,6 +103,7 @@ def _short(model_id: str) -> str:
 @dataclass(slots=True)
 class _Server:
     listing: bytes = b""
+    base_id: str | None = None
     # `other_model` of that, by the id that is asked for.
     others: dict[str, OtherModel | None] = field(default_factory=dict)
     checked_at: float = -math.inf
@@ -132,6 +143,11 @@ class Listings:
             server.others[asked] = other_model(server.listing, model, self._configured())
         return server.others[asked]
 
+    def base_id(self, url: str) -> str | None:
+        """The model on which the server runs its adapters, if its list shows that."""
+        server = self._servers.get(url)
+        return None if server is None else server.base_id
+
     def close(self) -> None:
         for server in self._servers.values():
             if server.asking is not None:
@@ -157,6 +173,7 @@ class Listings:
         server.witness = self._pool.newest(target.origin) if status == 200 else None
         if status == 200:
             server.listing, server.others = body[: _MOST_PARSED_BYTES + 1], {}
+            server.base_id = _base_of_adapters(server.listing)
         now = self._pool.loop.time()
         # One that ignores the question is not waited for before every request.
         is_ignored = now - began_at > TIMEOUT_S / 2

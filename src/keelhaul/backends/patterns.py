@@ -11,7 +11,7 @@ _PART = re.compile(rf"{_ESCAPE}|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTAL
 # To ECMAScript, a hyphen after an escape such as `\w` begins no range.
 _IN_A_CLASS = re.compile(r"(\\[wdsWDS])-|\\.", re.DOTALL)
 # Python's `$` also matches before a last line break.
-_IN_PYTHON = {"$": r"\Z", r"\z": r"\Z", "(?<": "(?P<", "[^]": r"[\s\S]", r"\D": "[^0-9]"}
+_IN_PYTHON = {"$": r"\Z", r"\z": r"\Z", "(?<": "(?P<", "[^]": r"[\s\S]"}
 
 
 def readings_of(pattern: str, text: str) -> list[bool]:
@@ -29,6 +29,8 @@ def _readings(pattern: str, alphabet: str) -> list[re.Pattern[str]]:
     def members(escape: str) -> str | None:
         if escape == r"\d":
             return "0-9"
+        if escape == r"\D":
+            return r"\x00-/:-\U0010ffff"
         if not escape.endswith("}") or len(escape) < len(r"\p{L}"):
             return None
         is_in, name = escape[1] == "p", escape[3:-1]

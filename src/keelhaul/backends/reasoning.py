@@ -72,20 +72,22 @@ def _is_closed_once(text: str, tag: str) -> bool:
     return start_of(text).startswith(f"<{tag}>") and text.count(f"</{tag}>") == 1
 
 
-def _work(text: str, closing: str) -> int:
-    """About how many marks and lines are looked at to tell which closing tags are quoted."""
+def _is_too_much_work(text: str, closing: str, *, is_whole: bool) -> bool:
+    """By about how many marks and lines are looked at to tell which closing tags are quoted."""
     lines = text.count("\n") if "```" in text else 0
-    work = 0
-    for mention in itertools.islice(re.finditer(re.escape(closing), text), _MOST_MENTIONS):
-        work += lines + sum(map(len, _line_around(text, *mention.span())))
-    return work
+    mentions = itertools.islice(re.finditer(re.escape(closing), text), _MOST_MENTIONS)
+    work = [lines + sum(map(len, _line_around(text, *each.span()))) for each in mentions]
+    if is_whole:
+        # A whole text is read only once, so it may have one pass of any length.
+        return sum(work) - max(work, default=0) > _MOST_WORK
+    return sum(work) > _MOST_LIVE_WORK
 
 
 def _after_block(text: str, tag: str, *, is_whole: bool, may_be_cut: bool) -> str | None:
     opening, closing = f"<{tag}>", f"</{tag}>"
     if is_whole and not may_be_cut and _is_closed_once(text, tag):
         return text.partition(closing)[2].lstrip("\r\n")
-    if _work(text, closing) > (_MOST_WORK if is_whole else _MOST_LIVE_WORK):
+    if _is_too_much_work(text, closing, is_whole=is_whole):
         return "" if is_whole else None
     is_opened = start_of(text).startswith(opening)
     found = re.finditer(re.escape(closing), text)

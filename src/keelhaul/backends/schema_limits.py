@@ -2,8 +2,9 @@
 
 from typing import Literal
 
-# "required" looks only for the members that a tool needs.
-Rigour = Literal["usual", "strict", "required"]
+# "required" looks only for the members that a tool needs. With "schemas" the text is no output,
+# but a list of strict schemas, each of which must be checkable.
+Rigour = Literal["usual", "strict", "required", "schemas"]
 
 
 # A check gets several times the CPU that an ordinary schema needs for an output of that length,

@@ -69,6 +69,8 @@ def _cause(text: str, schema: str, rigour: limits.Rigour) -> str | None:
             value = schemas.parse(text)
         except ValueError:
             return "is not JSON"
+        if rigour == "schemas":
+            return None if all(map(schemas.is_checkable, value)) else limits.UNREADABLE
         if rigour == "required":
             is_unmet = Requirements(math.inf, _MOST_DEPTH).are_unmet(value, schemas.parse(schema))
             return "lacked an argument that its tool requires" if is_unmet else None

@@ -22,12 +22,21 @@ import referencing
 from jsonschema import ValidationError
 
 from keelhaul.backends.patterns import readings_of
+from keelhaul.backends.schema_parts import reachable_parts
 
 Errors = Iterable[ValidationError] | None
 Keyword = Callable[[Any, Any, Any, Any], Errors]
 
 # The members of these are named by the schema's author, and are no keywords.
 _NAMED_SCHEMAS = ("properties", "$defs", "definitions", "dependentSchemas")
+# Each as the latest draft that has it defines it.
+_ALL_KEYWORDS: dict[str, Keyword] = {
+    **jsonschema.Draft7Validator.VALIDATORS,
+    **jsonschema.Draft201909Validator.VALIDATORS,
+    **jsonschema.Draft202012Validator.VALIDATORS,
+}
+# A keyword is read only for a value of the type that it is about.
+_SAMPLES = (1, "a", [None], {"a": None})
 
 
 class UncheckableError(Exception):
@@ -56,12 +65,9 @@ def _number(text: str) -> float | int:
 
 def first_breach(value: object, schema: dict[str, Any], *, is_strict: bool = False) -> str | None:
     """The keyword that the value breaks, and where. It quotes nothing of the value."""
-    draft: Any = jsonschema.Draft202012Validator
-    if isinstance(schema.get("$schema"), str):
-        draft = jsonschema.validators.validator_for(schema, draft)
-    check, validator_class = _check_for(draft)
+    check, validator_class = _check_for(_draft_of(schema), is_strict=is_strict)
     try:
-        check.begin(schema, is_strict=is_strict)
+        check.begin(schema)
         validator = validator_class(schema, registry=referencing.Registry())
         breach = next(validator.iter_errors(value), None)
     except (RecursionError, MemoryError):
@@ -76,6 +82,33 @@ def first_breach(value: object, schema: dict[str, Any], *, is_strict: bool = Fal
     return breach and f"`{breach.validator or 'false'}` at {_place(breach)}"
 
 
+def is_checkable(schema: dict[str, Any]) -> bool:
+    """False if some part of this strict schema would leave a value of its type in doubt."""
+    draft = _draft_of(schema)
+    check, validator_class = _check_for(draft, is_strict=True)
+    try:
+        check.begin(schema)
+        validator = validator_class(schema, registry=referencing.Registry())
+        for part, resolver in reachable_parts(schema, draft.ID_OF(draft.META_SCHEMA)):
+            for sample in _SAMPLES:
+                check.forget_doubts()
+                errors = list(validator.descend(sample, part, resolver=resolver))
+                if check.is_in_doubt and all(error.validator != "type" for error in errors):
+                    return False
+    except (RecursionError, MemoryError):
+        raise
+    except Exception:
+        # As in `first_breach`.
+        return False
+    return True
+
+
+def _draft_of(schema: dict[str, Any]) -> Any:
+    if isinstance(schema.get("$schema"), str):
+        return jsonschema.validators.validator_for(schema, jsonschema.Draft202012Validator)
+    return jsonschema.Draft202012Validator
+
+
 def _place(error: ValidationError) -> str:
     """A member is named only if the schema names it, since other names are the output's text."""
     named = set(error.absolute_schema_path)
@@ -87,8 +120,8 @@ def _place(error: ValidationError) -> str:
 
 
 @functools.cache
-def _check_for(draft: Any) -> tuple["_Check", Any]:
-    check = _Check(draft)
+def _check_for(draft: Any, *, is_strict: bool) -> tuple["_Check", Any]:
+    check = _Check(draft, is_strict=is_strict)
     return check, jsonschema.validators.extend(draft, check.keywords())  # type: ignore[no-untyped-call]
 
 
@@ -118,10 +151,14 @@ def _breach(is_breach: bool) -> Errors:
 class _Check:
     """One draft's keywords, and what they have found out about the present value."""
 
-    def __init__(self, draft: Any) -> None:
+    def __init__(self, draft: Any, *, is_strict: bool) -> None:
         self._library: dict[str, Keyword] = dict(draft.VALIDATORS)
+        if is_strict:
+            # Its author meant each keyword to hold, even one that is from another draft.
+            self._library = _ALL_KEYWORDS | self._library
         self._doubts = 0
-        self._has_conditions = self._is_strict = False
+        self._is_strict = is_strict
+        self._has_conditions = False
         # By the ids of a subschema and a value. Without this a recursive union, such as an
         # expression tree, takes time exponential in the value's depth.
         self._verdicts: dict[tuple[int, int], _Verdict] = {}
@@ -131,8 +168,11 @@ class _Check:
     def is_in_doubt(self) -> bool:
         return self._doubts > 0
 
-    def begin(self, schema: dict[str, Any], *, is_strict: bool) -> None:
-        self._doubts, self._is_strict = 0, is_strict
+    def forget_doubts(self) -> None:
+        self._doubts = 0
+
+    def begin(self, schema: dict[str, Any]) -> None:
+        self.forget_doubts()
         self._verdicts, self._enums, self._has_conditions = {}, {}, False
         self._prepare(schema)
 
@@ -304,7 +344,13 @@ class _Check:
         # The library takes an `if` in doubt as met, and so overlooks what `else` evaluates.
         return None if self._has_conditions and self._doubts > before else errors
 
-    def _items(self, validator: Any, wanted: Any, value: object, schema: object) -> Errors:
+    def _items(self, validator: Any, wanted: Any, value: object, schema: Any) -> Errors:
+        if (
+            "prefixItems" in self._library
+            and "prefixItems" in schema
+            and not isinstance(wanted, list)
+        ):
+            return _ALL_KEYWORDS["items"](validator, wanted, value, schema)
         # Schemas that name no draft often give a tuple in the form of the older ones.
         is_older_form = isinstance(wanted, list) and "prefixItems" in self._library
         return self._library["prefixItems" if is_older_form else "items"](

@@ -130,6 +130,11 @@ class ToolCalls:
     def has_unchecked_arguments(self) -> bool:
         return self._requirements.has_given_up
 
+    @property
+    def is_last_closed(self) -> bool:
+        """An empty object does not count, since it may stand for arguments that never came."""
+        return bool(parse(self.latest_arguments()))
+
     def latest_arguments(self) -> str:
         return "".join(self._calls[-1].arguments)
 

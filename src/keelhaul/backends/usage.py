@@ -15,6 +15,8 @@ class Usage(NamedTuple):
     cached: int | None = None
     # What only the total holds. That may be reasoning, or a cached prompt.
     unexplained: int = 0
+    # Whether `completion_tokens` left the reasoning out.
+    has_reasoning_apart: bool = False
 
     @classmethod
     def of(cls, usage: object) -> "Usage":
@@ -27,13 +29,15 @@ class Usage(NamedTuple):
         details = usage.get("completion_tokens_details")
         reasoning = count((details if isinstance(details, dict) else usage).get("reasoning_tokens"))
         # Some providers leave it out of `completion_tokens`.
+        is_apart = False
         if reasoning and (reasoning == unexplained or reasoning > (output or 0)):
+            is_apart = True
             output, unexplained = (output or 0) + reasoning, max(unexplained - reasoning, 0)
         details = usage.get("prompt_tokens_details")
         cached = details.get("cached_tokens") if isinstance(details, dict) else None
         if cached is None:
             cached = usage.get("prompt_cache_hit_tokens")
-        return cls(prompt or None, output or None, reasoning, count(cached), unexplained)
+        return cls(prompt or None, output or None, reasoning, count(cached), unexplained, is_apart)
 
 
 def count(value: object) -> int | None:

@@ -122,6 +122,8 @@ class Attempt:
     config: Model | None = field(default=None, kw_only=True, repr=False)
     # What the server calls the model in its reply, from the first text on.
     model_id: str = field(default="", kw_only=True)
+    # For an adapter, the model that the server's list shows it to run on.
+    base_id: str | None = field(default=None, kw_only=True)
     # Whether the driver may end it as `Fault.LOOPING`. False once that has happened to its step.
     stop_loops: bool = True
     # Set by the driver once the server is done and the output is being checked or scored.
@@ -221,6 +223,8 @@ class Failure(msgspec.Struct, frozen=True, gc=False):
     is_blameless: bool = False
     # The output would be an answer but for the step's format or tools, which may ask too much.
     misses_demand: bool = False
+    # The server dropped part of the prompt, as it would with any `max_tokens`.
+    cut_prompt: bool = False
 
 
 @dataclass(slots=True)

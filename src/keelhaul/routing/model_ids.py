@@ -66,9 +66,16 @@ class ModelIds:
                     if not is_anothers:
                         self._accept((model.asked_for, _ANY_SERVER), seen.latest)
 
-    def accepts(self, model: Model, url: str, model_id: str, models: Collection[Model]) -> bool:
+    def accepts(
+        self,
+        model: Model,
+        url: str,
+        model_id: str,
+        models: Collection[Model],
+        base_id: str | None = None,
+    ) -> bool:
         """Notes the id of a reply. False if anything shows that another model wrote it."""
-        if self._lacks_adapter(model, url, model_id, models):
+        if self._lacks_adapter(model, url, model_id, models, base_id):
             return False
         if "changing_ids" in model.vouched_for:
             return True
@@ -135,12 +142,15 @@ class ModelIds:
         )
 
     def _lacks_adapter(
-        self, model: Model, url: str, model_id: str, models: Collection[Model]
+        self, model: Model, url: str, model_id: str, models: Collection[Model], base_id: str | None
     ) -> bool:
         """Whether the server answers for an adapter as its base, or has changed its base."""
         base = next((other for other in models if other.name == model.base), None)
         if base is None:
             return False
+        # No job may ask for the base itself, so the server's list stands in for its reply.
+        if base_id is not None and not self.accepts(base, url, base_id, models):
+            return True
         seen = self._seen(base, url)
         has_other_base = bool(seen.accepted) and self.change(base, url) is not None
         return has_other_base or (model_id != model.asked_for and model_id == seen.latest)

@@ -63,4 +63,4 @@ def _check_uncounted_cut(run: Run, completion: Completion) -> Failure | None:
 def _accepts_id(run: Run, model_id: str, state: RouterState) -> bool:
     """A server's first id is its name for the model. Another means that the model has changed."""
     config = run.config or run.choice.model.config
-    return state.model_ids.accepts(config, run.server, model_id, state.permits.models)
+    return state.model_ids.accepts(config, run.server, model_id, state.permits.models, run.base_id)

@@ -325,6 +325,11 @@ def is_momentary(now: float, run: Run, failure: Failure) -> bool:
 def note_overflow(run: Run, failure: Failure, models: Sequence[ModelState]) -> None:
     """The request was too large for its server, or its output for the request. Choose the next."""
     step, model = run.step, run.choice.model
+    if failure.cut_prompt:
+        step.history.avoided[run.host] = math.inf
+        if all(step.history.avoided.get(server) == math.inf for server in model.servers):
+            step.history.barred.add(model)
+        return
     fit = step.history.fits.setdefault(model, Fit(run.max_tokens))
     if failure.cut_tokens is None:
         _ask_for_less(run, failure, fit)

@@ -1,0 +1,75 @@
+"""A provider that picks a model for each request, through a rolling upgrade from 0.6.0."""
+
+import uuid
+from contextlib import contextmanager
+
+import pytest
+from msgspec.structs import replace
+from support.model_servers import answer, listing, model, provider
+from support.open_bugs import open_bug
+from support.releases import release
+from support.site import NODES, OPERATOR, Site, endings
+from support.waiting import within
+
+
+def routing_provider(site, **fields):
+    server = provider(site, lambda _: answer(uuid.uuid4().hex, "Fine."), listing("router"))
+    return model("router", server, **fields)
+
+
+@contextmanager
+def on_0_6_0(folder, nodes):
+    with Site(folder) as site:
+        hosted, site.nodes = routing_provider(site), nodes
+        for node in nodes:
+            site.start(node, file=site.write(node, models=(hosted,)), command=release("0.6.0"))
+        site.wait_ready(*nodes)
+        assert endings(site.run_jobs(6, at_once=1)) == {"Fine.": 6}
+        yield site, hosted
+
+
+def upgrade(site, node):
+    site.stop(node)
+    site.start(node)
+    site.wait_ready(*site.nodes)
+
+
+def test_its_answers_are_used_once_it_is_vouched_for(tmp_path):
+    with Site(tmp_path) as site:
+        hosted = routing_provider(site)
+        site.form(["n1"], models=(hosted,))
+        assert endings(site.run_jobs(2, at_once=1)) == {"Fine.": 1, "failed: unusable_output": 1}
+        site.change(models=(replace(hosted, vouched_for=("changing_ids",)),))
+        assert endings(site.run_jobs(12)) == {"Fine.": 12}
+        assert "Fine." in str(site.chat("router", stream=True)[1])
+        assert "changing_ids" in site.check().stdout
+
+
+@pytest.mark.heavy
+def test_no_job_fails_if_it_is_drained_until_it_can_be_vouched_for(tmp_path):
+    with on_0_6_0(tmp_path, NODES) as (site, hosted):
+        vouched = replace(hosted, vouched_for=("changing_ids",))
+        at = "--url", site.url("n1"), "--key", OPERATOR.token
+        drained = (replace(hosted, draining=hosted.servers),)
+        file = site.write("drained", models=drained)
+        assert site.run("apply", "--config", file, *at, command=release("0.6.0")).returncode == 0
+        site.edit(*NODES, models=drained)
+        jobs = []
+        for node in NODES:
+            jobs += [site.submit(each, timeout_s=600) for each in NODES]
+            upgrade(site, node)
+            assert site.try_apply(models=(vouched,)).returncode != 0
+        assert site.run("finalize", *at).returncode == 0
+        assert within(30, lambda: site.try_apply(models=(vouched,)).returncode == 0)
+        site.edit(*NODES, models=(vouched,))
+        ended = [site.call("n1", f"/v1/jobs/{job}?wait=60", timeout_s=75)[1] for job in jobs]
+        assert endings([*ended, *site.run_jobs(21)]) == {"Fine.": 30}
+
+
+@pytest.mark.heavy
+@open_bug("J103", "expected every job to complete")
+def test_it_keeps_serving_before_finalize(tmp_path):
+    with on_0_6_0(tmp_path, ["n1"]) as (site, _):
+        upgrade(site, "n1")
+        ended = endings(site.run_jobs(2, at_once=1))
+        assert ended == {"Fine.": 2}, "expected every job to complete"
