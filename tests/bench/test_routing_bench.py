@@ -37,7 +37,7 @@ def test_every_router_accounts_for_every_job(router):
     assert found.offered > 150
     assert found.miss == pytest.approx(found.wrong + found.late + found.refused, abs=3e-4)
     assert (found.failed, found.most_past_slots) == (0, 0)
-    assert found.miss < 0.5
+    assert found.miss < 0.45
 
 
 def test_a_run_repeats_to_the_last_bit_in_any_process(monkeypatch):

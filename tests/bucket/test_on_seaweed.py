@@ -81,7 +81,7 @@ def test_an_outage_fails_no_job_and_hides_none(tmp_path, seaweed):
         only_in_the_bucket(m, THREE, old)
         with steady_load(m, THREE) as load:
             seaweed.gateway.pause()
-            assert within(60, lambda: m.call("n1", path)[0] == 503)
+            assert within(60, lambda: all(m.call(node, path)[0] == 503 for node in THREE))
             # An empty node joins without the bucket, and is then needed for a majority.
             m.kill("n3")
             shutil.rmtree(m.folder("n3"))
@@ -103,12 +103,13 @@ def test_an_outage_fails_no_job_and_hides_none(tmp_path, seaweed):
             asks = [partial(m.call, path=each) for each in (path, "/v1/ended", f"{path}/timing")]
             asks.append(partial(m.call, path=f"{path}/feedback", body={"correct": False}))
             asks.append(partial(m.call, path=path, method="DELETE"))
-            with ThreadPoolExecutor(11) as threads:
-                repeat = threads.submit(m.post, "n3", "old-1", "old-1", tags=["old"])
-                replies = [threads.submit(ask, node) for ask in asks for node in ("n1", "n3")]
+            left = "n1", "n3"
+            with ThreadPoolExecutor(12) as threads:
+                repeats = [threads.submit(m.post, n, "old-1", "old-1", tags=["old"]) for n in left]
+                replies = [threads.submit(ask, node) for ask in asks for node in left]
             assert {each.result()[0] for each in replies} == {503}
-            assert repeat.result()[0] in (503, 504)
-            assert patiently(m, "n3", "/v1/jobs?limit=5")[0] == 200
+            assert {each.result()[0] for each in repeats} <= {503, 504}
+            assert [patiently(m, node, "/v1/jobs?limit=5")[0] for node in left] == [200, 200]
             assert patiently(m, "n1", "/v1/report")[1]["rows"][0]["correct"] == 1
             assert alerts(m, "n1") == {"bucket_failing"}
 

@@ -60,6 +60,14 @@ def test_a_good_judge_catches_most_flawed_outputs():
 def test_a_judge_that_likes_decoys_as_well_is_soon_left_alone(yes_share):
     rng = random.Random(2)
     pool = judged_pool(lambda attempt: rng.random() < yes_share)
+    pool.run(200, jobs_per_s=6)
+    assert asked_of_late(pool) < 0.05
+
+
+@pytest.mark.parametrize("yes_share", [0.5, 1.0])
+def test_a_useless_judge_costs_little_and_changes_no_belief(yes_share):
+    rng = random.Random(2)
+    pool = judged_pool(lambda attempt: rng.random() < yes_share)
     pool.run(80, jobs_per_s=6)
     pool.sent.clear()
     pool.run(200, jobs_per_s=6)

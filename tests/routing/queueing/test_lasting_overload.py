@@ -250,6 +250,5 @@ def test_long_jobs_of_clients_that_wait_for_their_answers_stay_on_time():
                 running.append(task)
                 tasks.append(task)
         pool.run(0.1)
-    # Their start looks like a surge.
-    assert all(task.accepted_at < pool.now - 75 for task, _ in pool.refusals)
-    assert mean(is_on_time(pool, task) for task in tasks[:-300]) > 0.98
+    assert not pool.refusals
+    assert mean(is_on_time(pool, task) for task in tasks[:-300]) > 0.99
