@@ -53,7 +53,7 @@ These concern the quality of routing. Nobody has shown that their old forms were
 
 | test of an earlier release | today |
 | --- | --- |
-| `test_many_light_tenants_keep_their_long_jobs_after_a_floods_queue_has_drained` | It fails, with a queue of 138 against 80. Its replacement checks deadlines, but allows the longer queue. |
-| `test_quality_waits_for_a_model_that_is_too_slow_for_the_default` | It fails, since the default gives the slow model a share of 1.0 against 0.4. Its replacement uses a slower model. |
+| `test_many_light_tenants_keep_their_long_jobs_after_a_floods_queue_has_drained` | It fails, with a queue of 138 against 80. Its replacement checks deadlines, but allows the longer queue. The old form is back as an expected failure, `test_a_floods_queue_drains_beside_many_light_tenants`. |
+| `test_quality_waits_for_a_model_that_is_too_slow_for_the_default` | It fails, since the default gives the slow model a share of 1.0 against 0.4. Its replacement uses a slower model. Those jobs need about 160 s of their 300, so the new choice may be the better one. |
 | `test_the_router_misses_fewer_jobs_than_the_best_rival` | It cannot run, since the tuned rivals went when the benchmark was rebuilt. |
 | The pair on weak scores | They went with the code that discarded such scores, and were not run. |

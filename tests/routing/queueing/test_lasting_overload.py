@@ -1,6 +1,7 @@
 from statistics import mean
 
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_pool import ScriptedPool, models
 
 # 32 slots finish about 27 steps a second, and this mix has 3.6 steps a job.
@@ -115,6 +116,18 @@ def test_many_light_tenants_keep_their_long_jobs_after_a_floods_queue_has_draine
     assert on_time.issuperset(light)
     # A queue that is drained to under 80 jobs gets 2,224 of the flood's done in time.
     assert len(on_time) - len(light) > 2200
+
+
+@open_bug("T15", "the queue has not drained")
+def test_a_floods_queue_drains_beside_many_light_tenants():
+    pool, light = warm_pool(), []
+
+    def submit_light():
+        light.append(pool.submit(steps=12, tenant=f"light {len(light) % 12}", deadline_s=60))
+
+    offer(pool, 240, each_second=submit_light, tenant="hog", deadline_s=60)
+    assert all(light)
+    assert len(pool.router.state.backlog.jobs) < 80, "the queue has not drained"
 
 
 def test_a_router_that_joins_an_overload_takes_short_jobs_first_and_all_forget_it_together():
