@@ -11,3 +11,5 @@
 **Test.** `tests/backends/test_proxy_hides_cut_prompt.py` and `tests/backends/test_replies_in_doubt.py`.
 
 **Cost.** Words are counted only where a prompt has over five characters a token. A smaller loss behind such a proxy still passes, since the server's tokenizer is unknown. So does a count under 128.
+
+At first such an overflow was retried with less and less `max_tokens`, and a tester saw 7 paid requests for each job. That cannot help a prompt, so the step now avoids the server. See `tests/backends/test_counts_on_a_node.py`.

@@ -58,3 +58,11 @@ def test_a_prompt_that_one_server_cut_goes_to_another(tmp_path):
         site.form(["n1"], models=(model("hosted", cutting, counting(site, 3000)),))
         assert {job["output"] for job in site.run_jobs(24, "word " * 3000)} == {"Read 3000."}
         assert chats(cutting)
+
+
+def test_a_chat_whose_long_first_message_was_dropped_gets_no_answer(tmp_path):
+    turns = ("user", "word " * 3000), ("assistant", "Yes."), ("user", "Sum that up.")
+    with Site(tmp_path) as site:
+        site.form(["n1"], models=(model("hosted", counting(site, 30)),))
+        job = site.run_job([{"role": role, "content": text} for role, text in turns])
+    assert "cut the prompt" in str(job["error"])

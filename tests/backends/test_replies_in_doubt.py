@@ -22,6 +22,7 @@ from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.inspection import inspect_servers
 from keelhaul.backends.reasoning import after_reasoning
 from keelhaul.config.schema import Model
+from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Attempt, Fault, Task
 
@@ -218,3 +219,23 @@ def test_nothing_passes_a_strict_schema_in_doubt(schema):
 def test_a_long_answer_may_share_its_line_with_the_closing_tag(end):
     answer = '{"a": "b"}, ' * 30_000 + end
     assert after_reasoning(f"Hm.</think>{answer}", "think") == answer
+
+
+def test_a_stray_mark_does_not_make_a_quoted_tag_the_answers_start():
+    text = '<think>He said "hi.</think>Use the "</think>" tag, 5" wide.'
+    assert after_reasoning(text, "think") == shown_live(text, None, size=1) == ""
+
+
+@pytest.mark.parametrize(
+    ("first_words", "last_words", "is_cut"),
+    [(8000, 20, True), (8000, 200, False), (1000, 20, False)],
+)
+async def test_a_small_count_that_fits_only_the_last_message_is_a_cut(
+    harness, first_words, last_words, is_cut
+):
+    turns = ("user", "word " * first_words), ("assistant", "Yes."), ("user", "word " * last_words)
+    request = JobRequest("", (StepRequest(),), messages=tuple(Message(*turn) for turn in turns))
+    await harness.play(
+        counted(prompt_tokens=30, completion_tokens=1), task=Task("job_1", request, 0.0)
+    )
+    assert [each.fault for each in harness.failures] == ([Fault.CONTEXT] if is_cut else [])

@@ -13,6 +13,8 @@ _MOST_BLOCKS = 8
 # and one that streams waits for its end.
 _MOST_WORK, _MOST_LIVE_WORK = 200_000, 20_000
 _MARK = re.compile(r'"|`+')
+# These open a quotation even if a stray mark earlier in the line spoils the pairing.
+_OPENING_MARKS = (' "', " `")
 _FENCE_END = re.compile(r"`{3,}+[ \t\r]*+(\n|\Z)")
 _LEADING_FENCE = re.compile(r"\n[ \t]*+```")
 # The mark of a measure such as 5", or else a quotation, which may end in a digit too.
@@ -123,6 +125,8 @@ def _may_be_quoted(text: str, start: int, end: int) -> bool:
     before, after = _line_around(text, start, end)
     if _is_enclosed(before, after):
         return False
+    if end == len(text) and before.endswith(_OPENING_MARKS):
+        return True
     is_open = _unpaired(before) or before.count("\u201c") > before.count("\u201d")
     return bool(text.count("```", 0, start) % 2 or (is_open and end + len(after) == len(text)))
 
@@ -151,7 +155,9 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
 
 def _is_enclosed(before: str, after: str) -> bool:
     """Whether the tag is a quotation by itself, whatever else its line goes on to hold."""
-    return after[:1] == before[-1:] and after[:1] in _unpaired(before)
+    if after[:1] != before[-1:]:
+        return False
+    return before.endswith(_OPENING_MARKS) or after[:1] in _unpaired(before)
 
 
 def _line_around(text: str, start: int, end: int) -> tuple[str, str]:
