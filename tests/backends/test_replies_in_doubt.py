@@ -134,6 +134,7 @@ async def test_reasoning_that_was_cut_after_a_quoted_tag_is_no_answer(harness):
     [
         ("It makes four. </think>\n\nIt is 4.", "It is 4."),
         ("End it with </think> and go on.", None),
+        ("Write <think>a</think> b.", None),
         ("They ask about <think> tags.</think>They mark reasoning.", None),
     ],
 )
