@@ -99,3 +99,17 @@ def test_a_recovery_uses_no_server_that_the_file_lacks(tmp_path, change):
 @pytest.mark.parametrize("change", ["moved", "replaced"])
 def test_control_recovery_from_a_later_backup(tmp_path, change):
     recovery(tmp_path, change, is_backup_older=False)
+
+
+def test_a_recovery_uses_no_discovered_pool_that_the_file_lacks(tmp_path):
+    with Site(tmp_path) as m:
+        own, rented, small = m.add_server(), m.add_server(), model("small", m.add_server())
+        (source := tmp_path / "rented.txt").write_text(rented.url)
+        m.form(["n1"], models=(small, Model("private", model="qwen", servers_file=str(source))))
+        back_up(m, "n1")
+        now = small, model("private", own, model="llama")
+        m.change(models=now)
+        m.kill("n1")
+        restore(m, "n1")
+        recover(m, "n1", models=now)
+        assert_nothing_reaches(m, rented, models=["private"])

@@ -26,10 +26,11 @@ def accepted_with(request: JobRequest, index: int) -> ModelList:
 
 def tried_models(request: JobRequest, names: Iterable[str], models: Sequence[Model]) -> list[str]:
     """What these models of the job's trial are called now, if they are still there."""
-    # Release 0.6.0 stored no list for a trial, so its names can only mean what they do now.
     then = accepted_with(request, 0)
     if not then or any(isinstance(its_id, str) for _, its_id in then):
-        return list(names)
+        # Release 0.6.0 stored no ids for a trial, so a name that two models have had means neither.
+        ambiguous = {model.name for model in models if model.has_reused_name}
+        return [name for name in names if name not in ambiguous]
     return [model.name for name in names for model in models if _is_named(model, (name,), then)]
 
 

@@ -110,12 +110,14 @@ class Model(Section, frozen=True):
     # and is off because a cut or changed answer then passes too. Turn one on only if you know the
     # servers' code. See journal/replies-in-doubt.md.
     vouched_for: tuple[Doubt, ...] = ()
-    # No file has these three. The cluster gives the id, which stays through any renaming.
+    # No file has these four. The cluster gives the id, which stays through any renaming.
     id: int = 0
     # The whole URL of each server that has a query. Only this machine knows it.
     queries: dict[str, str] = {}
     # The servers for which this machine's file lacks a key or a query.
     locked: tuple[str, ...] = ()
+    # Whether another of the cluster's models has had this name.
+    has_reused_name: bool = False
 
     @property
     def asked_for(self) -> str:
@@ -136,9 +138,9 @@ class Model(Section, frozen=True):
         return self.queries.get(server, server)
 
 
-NOT_IN_FILES = ("id", "queries", "locked")
+NOT_IN_FILES = ("id", "queries", "locked", "has_reused_name")
 # An adapter takes all its other settings from its base.
-OWN_TO_ADAPTERS = ("name", "model", "base", "listed_only", "id")
+OWN_TO_ADAPTERS = ("name", "model", "base", "listed_only", "id", "has_reused_name")
 # By tenant: the names of the only models that may see its text.
 TenantModels = Mapping[str, tuple[str, ...]]
 

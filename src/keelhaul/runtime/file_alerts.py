@@ -62,4 +62,6 @@ class FileAlerts:
                 f"{model}, so {name} leaves them alone. Give it the current file and its secrets, "
                 "and reload it. For a new `env:` secret, restart it instead."
             )
+            if settings.awaits_apply:
+                message += " If that pool was given up before the recovery, run `keelhaul apply`."
             yield Alert("secret_missing", "ticket", message, (name, model))

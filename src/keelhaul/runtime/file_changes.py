@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from keelhaul.config.error import ConfigError
-from keelhaul.config.schema import Config
+from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.compression import decompress
@@ -44,6 +44,13 @@ _STARTING = "This node has yet to commit the changes in its file."
 class _LastRead(msgspec.Struct):
     origin: bytes
     entries: Entries
+    # With the fingerprints that `entries` must lack while 0.6.0 may read it. That ignores this.
+    models: tuple[Model, ...] = ()
+
+    @classmethod
+    def of(cls, origin: bytes, read: Entries, settings: Settings) -> "_LastRead":
+        entries = storable(settings, read)
+        return cls(origin, entries, tuple(m for m in read.models if m not in entries.models))
 
 
 class _Unsaved(msgspec.Struct):
@@ -114,8 +121,8 @@ class FileChanges:
     def note_applied(self, entries: Entries) -> None:
         """The file on disk is the cluster's, so a later start must not commit it over again."""
         if self._is_done and self._last is not None and self._settings.committed is not None:
-            entries = storable(self._settings.committed, entries)
-            self._last, self.left_out = _LastRead(self._last.origin, entries), []
+            self._last = _LastRead.of(self._last.origin, entries, self._settings.committed)
+            self.left_out = []
 
     @property
     def _is_done(self) -> bool:
@@ -181,7 +188,9 @@ class FileChanges:
         read = declared(file, committed.salt)
         if self._handled is None and (unsaved := self._committed_unsaved()):
             self._last = unsaved.last if unsaved.in_folder == self._saved else self._saved
-        last = self._last.entries if self._last and self._last.origin == origin else read
+        last = read
+        if self._last is not None and self._last.origin == origin:
+            last = with_fingerprints_from(self._last.models, self._last.entries)
         if self._handled is not None:
             last = with_fingerprints_from(declared_models(self._handled, committed.salt), last)
         outcome = None
@@ -197,8 +206,8 @@ class FileChanges:
         self.left_out = outcome.left_out if outcome else []
         for each in self.left_out:
             _log.warning("this file asks for %s, so that is left out", each)
-        record = storable(committed, outcome.read if outcome else read)
-        self._handled, self._last = file, _LastRead(origin, record)
+        self._handled = file
+        self._last = _LastRead.of(origin, outcome.read if outcome else read, committed)
 
     def _committed_unsaved(self) -> _Unsaved | None:
         if (document := self._settings.documents.get(self._document)) is None:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Model
 from keelhaul.settings.ambiguity import check_is_plain
+from keelhaul.settings.former_servers import with_removed_servers
 from keelhaul.settings.issuing import with_suspension
 from keelhaul.settings.keys import locks_out, sorted_keys
 from keelhaul.settings.limits import Allowed, with_limits_of, with_model_limits_of, within_limits
@@ -69,7 +70,7 @@ def applied(
     models = with_ids(_as_known_from(own, settings), normalized(entries).models, own)
     changed = _changed(settings, replace(entries, models=models), own)
     check_is_plain(settings.entries.models, changed.entries.models)
-    changed = with_suspension(changed, suspended=False)
+    changed = with_suspension(with_removed_servers(settings, changed), suspended=False)
     if changed.is_spending_suspended:
         return replace(changed, version=settings.version + 1, is_spending_suspended=False)
     return changed

@@ -11,13 +11,15 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from keelhaul.config.schema import Cost, Model, Tenant
+from keelhaul.config.schema import Cost, Model, Tenant, Workflow
 from keelhaul.jobs.trials import Trial
+from keelhaul.settings.former_servers import has_former_servers
 from keelhaul.settings.keys import has_operator, locks_out, sorted_keys
-from keelhaul.settings.merging import SERVER_FIELDS, by_name
+from keelhaul.settings.merging import SERVER_FIELDS, by_name, with_references
 from keelhaul.settings.model_identity import ids_of_entries, locations, returning_models, with_ids
 from keelhaul.settings.queries import base_of, renamed, still_listed
 from keelhaul.settings.schema import Entries, HashedKey, Settings, is_same
+from keelhaul.settings.workflow_limits import is_wider
 
 
 class Allowed(NamedTuple):
@@ -34,6 +36,7 @@ def within_limits(settings: Settings, wanted: Entries, file: Entries) -> Allowed
         left_out.append("a lower retention_s, which needs `keelhaul apply --shorten-retention`")
         wanted = replace(wanted, retention_s=before.retention_s)
     wanted = replace(wanted, models=tuple(_models(settings, wanted.models, left_out)))
+    wanted = replace(wanted, workflows=tuple(_workflows(before, wanted, left_out)))
     wanted = replace(wanted, tenants=tuple(_tenants(before, wanted, left_out)))
     wanted = replace(wanted, trials=tuple(_trials(before, wanted, left_out)))
     return Allowed(replace(wanted, keys=_keys(settings, wanted, file, left_out)), left_out)
@@ -89,13 +92,17 @@ def _needs_apply(change: str) -> str:
     return f"{change}, which needs `keelhaul apply`"
 
 
-def _models(settings: Settings, wanted: Sequence[Model], left_out: list[str]) -> Iterator[Model]:
+def _models(settings: Settings, wanted: Sequence[Model], left_out: list[str]) -> list[Model]:
     wanted = with_ids(settings, wanted)
     present = {model.id: model for model in settings.entries.models}
-    returning = returning_models(settings, wanted)
-    ids, names = {model.id for model in wanted}, {model.name for model in wanted} - returning
-    gone = [model for model in present.values() if model.id not in ids]
     successors = {model.id: model for model in wanted}
+    gone = [model for model in present.values() if model.id not in successors]
+    returning = returning_models(settings, wanted) | {
+        model.name
+        for model in wanted
+        if model.id not in present and any(has_former_servers(settings, m, model) for m in gone)
+    }
+    names = {model.name for model in wanted} - returning
     givers = {
         model.id: [m for m in present.values() if _gives_servers(m, successors.get(m.id), model)]
         for model in wanted
@@ -107,25 +114,51 @@ def _models(settings: Settings, wanted: Sequence[Model], left_out: list[str]) ->
             whose = " and ".join(owners.values())
             left_out.append(_needs_apply(f"servers of {whose} in the model {model.name}"))
             unmoved |= {model.id, *owners}
+        elif has_former_servers(settings, present[model.id], model):
+            left_out.append(_needs_apply(f"the return of servers that {model.name} has left"))
+            unmoved |= {model.id, *(each.id for each in givers[model.id])}
+    taken, staying = list[Model](), set(unmoved)
     for model in wanted:
         # A new id must be no way round the limits of the model that had the name or the servers.
         replaced = [m for m in gone if m.name == model.name or m in givers[model.id]]
         if model.name in returning:
             left_out.append(_needs_apply(f"the return of the removed model {model.name}"))
-            yield from (each for each in replaced if each.name not in names)
+            replaced += [m for m in gone if has_former_servers(settings, m, model)]
+            staying.update(each.id for each in replaced)
             names.update(each.name for each in replaced)
         elif model.base in returning - names:
             left_out.append(_needs_apply(f"the adapter {model.name} of a removed model"))
         elif model.id not in present:
-            yield _limited(model, [*replaced, *givers[model.id]], left_out)
+            taken.append(_limited(model, [*replaced, *givers[model.id]], left_out))
         else:
             limited = _limited(model, [present[model.id]], left_out)
             if model.id in unmoved:
-                kept = renamed(present[model.id], model.name)
-                fields = *SERVER_FIELDS, "draining", "api_key"
-                limited = replace(limited, **{field: getattr(kept, field) for field in fields})
-            yield limited
-    yield from (each for each in gone if each.id in unmoved and each.name not in names)
+                limited = _with_servers_of(present[model.id], limited)
+            taken.append(limited)
+    for model in gone:
+        if model.id in staying and model.name not in by_name(taken):
+            taken.insert(_former_place(model, settings.entries.models, taken), model)
+    return taken
+
+
+def _with_servers_of(held: Model, model: Model) -> Model:
+    """They are still asked for what they run, and not for what the other servers would."""
+    if model.asked_for != held.asked_for:
+        model = replace(model, model=held.model if model.name == held.name else held.asked_for)
+    kept, fields = renamed(held, model.name), (*SERVER_FIELDS, "draining", "api_key")
+    return replace(model, **{field: getattr(kept, field) for field in fields})
+
+
+def _former_place(model: Model, before: Sequence[Model], now: Sequence[Model]) -> int:
+    """The order is that of strength, so a model that stays goes after those that were weaker."""
+    weaker, known = before[: before.index(model)], {each.id for each in before}
+    ids, names = {each.id for each in weaker}, by_name(weaker)
+    places = [
+        place
+        for place, each in enumerate(now, 1)
+        if each.id in ids or (each.id not in known and each.name in names)
+    ]
+    return max(places, default=0)
 
 
 def _gives_servers(giver: Model, its_successor: Model | None, taker: Model) -> bool:
@@ -195,6 +228,18 @@ def _tenants(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[
             tenant = replace(tenant, models=tuple(m for m in tenant.models if m in models))
         if name in asked_for or tenant != unlimited:
             yield tenant
+
+
+def _workflows(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[Workflow]:
+    new_names = _new_names(before.models, wanted.models)
+    held = by_name(with_references(before, new_names).workflows)
+    listed_only = {new_names.get(m.name, m.name) for m in before.models if not m.is_ordered}
+    for workflow in wanted.workflows:
+        if workflow.name in held and is_wider(held[workflow.name], workflow, listed_only):
+            left_out.append(_needs_apply(f"more models for a step of workflow {workflow.name}"))
+            yield held[workflow.name]
+        else:
+            yield workflow
 
 
 def _trials(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[Trial]:

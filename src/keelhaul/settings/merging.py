@@ -25,8 +25,8 @@ SERVER_FIELDS = {"servers", "queries", "servers_file", "servers_dns"}
 def merged(settings: Settings, last: Entries, read: Entries) -> Entries:
     was_called = earlier_names(last.models, read.models)
     models, new_names = _merged_models(settings, last.models, read.models, was_called)
-    held = _with_references(settings.entries, new_names)
-    last = _with_references(last, {old: new for new, old in was_called.items()})
+    held = with_references(settings.entries, new_names)
+    last = with_references(last, {old: new for new, old in was_called.items()})
     versions = held, last, read
     keys = _patched(*({key.digest: key for key in each.keys} for each in versions))
     return Entries(
@@ -175,7 +175,7 @@ def _with_model_references(model: Model, new_names: Mapping[str, str]) -> Model:
     return replace(model, **_following(model, ("base", "quality_model"), new_names))
 
 
-def _with_references(entries: Entries, new_names: Mapping[str, str]) -> Entries:
+def with_references(entries: Entries, new_names: Mapping[str, str]) -> Entries:
     """Tenants, trials and workflows follow a model, and not a name that another may take."""
 
     def follow(names: tuple[str, ...] | None) -> tuple[str, ...] | None:

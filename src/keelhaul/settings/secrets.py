@@ -65,7 +65,20 @@ def in_force(settings: Settings, file: Config) -> Config:
     entries, salt = settings.entries, settings.salt
     ids = ids_of_entries(declared_models(file, salt), entries.models, settings.former_models)
     own = {ids[each.name]: each for each in with_queries_apart(file.models) if each.name in ids}
-    models = (_with_own_secrets(m, own.get(m.id, Model(m.name)), salt) for m in entries.models)
+    models = []
+    for committed in entries.models:
+        entry = own.get(committed.id, Model(committed.name))
+        model = _with_own_secrets(committed, entry, salt)
+        if settings.awaits_apply:
+            # A recovered log may name a pool that has been given up since.
+            model = replace(
+                model,
+                servers_file=entry.servers_file and model.servers_file,
+                servers_dns=entry.servers_dns and model.servers_dns,
+            )
+        if any(m.name == model.name and m.id != model.id for m in settings.former_models):
+            model = replace(model, has_reused_name=True)
+        models.append(model)
     return replace(as_config(entries, file), models=tuple(models))
 
 
@@ -124,6 +137,7 @@ def _without_secrets(model: Model) -> Model:
         servers_dns=_cut_query(model.servers_dns),
         id=0,
         locked=(),
+        has_reused_name=False,
     )
 
 

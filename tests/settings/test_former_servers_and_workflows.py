@@ -1,0 +1,131 @@
+"""Which edits of a model's servers and of a step's `models` a reload leaves to `apply`."""
+
+import pytest
+from msgspec.structs import replace
+
+from keelhaul.config.rules import check_rules
+from keelhaul.config.schema import Config, Model, Node, Tenant, Workflow
+from keelhaul.jobs.bodies import StepBody
+from keelhaul.jobs.compression import decompress
+from keelhaul.settings import changes
+from keelhaul.settings.schema import pack, unpack_settings
+from keelhaul.settings.secrets import as_config, declared, in_force
+
+FILE = Config((Node("a", "127.0.0.1:1", "127.0.0.1:2"),), ())
+
+
+def at(hosts, name="m", **fields):
+    return Model(name, tuple(f"http://{host}/v1" for host in hosts), **fields)
+
+
+def file(*models, **sections):
+    return declared(replace(FILE, models=models, **sections), b"")
+
+
+def applied(first, *others):
+    settings = changes.with_fingerprints_of(changes.first_settings(b"", b"", first), first)
+    for each in others:
+        settings = changes.applied(settings, each, shorten_retention=False)
+    return unpack_settings(pack(settings))
+
+
+def reload(settings, last, read):
+    return changes.reloaded(settings, last, read, lambda e: check_rules(as_config(e, FILE)))
+
+
+def assert_is_taken(settings, last, read):
+    after = reload(settings, last, read)
+    assert not after.left_out and not changes.differences(after.settings.entries, read)
+    return after.settings
+
+
+def assert_is_left_out(settings, last, read):
+    after = reload(settings, last, read)
+    assert after.settings is settings and "keelhaul apply" in str(after.left_out)
+
+
+@pytest.mark.parametrize(
+    "history",
+    [
+        [at("ab"), at("a")],
+        [at("a"), at("b")],
+        [at("ab", model="x"), at("a", "renamed", model="x")],
+        [at("", servers_file="/rented"), at("a")],
+        [at("a", model="x"), at("b", model="x"), at("b", model="y")],
+        [at("a", model="x"), at("b", model="x"), at("b", "renamed", model="x")],
+        [at("ab", model="x"), at("a", model="x"), at("a", model="y")],
+    ],
+)
+def test_an_old_file_brings_back_no_server_that_its_model_has_left(history):
+    files = [file(each) for each in history]
+    assert_is_left_out(applied(*files), files[-1], files[0])
+    assert not changes.differences(applied(*files, files[0]).entries, files[0])
+
+
+def test_reloads_scale_a_pool_down_and_up_and_apply_lets_a_server_back():
+    small, large = file(at("a")), file(at("ab"))
+    settings = assert_is_taken(applied(large, small, large), large, small)
+    assert_is_taken(settings, small, large)
+    assert_is_taken(applied(large, small), small, file(at("ac"), at("b", "other")))
+
+
+def test_removed_servers_are_not_stored_while_0_6_0_may_read_the_settings():
+    settings = changes.first_settings(b"", b"", file(at("ab")))
+    settings = changes.applied(settings, file(at("a")), shorten_retention=False)
+    assert b"removed_servers" not in decompress(pack(settings))
+
+
+@pytest.mark.parametrize("place", range(3))
+def test_a_model_whose_removal_is_left_out_keeps_its_place(place):
+    models = [at("b"), at("c", "large")]
+    models.insert(place, at("a", "split"))
+    new = file(*models, tenants=(Tenant("acme", models=("m",)),))
+    assert_is_left_out(applied(new), new, file(at("ab"), at("c", "large")))
+
+
+@pytest.mark.parametrize("source", [{"servers_file": "/f"}, {"servers_dns": "http://pool:1/v1"}])
+def test_a_recovery_uses_only_the_sources_that_the_machines_file_has(source):
+    pool = at("", "pool", **source)
+    for own, expected in ((at("a"),), [None]), ((at("a"), pool), [*source.values()]):
+        settings = changes.recovered(applied(file(at("a"), pool)), b"new", file(*own))
+        used = in_force(settings, replace(FILE, models=own)).models[1]
+        assert [getattr(used, field) for field in source] == expected
+
+
+def flow(steps):
+    """In "x:ab y:", step x may use the models a and b, and step y names none."""
+    parts = (each.split(":") for each in steps.split())
+    made = tuple(StepBody(text, models=tuple(names) or None) for text, names in parts)
+    models = at("a", "a"), at("b", "b"), at("v", "v", listed_only=True)
+    return file(*models, workflows=(Workflow("review", made),))
+
+
+@pytest.mark.parametrize(
+    ("held", "asked"),
+    [
+        ("x:a", "x:ab"),
+        ("x:a", "x:"),
+        ("x:a", "y:b"),
+        ("x:", "x:v"),
+        ("x:a", "x:a y:"),
+        ("x:a y:", "y:a x:"),
+        ("x:a y:", "x:"),
+        ("x:a x:", "x: x:"),
+    ],
+)
+def test_a_reload_gives_no_step_of_a_workflow_more_models(held, asked):
+    assert_is_left_out(applied(flow(held)), flow(held), flow(asked))
+
+
+@pytest.mark.parametrize(
+    ("held", "asked"),
+    [
+        ("x:ab", "x:a"),
+        ("x:", "x:b"),
+        ("x:v", "y:v"),
+        ("x:a y:", "y: x:a"),
+        ("x:a y:", "x:a z:b y:"),
+    ],
+)
+def test_a_reload_takes_other_edits_of_a_workflow(held, asked):
+    assert_is_taken(applied(flow(held)), flow(held), flow(asked))
