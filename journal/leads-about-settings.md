@@ -1,4 +1,4 @@
-# Six leads about settings, keys and money
+# Leads about settings, keys and money
 
 The independent tester of settings (a model) had no time for these. The first was seen once, and the others were only read.
 
@@ -10,3 +10,12 @@ The independent tester of settings (a model) had no time for these. The first wa
 | A chat whose submit was under way at its key's removal was not ended. | The server looked only once after each change. It now looks at every waiter each time. | `test_a_chat_ends_whose_key_went_while_it_was_submitted` |
 | With a new `env:` variable, `file_differs` compared the older file, and said to replace the right one. | The process cannot read that secret. The alert now gives the error, and says to restart. | `test_a_file_that_cannot_be_loaded_is_not_said_to_need_replacing` |
 | A job got `busy` because its `max_tokens` was priced past the model's context. | It is priced up to the context. | `test_max_tokens_past_the_context_are_not_priced` |
+
+The tester of the fixes left these, from random histories and from reading.
+
+| lead | what was done |
+| --- | --- |
+| An old file brought back a model's former server under a new id, and a second node committed a move that the first had left out. | Both are part of S138. |
+| A removal that one node holds back for a tenant's sake is committed by the next. | Left as it is. The first has by then taken the model from the tenant, as the file asks, so nothing is loosened. |
+| A reload that adds a `listed_only` model to a running trial ends that trial. | Left as it is. The alert says so, and keeping the old split could send text where the new file forbids it. |
+| The requests that have Ollama or llama.cpp count a prompt are not checked against the settings. | Only read, and not changed. They follow the answer, and go to the server that has just had that prompt. |

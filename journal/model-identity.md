@@ -31,5 +31,5 @@ A new id is a hash of the three marks. If a recovery loses the settings, a model
 - An id takes 9 bytes in a job's list of models, where it took 1. A job in a trial now stores that list.
 - Release 0.6.0 would drop the hashes of queries, so they are committed only from protocol 5. Until then a machine whose file has another number of servers at that address leaves them alone.
 - If the settings are lost, a step whose model was renamed, moved or upgraded since it was added, or got its id from 0.6.0, waits five minutes and fails as `rejected`.
-- A trial's job that 0.6.0 accepted has no list of models, so it still goes by names.
+- A trial's job that 0.6.0 accepted has no list of models, so it goes by names, and passes over any that two models are known to have had (S139).
 - A machine whose paths differ from the applied ones is paired by name and `model`. If a removed pool's name and `model` are both used again, its old entry stands for the new pool until it is reloaded.

@@ -6,6 +6,6 @@
 
 **Cause.** The recovered settings kept the backup's servers.
 
-**Fix.** Until `apply`, listed servers that the file lacks are drained, and a scorer that it lacks is not used. A discovered model that the file lacks still runs the steps that name it.
+**Fix.** Until `apply`, listed servers that the file lacks are drained, and a scorer that it lacks is not used. Discovered servers were missed, which is S136.
 
 **Tests.** `tests/settings/test_servers_keep_their_limits.py`.

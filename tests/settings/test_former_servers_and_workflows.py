@@ -129,3 +129,9 @@ def test_a_reload_gives_no_step_of_a_workflow_more_models(held, asked):
 )
 def test_a_reload_takes_other_edits_of_a_workflow(held, asked):
     assert_is_taken(applied(flow(held)), flow(held), flow(asked))
+
+
+def test_a_second_node_commits_no_move_of_servers_whose_owner_moves_too():
+    limit = (Tenant("acme", models=("m",)),)
+    last = file(at("a"), at("b", "hosted"), tenants=limit)
+    assert_is_left_out(applied(last), last, file(at("ab"), at("c", "hosted"), tenants=limit))

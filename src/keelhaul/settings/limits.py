@@ -118,7 +118,9 @@ def _models(settings: Settings, wanted: Sequence[Model], left_out: list[str]) ->
             left_out.append(_needs_apply(f"the return of servers that {model.name} has left"))
             unmoved |= {model.id, *(each.id for each in givers[model.id])}
     taken, staying = list[Model](), set(unmoved)
-    for model in wanted:
+    # A giver whose entry has moved elsewhere under a new id stays as it is, and keeps its name.
+    held_back = {model.name for model in gone if model.id in unmoved}
+    for model in [each for each in wanted if each.id in present or each.name not in held_back]:
         # A new id must be no way round the limits of the model that had the name or the servers.
         replaced = [m for m in gone if m.name == model.name or m in givers[model.id]]
         if model.name in returning:

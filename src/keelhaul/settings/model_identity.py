@@ -98,11 +98,13 @@ def former_models(before: Settings, models: Sequence[Model]) -> tuple[KnownModel
 def returning_models(settings: Settings, wanted: Sequence[Model]) -> set[str]:
     """The names of those, among models with ids, that the cluster has had and no longer has."""
     present = {model.id for model in settings.entries.models}
-    removed = [each for each in _former_marks(settings.former_models) if each.id not in present]
+    former = _former_marks(settings.former_models)
+    removed = [each for each in former if each.id not in present]
     return {
         entry.name
         for entry in _marks(wanted)
-        if entry.id not in present and any(map(entry.shares_two_marks, removed))
+        if entry.id not in present
+        and (any(map(entry.shares_two_marks, removed)) or any(map(entry.is_unchanged, former)))
     }
 
 
