@@ -8,6 +8,6 @@
 
 **Fix.** If a peer still has text in a stub's range, its uploads must read back before the change goes on.
 
-A change that adds a node has no audit, so there a stub still counts ([L104](L104-swap-of-nodes-counts-a-stub.md)).
+That missed a swap ([L104](L104-swap-of-nodes-counts-a-stub.md)) and a silent node ([L105](L105-silent-node-has-the-last-text.md)).
 
 **Test.** `tests/bucket/test_stub_is_no_remaining_copy.py`.

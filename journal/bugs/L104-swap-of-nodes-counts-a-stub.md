@@ -1,4 +1,4 @@
-# L104: a change that adds a node counts a stub as a copy
+# L104: a change that adds a node counted a stub as a copy
 
 **Found by** the independent tester of the fixes to storage (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [L100](L100-change-of-nodes-counts-a-stub.md) is in the audit, and a change that adds a node has none.
 
-**Open.** Every change that removes a node should wait for the audit of stubs. That changes the rule in `consensus/changes.py`, and needs protocol 5, since a node of 0.6.0 would never report it. It has not been tried.
+**Fix.** A change that adds and removes now waits until one remaining node has checked its stubs. At first the new node's audit counted too, and the test failed in two runs of six: that node had copied the text, and so had no stub to check. It now counts only if no old node that stays is whole. The rule only delays a stage. It holds from protocol 5 on, since a node of 0.6.0 would never report it.
 
 **Test.** `test_a_stub_is_no_copy_for_a_new_node` in `tests/bucket/test_stub_is_no_remaining_copy.py`.

@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import replace
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, only_in_the_bucket, overwrite
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.sick_disk import THREE
 
 from keelhaul.storage.bucket.client import Bucket
@@ -63,7 +62,6 @@ def test_control_the_uploads_are_sound(tmp_path):
     shrink_to_stubs(tmp_path, is_faulty=False)
 
 
-@open_bug("L104", "{503: 20} after", always=False)
 def test_a_stub_is_no_copy_for_a_new_node(tmp_path):
     shrink_to_stubs(tmp_path, is_faulty=True, swaps=True)
 

@@ -25,6 +25,7 @@ from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket.client import Bucket
 from keelhaul.storage.bucket.upload import Draft
 from keelhaul.storage.errors import StorageError, WrongFolder
+from keelhaul.storage.log import WriteAheadLog
 
 RECORDS = ended(*range(6))
 IDS = [f"job_{n}" for n in range(6)]
@@ -127,6 +128,15 @@ def test_partitions_that_only_the_log_knows_of_are_recovered(tmp_path):
     assert served_jobs(data) == IDS[:2]
 
 
+def test_a_log_that_a_start_set_aside_for_one_bit_of_its_manifest_is_taken(tmp_path):
+    data = make_folder(tmp_path / "a", [accepted(0)])
+    flip_bit(data / "worker-0" / "log" / "manifest", 20)
+    with closing(WriteAheadLog(data / "worker-0" / "log")) as log:
+        assert not list(log.replay())
+    recover(data)
+    assert served_jobs(data) == IDS[:1]
+
+
 def printed_by_recover(data):
     done = CliRunner().invoke(main, ["recover", "--data", str(data)])
     assert done.exit_code == 0, done.output
@@ -142,6 +152,6 @@ def test_the_printed_time_is_that_of_the_log_that_ends_first(tmp_path):
 
 def test_no_time_is_promised_if_a_partition_has_lost_its_log(tmp_path):
     data = make_folder(tmp_path / "a", ended(0), ended(1))
-    flip_bit(data / "worker-1" / "log" / "manifest", 20)
+    flip_bit(min(data.glob("worker-1/log/*.segment")), 30)
     printed = printed_by_recover(data)
     assert "last entry is of" not in printed and "log is damaged" in printed

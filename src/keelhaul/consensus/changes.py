@@ -26,6 +26,8 @@ from keelhaul.consensus.membership_log import as_record
 from keelhaul.consensus.messages import DurableState
 from keelhaul.consensus.shard import Shard
 
+# The first peer protocol in which nodes audit a change that both adds and removes.
+_AUDITS_SWAPS = 5
 _NOT_SETTLED = "every shard to commit the last stage of a change"
 _NO_QUORUM = "a majority of the new membership to reach each other and save to their disks"
 
@@ -276,11 +278,17 @@ class Changes:
             return "a majority of the new membership to recover"
         if not self._can_go_on_alone(membership):
             return _NO_QUORUM
-        # The nodes that leave may have the only good copy of a row. A learner's copy is fresh.
+        # The nodes that leave may have the only good copy of a row. A learner's text is fresh, but
+        # its stubs are unchecked.
+        is_swap = bool(learners) and not membership.before <= membership.after
+        needs_audit = not learners or (is_swap and membership.protocol >= _AUDITS_SWAPS)
         audited = {node: heartbeat.audited_version for node, heartbeat in up.items()}
         audited[self._detector.me] = self._audited_version
-        checked = [n for n in self._whole() & membership.after if audited[n] >= membership.version]
-        if not learners and not checked:
+        # A learner may have copied text where the nodes that stay have only stubs.
+        whole = self._whole() & membership.after
+        auditors = (whole - learners) or whole
+        checked = [n for n in auditors if audited[n] >= membership.version]
+        if needs_audit and not checked:
             names = ", ".join(membership.names(membership.after))
             return f"one of {names} to check its copy of the ended jobs"
         return ""

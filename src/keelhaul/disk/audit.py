@@ -1,7 +1,7 @@
 """Reads and repairs the whole archive before a change of membership takes other copies away.
 
 Nothing else reads idle rows, so this node's copy may have been damaged for a long time. A change
-that adds a node needs no audit, since that node's copy has just been read.
+that also adds a node needs only the stubs checked, since that node's text has just been read.
 """
 
 import asyncio
@@ -9,7 +9,6 @@ import logging
 from functools import partial
 
 from keelhaul.consensus.membership import Membership, Stage
-from keelhaul.consensus.messages import Page
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
@@ -37,7 +36,13 @@ class Audit:
             membership = replica.membership
             if not self._is_wanted(membership):
                 continue
-            if await self._archiver.check_indexes() and await self._read_rows(membership):
+            if membership.after <= membership.before:
+                is_sound = await self._archiver.check_indexes() and await self._read_rows(
+                    membership
+                )
+            else:
+                is_sound = await self._check_stubs(membership)
+            if is_sound:
                 replica.audited_version = membership.version
             else:
                 await asyncio.sleep(_RETRY_S)
@@ -47,7 +52,9 @@ class Audit:
         return (
             membership.version == replica.membership.version > replica.audited_version
             and membership.stage is Stage.LEARNING
-            and replica.me in membership.after <= membership.before
+            and replica.me in membership.after
+            and not membership.before <= membership.after
+            and replica.up
             and not replica.backfilling
         )
 
@@ -58,17 +65,26 @@ class Audit:
                 if not self._is_wanted(membership):
                     return False
                 page = await self._archiver.read_page(shard.number, after, _PAGE_BYTES)
-                if page is None or (page.stub and not await self._may_rely_on(shard, page)):
+                if page is None or (
+                    page.stub and not await self._may_rely_on(shard, after, page.through)
+                ):
                     await asyncio.sleep(_RETRY_S)
                     continue
                 after = page.through
         return True
 
-    async def _may_rely_on(self, shard: Shard, stub: Page) -> bool:
+    async def _check_stubs(self, membership: Membership) -> bool:
+        for shard in self._replica.shards:
+            for stub in self._archiver.stub_ranges(shard.number):
+                if not (self._is_wanted(membership) and await self._may_rely_on(shard, *stub)):
+                    return False
+        return True
+
+    async def _may_rely_on(self, shard: Shard, after: int, through: int) -> bool:
         """A stub is no copy. So if a peer still has its text, its uploads must read back."""
         try:
-            if await self._peer_has_text(stub):
-                for upload in shard.ledger.uploads.between(stub.after, stub.through):
+            if await self._peer_has_text(shard.number, after, through):
+                for upload in shard.ledger.uploads.between(after, through):
                     await self._archiver.bucket.call(partial(require_sound, upload=upload))
         except Problem:
             return False
@@ -78,12 +94,14 @@ class Audit:
             return False
         return True
 
-    async def _peer_has_text(self, stub: Page) -> bool:
-        after = stub.after
-        while after < stub.through:
-            pages, _ = await self._archiver.copies(stub.shard, after)
-            rows = [row for page in pages if not page.stub for row in page.rows]
-            if any(row.index <= stub.through and not row.is_deletion for row in rows):
+    async def _peer_has_text(self, shard: int, after: int, through: int) -> bool:
+        while after < through:
+            pages, _ = await self._archiver.copies(shard, after)
+            if len(pages) <= len(self._replica.in_reach()):
+                # A peer has not answered, and may have it.
                 return True
-            after = min((p.through for p in pages if p.through > after), default=stub.through)
+            rows = [row for page in pages if not page.stub for row in page.rows]
+            if any(row.index <= through and not row.is_deletion for row in rows):
+                return True
+            after = min((p.through for p in pages if p.through > after), default=through)
         return False

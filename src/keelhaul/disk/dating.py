@@ -25,7 +25,8 @@ def last_entry_at(shard: Shard, archive: Path) -> float:
     rows = [row for row in ledger.rows_since(0) if row.job_id][-1:] + archived
     histories = [*ledger.live.values(), *map(readable_history, rows)]
     entries = [*(history[0] for history in histories if history), *log.after(shard.commit)]
-    last_s = max([log.last.time_s, *(row.ended_s for row in rows)])
+    # A deposed leader may add entries long after the last that it shares with the cluster.
+    last_s = max([log.at(shard.commit).time_s, *(row.ended_s for row in rows)])
     estimates = [
         entry.record.created_at + last_s - entry.time_s
         for entry in entries

@@ -248,7 +248,8 @@ class Coordinator:
         waiting_for: str,
     ) -> MembershipChange:
         nodes = membership.names(membership.voters)
-        is_first = membership.voters == self._own.identity.founding.voters
+        first = self._own.identity.founding
+        is_first = (membership.voters, membership.next_id) == (first.voters, first.next_id)
         return MembershipChange(
             self.cluster_id, state, nodes, waiting_for, membership.version, is_first
         )

@@ -60,6 +60,8 @@ def recover(data: Path, sources: Sequence[Path] = (), *, force: bool = False) ->
             if note is None:
                 note = _begin(survivors, force=force)
             _require_same_folders(note, folders)
+            # The old nodes may have come back while the jobs were copied, or since the last run.
+            _require_no_majority(survivors, force=force)
             alone = _alone(survivors, note)
             # A key moves only to a later partition, which is thus ready when the earlier one asks.
             for partition in reversed(range(len(note.partitions))):
@@ -87,14 +89,18 @@ def _require_same_folders(note: Recovery, folders: list[str]) -> None:
         raise WrongFolder(f"A recovery of this folder was interrupted. Finish it, with {given}")
 
 
-def _begin(survivors: list[Survivor], *, force: bool) -> Recovery:
-    own = survivors[0]
+def _require_no_majority(survivors: list[Survivor], *, force: bool) -> None:
     if not force and (names := reading.answering_majority(survivors)):
         raise StorageError(
             f"A majority of the old cluster still answers ({', '.join(names)}), and may have later "
             "jobs. If it has its disks, start this node as usual. Otherwise stop those nodes, or "
             "add --force, as for a rehearsal"
         )
+
+
+def _begin(survivors: list[Survivor], *, force: bool) -> Recovery:
+    own = survivors[0]
+    _require_no_majority(survivors, force=force)
     # Opening an archive of an earlier format upgrades it, which that release must not meet.
     replace(own.identity, format=DISK_FORMAT).save(own.folder)
     with noting_read_errors() as errors:

@@ -20,7 +20,7 @@ from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity, worker_folder
 from keelhaul.storage import files
 from keelhaul.storage.errors import Damaged, WrongFolder
-from keelhaul.storage.log import read_intact
+from keelhaul.storage.log import ends_at_damage, read_intact
 from keelhaul.storage.old_formats.database import remove_idle_files
 
 _ANSWER_S = 2.0
@@ -196,11 +196,14 @@ def workers_of(survivor: Survivor, partition: int) -> list[Path]:
 
 
 def log_folders(worker: Path) -> list[Path]:
-    return [worker / "log", *worker.glob("log.unread")]
+    """A start sets the whole log aside if its manifest is damaged, though that may be mended."""
+    set_aside = files.copies_set_aside(worker / "log" / "segments")
+    whole = [each for each in set_aside if not ends_at_damage(each)]
+    return [worker / "log", *worker.glob("log.unread"), *whole]
 
 
 def read_log(identity: Identity, log: Path) -> list[Shard]:
-    return replayed(identity.founding, identity.shards, read_intact(log))
+    return replayed(identity.founding, identity.shards, read_intact(log, mends=True))
 
 
 def _holds_commits_of(newest: Shard, other: Shard) -> bool:
