@@ -19,6 +19,7 @@ Only the last was built.
 A clone may have every entry that has been claimed. So a new leader waits 10 s, and a leader that sees a rival commits an empty entry and claims that. A deposed leader cannot commit, so it causes no false alarm.
 That wait was at first the only guard against a fresh clone, and a tester broke it with one request that the bucket never answered. So a slow list is now repeated after 3 s.
 A claim also names its cluster's hosts, and one that shares none with the reader is a rival's. Hosts are compared, and not ports, since nodes' files may reach a peer by different ports.
+The hosts of removed nodes count for the reader, or a cluster that moved during an outage of the bucket would be its own rival, as a tester showed.
 Claims do not run out. `adopt-bucket` removes those of rivals, and fails if one is back within 10 s.
 
 ## Costs and limits

@@ -27,5 +27,5 @@ The second phase now gathers again, so it reads the recovered archive a second t
 | A refused run has already saved the identity as format 4 | Read, and left. Gathering converts the archive, which an earlier release must not open. |
 | A repeat as root leaves root's files | Read, and left. The node cannot open them until their owner is changed, and nothing is lost. |
 | Only identities say how many partitions there are | [L103](bugs/L103-recover-misses-partitions.md). |
-| A `--from` backup is not checked against its `backup` file | Left, since a damaged one must still give what it can. A log that fails a checksum is now named. One that was cut in transit is not, but the printed time is that of its last entry. |
+| A `--from` backup is not checked against its `backup` file | [L107](bugs/L107-cut-backup-passes-for-whole.md). |
 | A learner whose change was called off has an emptied identity | By reading, it can now be given with `--from`, as in [L74](bugs/L74-recover-needs-the-identity.md). |

@@ -16,6 +16,7 @@ from keelhaul.disk import uploader
 from keelhaul.disk.archiver import Archiver
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.records import Deleted, Entry
+from keelhaul.membership.identity import Hosts
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.index import Address
 from keelhaul.storage.archive.stub import reading
@@ -41,7 +42,7 @@ class Leader:
         self.archiver.bucket._bucket = Bucket(lambda: store)
         layout = SimpleNamespace(id=cluster, former_ids=former)
         self.uploader = uploader.Uploader(
-            self.shard, self, layout, self.archiver, list, lambda: [host]
+            self.shard, self, layout, self.archiver, list, lambda: Hosts(frozenset([host]))
         )
         self.kept, self.peers, self.membership = {}, {}, SimpleNamespace(voters={0})
 

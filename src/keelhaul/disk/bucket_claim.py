@@ -20,6 +20,7 @@ from typing import NamedTuple, TypeVar
 
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.bucket_link import BucketLink
+from keelhaul.membership.identity import Hosts
 from keelhaul.storage.bucket.client import Bucket
 from keelhaul.storage.errors import BucketError
 
@@ -60,7 +61,7 @@ class BucketClaim:
         cluster: bytes,
         link: BucketLink,
         folders: Callable[[], Sequence[str]],
-        hosts: Callable[[], Iterable[str]],
+        hosts: Callable[[], Hosts],
         prepare: Callable[[], Awaitable[None]],
         grace_s: float,
     ) -> None:
@@ -126,12 +127,12 @@ class BucketClaim:
         is_behind = any(each.entry < self._shard.commit for each in self._own)
         if is_behind and self._now() - self._renewed_at > _RENEW_S:
             return False
-        hosts = self._hashed_hosts()
+        hosts = _hashed(self._hosts().members)
         return {(each.folder, each.hosts) for each in self._own} == {(f, hosts) for f in folders}
 
     async def _claim(self, folders: Sequence[str], earlier: set[_Claim]) -> None:
         await self._prepare()
-        position, hosts = self._shard.committed, self._hashed_hosts()
+        position, hosts = self._shard.committed, _hashed(self._hosts().members)
         own = {_Claim(folder, self._cluster, *position, hosts) for folder in folders}
         for each in own:
             await self._link.call(methodcaller("create", each.name, b""))
@@ -150,14 +151,17 @@ class BucketClaim:
             return await asyncio.wait_for(self._link.call(claims), _FIRST_LIST_S)
         return await self._link.call(claims)
 
-    def _hashed_hosts(self) -> frozenset[str]:
-        return frozenset(hashlib.sha256(host.encode()).hexdigest()[:8] for host in self._hosts())
-
     def _is_rival(self, claim: _Claim) -> bool:
         position, committed = (claim.term, claim.entry), self._shard.committed
         if claim.cluster != self._cluster or position > committed:
             return True
         if claim.term == committed[0]:
             return False
-        is_elsewhere = bool(claim.hosts) and claim.hosts.isdisjoint(self._hashed_hosts())
+        # The nodes that made it may all have been removed during an outage of the bucket.
+        known = _hashed(self._hosts().members | self._hosts().listed)
+        is_elsewhere = bool(claim.hosts) and claim.hosts.isdisjoint(known)
         return is_elsewhere or self._shard.contradicts(position)
+
+
+def _hashed(hosts: Iterable[str]) -> frozenset[str]:
+    return frozenset(hashlib.sha256(host.encode()).hexdigest()[:8] for host in hosts)

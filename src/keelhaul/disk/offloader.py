@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
 from keelhaul.api.service import Mending, WantedMending
@@ -15,7 +15,7 @@ from keelhaul.disk.bucket_claim import LOOK_S, Contested
 from keelhaul.disk.uploader import Uploader
 from keelhaul.jobs.problem import Problem, not_leader, unavailable
 from keelhaul.jobs.records import Upload
-from keelhaul.membership.identity import ClusterLayout
+from keelhaul.membership.identity import ClusterLayout, Hosts
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.segment import SPAN_S, Segment
 from keelhaul.storage.errors import BucketError, Changed, Damaged, Missing, StorageError
@@ -40,7 +40,7 @@ class Offloader:
         replica: Replica,
         layout: ClusterLayout,
         pump: Callable[[], None],
-        hosts: Callable[[], Iterable[str]],
+        hosts: Callable[[], Hosts],
         config: Callable[[], Config],
     ) -> None:
         self._config = config

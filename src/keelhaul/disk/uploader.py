@@ -18,7 +18,7 @@ from keelhaul.disk.bucket_link import READ_S
 from keelhaul.disk.remaking import Remake
 from keelhaul.jobs.problem import Problem, not_leader
 from keelhaul.jobs.records import Adopted, Document, Erased, Record, Removed, Upload, Uploading
-from keelhaul.membership.identity import ClusterLayout
+from keelhaul.membership.identity import ClusterLayout, Hosts
 from keelhaul.storage.bucket import expiry, upload
 from keelhaul.storage.bucket.client import Bucket
 from keelhaul.storage.bucket.upload import Draft, folder_of, name_of
@@ -54,7 +54,7 @@ class Uploader:
         layout: ClusterLayout,
         archiver: Archiver,
         pump: Callable[[], None],
-        hosts: Callable[[], Iterable[str]] = tuple,
+        hosts: Callable[[], Hosts] = Hosts,
     ) -> None:
         """`hosts` gives those of the cluster's nodes, as far as they are known."""
         self._shard, self._replica, self._layout = shard, replica, layout

@@ -19,6 +19,7 @@ from keelhaul.membership.data_folder import is_unused_backup, split_drafts
 from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity, worker_folder
 from keelhaul.storage import files
+from keelhaul.storage.backup import is_cut_short
 from keelhaul.storage.errors import Damaged, WrongFolder
 from keelhaul.storage.log import ends_at_damage, read_intact
 from keelhaul.storage.old_formats.database import remove_idle_files
@@ -61,6 +62,11 @@ def read_others(own: Survivor, folders: Iterable[Path], *, force: bool) -> list[
     others = known[1:] + [_identified(folder, known, force=force) for folder in nameless]
     for other in others:
         require_same_cluster(own, other)
+        if not force and is_unused_backup(other.folder) and is_cut_short(other.folder):
+            raise WrongFolder(
+                f"The backup {other.folder} is incomplete. Copy it again, or add --force to go on "
+                "with what it has"
+            )
     return others
 
 
