@@ -171,3 +171,4 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Checking the promises from outside](fault-tests.md)
 - [Keeping the check of every promise in the project](stories.md)
 - [Rechecking the wrong results on running clusters](rechecking-wrong-results.md)
+- [What the first fixes after 0.6.0 cost the main job](cost-of-the-fixes-after-0.6.0.md)

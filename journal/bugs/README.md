@@ -106,6 +106,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [L103](L103-recover-misses-partitions.md): `recover` left out partitions that only the log knew of
 - [L91](L91-shrink-while-converting.md): a shrink during a conversion counted a repair that was only in memory
 - [L92](L92-error-passes-during-the-survey.md): mended jobs vanished if a read error cleared between two passes over a stray
+- [L104](L104-swap-of-nodes-counts-a-stub.md): a change that adds a node counted a stub as a copy
+- [L105](L105-silent-node-has-the-last-text.md): a silent node is removed with the last text of a damaged upload
+- [L106](L106-one-bit-costs-a-whole-log.md): one bad bit in the log's manifest made `recover` give up the log
 
 ## Wrong answers
 
@@ -257,6 +260,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W162](W162-consent-outlasts-a-roll-back.md): consent to a model id outlasted its roll-back
 - [W163](W163-joined-messages-run-together.md): two messages of one role ran together
 - [W164](W164-small-count-hides-a-cut-prompt.md): behind a proxy, some cut prompts still go unseen
+- [W142](W142-reports-differ-between-nodes.md): reports differ between nodes
+- [W165](W165-swapped-base-under-an-adapter.md): a swapped base went unseen while jobs asked only for its adapter
+- [W166](W166-whole-call-dropped-near-the-limit.md): a whole tool call was dropped when reasoning brought the count near the limit
+- [W167](W167-whole-call-before-cut-text.md): a whole tool call is left out of a reply if cut text follows it
+- [W168](W168-keyword-of-another-draft.md): a strict schema's keywords from another draft were passed over
+- [W169](W169-stray-mark-moves-the-answer.md): a stray quotation mark in the reasoning let half an answer be committed
 
 ## Leaks
 
@@ -359,6 +368,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [S115](S115-second-reload-moves-servers.md): the second node's reload moved the servers that the first had left out
 - [S116](S116-query-hides-a-paid-server.md): a URL's query hid a paid server from the limits
 - [S117](S117-recovery-uses-old-servers.md): a recovery sent text to servers that the file no longer had
+- [S135](S135-kept-model-became-the-strongest.md): a model whose removal was left out became the strongest
+- [S136](S136-recovery-used-a-discovered-pool.md): a recovery used a discovered pool that the file lacked
+- [S137](S137-old-file-widened-a-workflow.md): an old file widened the `models` of a workflow's step
+- [S138](S138-old-file-brought-back-servers.md): an old file brought back servers that a model had left
+- [S139](S139-old-trial-followed-a-name.md): the trial of a job that 0.6.0 accepted followed a name
 
 ## The cluster
 
@@ -601,6 +615,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J100](J100-sound-outputs-fail-strict-schemas.md): sound outputs failed strict schemas
 - [J101](J101-routing-provider-unusable.md): a provider that picks a model for each request could not be used
 - [J102](J102-uncheckable-schema-is-accepted.md): a strict schema that cannot be checked gets no 422
+- [J103](J103-no-vouching-before-finalize.md): a provider that needs `vouched_for` cannot serve between an upgrade and `finalize`
+- [J104](J104-long-line-after-the-tag.md): a long answer on the line of `</think>` counted as all reasoning
 
 ## Other faults
 
@@ -717,6 +733,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B141](B141-rename-before-finalize.md): a rename before `finalize` stranded steps
 - [K41](K41-quota-is-not-stored.md): a quota's count is not stored (open)
 - [K42](K42-late-bill-of-a-lost-machine.md): a lost machine's request may be billed after it has stopped counting (open)
+- [B142](B142-rename-at-a-start.md): before `finalize`, a rename that a start read gave a model a new id
+- [B143](B143-rename-with-the-upgrade.md): a rename in the very start that upgrades a node gives a model a new id (open)
 
 ## Tests
 
@@ -736,3 +754,5 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T12](T12-the-audit-did-not-wait-for-a-late-job.md): the audit of a story run did not wait for a job that was submitted late
 - [T13](T13-a-late-acknowledgement-was-never-audited.md): a job that was acknowledged after its client gave up was never audited
 - [T14](T14-checker-excused-too-much.md): the promise checker excused events that no promise excuses
+- [T15](T15-tests-loosened-after-they-failed.md): tests were loosened after they failed, or passed by asserting a loss
+- [T16](T16-the-manual-contradicted-itself.md): pages of the manual contradicted each other

@@ -1,0 +1,20 @@
+# What the first fixes after 0.6.0 cost the main job
+
+**The question.** The fixes put a check before every request, froze each attempt's inputs, and changed admission. Any of these could
+have slowed the main job.
+
+**Method.** `keelhaul bench cluster real --warmup 25 --measure 25 --drain 45`, on a 32-core AMD EPYC machine that ran nothing else.
+0.6.0 and 93b22fe6 ran in turn, three times each. The host took CPU from the first run of 0.6.0 and the last of the fixed code.
+
+| | 0.6.0 | fixed |
+| --- | --- | --- |
+| CPU a step, ms | 6.51, 6.00, 5.95 | 6.26, 5.99, 6.18 |
+| Acknowledgement p50, ms | 48, 38, 36 | 38, 33, 40 |
+| Acknowledgement p99, ms | 133, 89, 73 | 100, 71, 101 |
+| Failed jobs | 0, 0, 0 | 0, 0, 0 |
+
+Each median of the fixed code lies within 0.6.0's range. The short drain left about 1,900 jobs running in every run, so these runs
+give no miss rate or job time. They use no bucket, so the reading back of uploads is not in them.
+
+On a virtual clock, `keelhaul bench routing @f6b6b4c1 ours --alone --rows scored,surge,overload --worlds 0-3 --family tuning` gave
+the same misses for both, in one run: 19.3%, 30.6% and 42.8%.
