@@ -6,10 +6,13 @@
 
 **Cause.** Each item had its own allowance of four crashes, and all were sent at once.
 
-**Fix.** Two of a job's parallel steps go first, and the others follow once one with the same shared prompt has had text (`routing/attempts/scouts.py`). If a server loses one, it alone goes on, under the rules for a single step. We did not pack the items onto four servers, since they would stay there for their whole length.
+**Open. What we tried.** In pools of over four servers, two of a job's parallel steps went first, and the others followed once one with the same shared prompt had text. If a server lost one, it went on alone. That held such a job to five servers, unless they crashed after their first tokens. The routing benchmark showed no cost: `for_each` jobs missed 42.6% against 42.8%, in one run.
 
-**Tests.** `tests/executor/test_items_crash_the_pool.py` and `tests/routing/attempts/test_scouts.py`.
+**Why we took it out.** An independent tester (a model) showed that sound jobs then timed out:
 
-**Cost.** In a pool of over four servers, items wait for a first token. In one run of `benchmarks/routing/graphs.py` on four tuning worlds, `for_each` jobs missed 42.6% and took 22.6 s, against 42.8% and 22.8 s in 0.6.0.
+- With 11 s to a first token, 8 items missed a time-out of 20 s on an idle pool, where 0.6.0 took 11 s ([C141](C141-parallel-steps-went-two-at-a-time.md)).
+- A job hung if both of its first steps were lost ([C140](C140-two-lost-steps-hung-a-job.md)).
 
-**Limit.** A prompt that crashes a server only after its first tokens, or items that are each harmful though the first was not, can still take more servers.
+Doubling the number that go ahead would still make items wait for a first token, which a server that does not stream gives only at the end. We did not try packing the items onto four servers, since they would stay there for their whole length.
+
+**Tests.** `tests/executor/test_items_crash_the_pool.py` and `tests/routing/attempts/test_wide_job_crashes_servers.py`, which are expected to fail.

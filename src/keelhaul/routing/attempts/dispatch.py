@@ -9,7 +9,6 @@ from keelhaul.config.permitted import step_objection
 from keelhaul.jobs.step_ids import title_of
 from keelhaul.routing.attempts import memo, record, requests, vetting
 from keelhaul.routing.attempts.grading import Grading, TakeOutput
-from keelhaul.routing.attempts.scouts import Scouts
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
 from keelhaul.routing.culprits import works_on_step
@@ -42,8 +41,6 @@ LONG_QUEUE = 3
 # Steps that shun a model's free slots stand aside for this long, if they hide those from others.
 STANDING_ASIDE_S = 1.0
 MOST_STANDING_ASIDE = 64
-# Enough for the widest job's steps to follow their scouts at once.
-SCOUTED_PER_TICK = 1024
 # A waiting step's model is chosen again after twice its predicted wait, or after this share of its
 # run time. A long wait may grow as others pass the step, so it counts only up to this part of the
 # deadline.
@@ -58,7 +55,6 @@ class Dispatcher:
         self._state = state
         self._policy = policy
         self.economizes = False
-        self._scouts = Scouts(state)
         self.canaries = Canaries()
         self.paid = PaidModels(state, policy)
         self.room = Room(state, self.preempt)
@@ -103,7 +99,6 @@ class Dispatcher:
     @works_on_step
     def start(self, now: float, step: Step) -> None:
         """Route a step, unless every slot is taken and its model is better chosen later."""
-        self._scouts.enter(step)
         shared_queue = self._state.shared_queue
         may_wait = self._policy.reconsiders and not step.job.task.is_background
         if may_wait and self._state.permits.has_listed_only:
@@ -169,9 +164,6 @@ class Dispatcher:
             return
         if self._state.slow_checks.holds_back(step):
             self._await_checks(step)
-            return
-        if self._scouts.holds_back(step):
-            step.ticket = Ticket(step)
             return
         allowed = eligible.wanted(now, step, self._state.models)
         if not allowed:
@@ -345,10 +337,6 @@ class Dispatcher:
             self.withdraw(step)
         elif self._state.slow_checks.holds_back(step) and not step.drafts:
             self._await_checks(step)
-        elif self._scouts.holds_back(step):
-            self.withdraw(step)
-            step.ticket = Ticket(step)
-            return True
         elif (server := self._policy.pick_server(now, step, choice)) is not None:
             choice.model.queue.serve(step)
             self.withdraw(step)
@@ -432,8 +420,6 @@ class Dispatcher:
             if (ticket := heapq.heappop(postponed)[2]).step is not None:
                 is_retry = ticket.choice is None and ticket.step.history.setbacks
                 (self.retry if is_retry else self.route)(now, ticket.step)
-        for step in self._scouts.due(SCOUTED_PER_TICK):
-            self._reroute(now, step)
         for step in self._state.slow_checks.due(REROUTED_PER_TICK):
             self._reroute(now, step)
         for model in self._state.models:
@@ -525,7 +511,6 @@ class Dispatcher:
             self.paid.forget(job)
 
     def stop(self, now: float, step: Step) -> None:
-        self._scouts.leave(step)
         self.withdraw(step)
         for run in step.runs[:]:
             requests.close(self._state, now, run)
