@@ -19,3 +19,14 @@ def test_branches_are_limited_and_shared_and_every_item_still_runs(monkeypatch):
     partition.run(5, answering=True)
     assert {partition.state(job).status for job in jobs} == {"completed"}
     assert (len(partition.sent), executor.branching.count) == (11 * 20, 0)
+
+
+def test_the_first_jobs_leave_branches_for_a_later_one_of_their_tenant(monkeypatch):
+    monkeypatch.setattr(branching, "_LIMIT", 48)
+    partition = ScriptedPartition(pool((4, 128)))
+    executor = partition.add_executor()
+    for _ in range(2):
+        partition.submit(step=WIDE)
+    before = len(executor.attempts)
+    partition.submit(step=WIDE)
+    assert len(executor.attempts) > before + 1

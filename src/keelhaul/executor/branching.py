@@ -4,11 +4,17 @@ A job of a few kilobytes can have hundreds of items ready, and each that gets a 
 and the router's time. Past the limit a job still runs a step at a time, and widens as those commit.
 """
 
+from collections.abc import Hashable
+
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.executor.run import MOST_BRANCHES, Branch, RunningJob
+from keelhaul.jobs.step_ids import index_of
 
 # A few times what an executor's slots can run. Background jobs have as many again.
 _LIMIT = 10_000
+# A job leaves some of its holder's share free. Otherwise the first jobs would take back each branch
+# that they gave up, and later ones would get none.
+_HELD_FOR_EACH_SPARED = 4
 
 
 class Branching:
@@ -24,7 +30,12 @@ class Branching:
         """Give branches to as many of its ready steps as there is room for, and return those."""
         share, room = self._share_of(run), 0
         wanted = min(len(run.unstarted), MOST_BRANCHES - len(run.branches))
-        while room < wanted and share.fits(run.tenant, room + 1):
+        if wanted and not run.counted_branches:
+            run.branch_holder = _holder(run, share)
+        while room < wanted:
+            spared = (run.counted_branches + room) // _HELD_FOR_EACH_SPARED
+            if not share.fits(run.branch_holder, room + 1 + spared):
+                break
             room += 1
         branches = run.branch_out(now, max(len(run.branches) + room, 1))
         self.recount(run)
@@ -33,8 +44,17 @@ class Branching:
     def recount(self, run: RunningJob) -> None:
         """Call when some of its branches have ended."""
         if (further := max(len(run.branches) - 1, 0)) != run.counted_branches:
-            self._share_of(run).add(run.tenant, further - run.counted_branches)
+            self._share_of(run).add(run.branch_holder, further - run.counted_branches)
             run.counted_branches = further
 
     def _share_of(self, run: RunningJob) -> FairShare:
         return self._background if run.is_background else self._normal
+
+
+def _holder(run: RunningJob, share: FairShare) -> Hashable:
+    """A tenant has a share for each set of models, so a queue for one leaves the others usable."""
+    models = run.request.steps[index_of(run.unstarted[-1])].models
+    # A new holder is never refused, so past the limit a tenant gets no further ones.
+    if models is None or share.used >= share.limit:
+        return run.tenant
+    return run.tenant, frozenset(models)

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -81,6 +81,7 @@ class RunningJob:
     unstarted: deque[StepId] = field(default_factory=deque)
     # See `Branching`.
     counted_branches: int = 0
+    branch_holder: Hashable = None
     # The failures that its steps have had on other executors.
     inherited: dict[StepId, RetrySpent] = field(default_factory=dict)
     # The branches whose outputs the leader has yet to confirm, by attempt.
