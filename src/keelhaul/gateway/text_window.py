@@ -21,8 +21,9 @@ _LEAST_BYTES = 1 << 20
 _QUEUE_S, _QUEUE_SYNCS = 1.0, 4
 # What a job must have left of the usual wait for a turn, since it has yet to be committed.
 _RESERVED_S = 2.5
-# An append passes two windows and takes two read indexes, which queue on the same links.
-_RESERVED_FOR_APPEND_S = 4.0
+# An append passes two windows and takes two read indexes, which queue on the same links. So it
+# also reserves the time of some recent commits, up to this much in all.
+_COMMITS_RESERVED, _MOST_RESERVED_S = 3, 4.0
 _BACKED_UP = "Text is arriving faster than the nodes can copy it."
 
 
@@ -36,6 +37,8 @@ class TextWindow:
         self._room = Room(_LEAST_BYTES, _BACKED_UP)
         self._now = asyncio.get_running_loop().time
         self._lately_bytes, self._aged_at = 0.0, self._now()
+        # The longest that a commit has lately taken. It fades as the bytes do.
+        self._commit_s = 0.0
 
     def admit_at_once(
         self, job: Accepted, commit: Callable[[], Awaitable[_T] | None]
@@ -69,17 +72,20 @@ class TextWindow:
         is_append: bool = False,
     ) -> _T:
         self._resize(0)
+        reserved_s = _RESERVED_S
+        if is_append:
+            reserved_s = min(reserved_s + _COMMITS_RESERVED * self._commit_s, _MOST_RESERVED_S)
         try:
-            await self._room.take(
-                tenant, size, _RESERVED_FOR_APPEND_S if is_append else _RESERVED_S
-            )
+            await self._room.take(tenant, size, reserved_s)
         except Problem:
             if not await is_repeat():
                 raise busy(_BACKED_UP, 2.0, offers_wanted=FEWEST_OFFERS_WANTED) from None
             size = 0
         try:
+            began_at = self._now()
             committed = await commit()
             self._resize(size)
+            self._commit_s = max(self._commit_s, self._now() - began_at)
             return committed
         finally:
             self._room.release(size)
@@ -88,4 +94,5 @@ class TextWindow:
         now, horizon_s = self._now(), max(_QUEUE_S, _QUEUE_SYNCS * self._sync_s())
         kept = math.exp((self._aged_at - now) / horizon_s)
         self._lately_bytes, self._aged_at = kept * self._lately_bytes + committed_bytes, now
+        self._commit_s *= kept
         self._room.limit = max(round(self._lately_bytes), _LEAST_BYTES)
