@@ -16,4 +16,4 @@ A stale executor may speak while its successor is still thinking, so the success
 A stale executor may also have finished. Its output would win the step before the streaming executor had attached, so a new leader holds live jobs' outputs until the claims are in.
 
 **Costs.** Replacing an executor takes one more round trip. While a connected executor does not answer, a live chat that ends just after a change of leader ends up to 1 s later, or 5 s for a distant runner.
-If an earlier hand-out wins the job back because the later one's executor was lost too, its watchers get no more live text, and see the output when it is committed.
+If an earlier hand-out wins the job back because the later one's executor was lost too, its text counts again once the new leader has settled and the watchers have renewed, within 3 s more ([J105](bugs/J105-stream-ignored-its-executor.md)).

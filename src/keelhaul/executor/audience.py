@@ -15,12 +15,12 @@ from keelhaul.leader.drafts import (
 
 class DraftOutbox:
     def __init__(self) -> None:
-        self._pieces = defaultdict[tuple[Addressee, int], list[Piece]](list)
+        self._pieces = defaultdict[tuple[Addressee, int | None], list[Piece]](list)
 
     def __bool__(self) -> bool:
         return bool(self._pieces)
 
-    def add(self, to: Addressee, handout: int, piece: Piece) -> None:
+    def add(self, to: Addressee, handout: int | None, piece: Piece) -> None:
         self._pieces[to, handout].append(piece)
 
     def pop(self) -> Drafts:
@@ -29,14 +29,25 @@ class DraftOutbox:
 
 
 class Audience:
-    __slots__ = ("_chars", "_handout", "_numbers", "_outbox", "_pieces", "_subscriptions", "latest")
+    __slots__ = (
+        "_chars",
+        "_has_moved",
+        "_numbers",
+        "_outbox",
+        "_pieces",
+        "_subscriptions",
+        "handout",
+        "latest",
+    )
 
-    def __init__(self, outbox: DraftOutbox, handout: int) -> None:
+    def __init__(self, outbox: DraftOutbox, *, has_moved: bool) -> None:
         # Names the latest attempt at the step that is shown. Its text is joined only when wanted.
         self.latest: Draft | None = None
         self._pieces: list[str] = []
         self._chars = 0
-        self._outbox, self._handout = outbox, handout
+        self._outbox, self._has_moved = outbox, has_moved
+        # That of the latest `Watch`.
+        self.handout: int | None = None
         self._subscriptions = Subscriptions()
         # The subscribers' numbers by process, or None if that must be worked out again.
         self._numbers: dict[Addressee, list[int]] | None = None
@@ -50,11 +61,11 @@ class Audience:
                 self._pieces = ["".join(self._pieces)]
                 text = self._pieces[0][start : start + MOST_CHARS_A_PIECE]
                 piece = [subscriber.number], held.step, held.attempt, start, text, held.source
-                self._outbox.add(subscriber.to, self._handout, piece)
-        elif self._handout > 0:
+                self._outbox.add(subscriber.to, self.handout, piece)
+        elif self._has_moved:
             # An earlier executor may wake and speak before this one has any text of its own.
             empty = [subscriber.number], 0, 0, 0, "", subscriber.source
-            self._outbox.add(subscriber.to, self._handout, empty)
+            self._outbox.add(subscriber.to, self.handout, empty)
 
     def has_left(self, now: float) -> bool:
         self._subscriptions.lapse(now)
@@ -71,7 +82,7 @@ class Audience:
         self._chars = offset + len(text)
         text = text[:MOST_CHARS_A_PIECE]
         for to, numbers in (self._numbers or self._group()).items():
-            self._outbox.add(to, self._handout, (numbers, step, number, offset, text, source))
+            self._outbox.add(to, self.handout, (numbers, step, number, offset, text, source))
 
     def _group(self) -> dict[Addressee, list[int]]:
         self._numbers = numbers = dict[Addressee, list[int]]()

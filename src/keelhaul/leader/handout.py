@@ -9,6 +9,7 @@ from keelhaul.consensus.membership import count_of_term, first_term_of
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.records import Appended, Entry, StepDone
 from keelhaul.leader.background import BackgroundQueue
+from keelhaul.leader.drafts import Subscriber
 from keelhaul.leader.executors import Attached, Executors
 from keelhaul.leader.job import ACCEPTED, OFFERED, LiveJob
 from keelhaul.leader.protocol import (
@@ -113,8 +114,18 @@ class Handout:
         if job.watchers is not None and job.executor is not None:
             job.watchers.lapse(self._replica.waking_s)
             if subscribers := job.watchers.current():
-                watch = Watch(job.record.key_hash, job.nonce, subscribers)
-                self.executors.outbox[job.executor].append(watch)
+                self.executors.outbox[job.executor].append(self.watch_order(job, subscribers))
+
+    def watch_order(self, job: LiveJob, subscribers: list[Subscriber]) -> Watch:
+        """Once the claims are in, a job's executor outranks all those of earlier terms."""
+        handout = job.handout
+        if self.executors.is_settled:
+            handout = max(handout, self._first_of_term())
+        return Watch(job.record.key_hash, job.nonce, subscribers, handout)
+
+    def _first_of_term(self) -> int:
+        """Each term's numbers begin above those of earlier terms, even ones that nobody claimed."""
+        return first_term_of(count_of_term(self._replica.shards[0].term))
 
     def tell_committed(self, job: LiveJob, attempt: int) -> None:
         if job.executor is None:
@@ -221,9 +232,7 @@ class Handout:
         if appends := _appends_since(history, parked_steps):
             del self._parked[job]
         self._give(job, executor)
-        # Each term's numbers begin above those of all earlier terms, even ones that nobody claimed.
-        first = first_term_of(count_of_term(self._replica.shards[0].term))
-        self._last_handout = job.handout = max(self._last_handout, first) + 1
+        self._last_handout = job.handout = max(self._last_handout, self._first_of_term()) + 1
         if appends:
             outbox.append(Resume(job.record.key_hash, job.nonce, parked_steps, job.handout))
             outbox += appends
