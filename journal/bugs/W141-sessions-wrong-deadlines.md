@@ -10,6 +10,8 @@
 
 A new term begins with no sessions. For a while, a call that its home does not know reads the deadline from the session's latest jobs (`gateway/session_recall.py`). We did not copy sessions to the followers, since a rolling restart between two calls would still lose them. A record in the log would be exact, but costs each session a commit and needs a new format.
 
-**Tests.** `test_refused_call_sets_deadline.py`, `test_session_deadline.py` and `test_session_recall.py` in `tests/gateway`, and `tests/leader/test_session_book.py`.
+A second tester found two more cases. A call that had borrowed a deadline reported it to the session, so calls now report their own, or the one that they recalled. The search also left out cancelled and background jobs, and now reads them.
 
-**Limits.** A search lists jobs in every partition, so a process makes at most 100 in 20 s, for 1 s each. Sessions beyond that still start their deadline again. A call that has waited 1 s for another's verdict takes its deadline, though the session does not.
+**Tests.** `test_session_after_a_lost_first_call.py`, `test_refused_call_sets_deadline.py`, `test_session_deadline.py` and `test_session_recall.py` in `tests/gateway`, and `tests/leader/test_session_book.py`.
+
+**Limits.** A search lists jobs in every partition, so a process makes at most 100 in 20 s, for 1 s each. Sessions beyond that still start their deadline again. So do those whose jobs were all deleted, which only a record in the log would mend. A call that has waited 1 s for another's verdict takes its deadline, though the session does not.

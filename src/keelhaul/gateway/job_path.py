@@ -160,7 +160,13 @@ class JobPath:
                 return await self._results.sums(request)
             case requests.ReadTraces():
                 shards = len(self._replica.shards)
-                return await read_traces(request.job_ids, self._jobs, shards, self.read_barrier)
+                return await read_traces(
+                    request.job_ids,
+                    self._jobs,
+                    shards,
+                    self.read_barrier,
+                    every_job=request.every_job,
+                )
             case requests.ReadArchive():
                 return await self._archived.serve(request)
             case _:

@@ -115,7 +115,7 @@ class NodeService(Generic[_Worker]):
     async def _latest_calls(self, tenant: str, session: str) -> list[Traced]:
         def read(job: JobSummary) -> Awaitable[list[Traced]]:
             partition, _ = self._locate(job.id, tenant)
-            return self._ask(partition, requests.ReadTraces([job.id]), list[Traced])
+            return self._ask(partition, requests.ReadTraces([job.id], every_job=True), list[Traced])
 
         tag, since = session_tag(session), time.time() - KEPT_S
         jobs = await self.list_jobs(tenant, None, None, _CALLS_RECALLED, tag, None, since)

@@ -9,6 +9,7 @@ from contextlib import suppress
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.gateway.session_recall import SessionRecall
 from keelhaul.jobs.problem import Problem
@@ -54,6 +55,8 @@ async def submit_call(
     async def report(job_id: str | None) -> None:
         if standing.serial:
             news = CallReport.of(standing.serial, request, ended, job_id)
+            # The deadline in its stamp may be borrowed from a call that has since been refused.
+            news = replace(news, deadline_s=deadline_s)
             with suppress(Problem, TimeoutError):
                 async with asyncio.timeout(_REPORT_S):
                     await ask_home(ReportCall(tenant, name, news))
@@ -67,6 +70,8 @@ async def submit_call(
         standing = Standing(0, (), deadline_s, may_be_inherited=True)
     if standing.may_be_inherited:
         standing = await recall.restore(tenant, name, standing)
+        if standing.has_begun:
+            deadline_s = standing.deadline_s
     await hear_of(standing.unread)
     request = standing.stamp(request, ended)
     try:

@@ -71,9 +71,14 @@ class Traced(msgspec.Struct, array_like=True):
 
 
 async def read_traces(
-    job_ids: Sequence[str], jobs: LocalJobs, shards: int, read_barrier: ReadBarrier
+    job_ids: Sequence[str],
+    jobs: LocalJobs,
+    shards: int,
+    read_barrier: ReadBarrier,
+    *,
+    every_job: bool,
 ) -> list[Traced]:
-    """One partition's part. It leaves out background jobs, and those that were cancelled."""
+    """One partition's part. Background and cancelled jobs are left out, unless `every_job`."""
 
     async def trace(job_id: str) -> Traced | None:
         key_hash = key_hash_of_id(job_id) or b""
@@ -81,7 +86,7 @@ async def read_traces(
         with suppress(Problem):
             job = await jobs.load(shard_of(key_hash, shards), requests.Read(key_hash, job_id, None))
             is_cancelled = job and job.error and job.error.code == "cancelled"
-            if job and not (job.request.is_background or is_cancelled):
+            if job and (every_job or not (job.request.is_background or is_cancelled)):
                 return _traced(job)
         return None
 

@@ -108,7 +108,7 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
     depth: int
     kind: str
     ended: dict[str, Ended]
-    # The session's, as the call was stamped with them. Only one that counts may give a deadline.
+    # The deadline that the call gave or recalled. Only one that counts gives it to the session.
     deadline_s: float | None = None
     elapsed_s: float = 0.0
 
@@ -138,10 +138,15 @@ class _Session:
     unread: list[Unread] = field(default_factory=list)
     earlier: tuple[EarlierStep, ...] = ()
     size: int = _SESSION_BYTES
+    # Whether this leader saw an earlier session of its name end, whose jobs say nothing of it.
+    is_successor: bool = False
 
     def is_over(self, now: float) -> bool:
+        return self.has_lapsed(now) or self.calls >= MAX_CALLS
+
+    def has_lapsed(self, now: float) -> bool:
         is_overdue = now - self.began_at > (self.deadline_s or math.inf) + AFTER_DEADLINE_S
-        return is_overdue or self.calls >= MAX_CALLS or now - self.called_at > KEPT_S
+        return is_overdue or now - self.called_at > KEPT_S
 
     def unread_at(self, now: float) -> tuple[Unread, ...]:
         return tuple([replace(each, age_s=now - each.age_s) for each in self.unread])
@@ -176,13 +181,14 @@ class SessionBook:
     ) -> Standing:
         """`idle_s` is for a second try, after a standing with no serial."""
         session = self._find(tenant, name)
-        if session is not None and session.is_over(now):
+        is_known = session is not None
+        if session is not None and (session.calls == 0 or session.is_over(now)):
             session = None
         if session is not None and now - session.called_at > IDLE_S:
             if idle_s is None:
                 return Standing(0, session.unread_at(now))
             session = None if idle_s > IDLE_S else session
-        session = session or _Session(next(self._serials), now, now)
+        session = session or _Session(next(self._serials), now, now, is_successor=is_known)
         self._remove(tenant, name)
         if now - session.called_at > _REPORT_S:
             session.pending = 0
@@ -190,6 +196,7 @@ class SessionBook:
             session.offered_deadline_s = deadline_s
         has_begun = session.calls > session.pending
         lasts_s = IDLE_S if deadline_s is None else min(deadline_s + AFTER_DEADLINE_S, KEPT_S)
+        is_term_young = now - self._term_began_at < max(lasts_s, IDLE_S)
         standing = Standing(
             session.serial,
             session.unread_at(now),
@@ -198,7 +205,7 @@ class SessionBook:
             has_begun,
             session.pending > 0,
             session.earlier,
-            not has_begun and now - self._term_began_at < max(lasts_s, IDLE_S),
+            is_term_young and not has_begun and not session.is_successor,
         )
         session.calls, session.pending = session.calls + 1, session.pending + 1
         session.called_at = now
@@ -229,7 +236,7 @@ class SessionBook:
             unread.append(Unread(report.job_id, report.depth, report.kind, now))
             session.unread = unread[-_MOST_UNREAD:]
         # A session whose first call was refused has not begun, and nor has its deadline.
-        if session.calls > 0:
+        if session.calls > 0 or session.is_successor:
             self._add(now, tenant, name, session)
 
     def _find(self, tenant: str, name: str) -> _Session | None:
@@ -242,7 +249,7 @@ class SessionBook:
         self._count, self.size = self._count + 1, self.size + session.size
         for swept in tenant, next(iter(self._tenants)):
             oldest, candidate = next(iter(self._tenants[swept].items()))
-            if candidate is not session and candidate.is_over(now):
+            if candidate is not session and candidate.has_lapsed(now):
                 self._remove(swept, oldest)
         while self.size > self._most_bytes:
             # A tenant that has less than half of an even share loses nothing to another's flood.
