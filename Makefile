@@ -7,7 +7,8 @@ INSTALLED := $(VENV)/.installed
 UV := $(or $(shell command -v uv),.venv/tools/bin/uv)
 
 KINDS := test-unit test-simulation test-cluster
-.PHONY: demo test $(KINDS) test-upgrade test-heavy test-controls lint format model-check simulate install
+.PHONY: demo test $(KINDS) test-upgrade test-heavy test-busy test-idle test-controls
+.PHONY: lint format model-check simulate install
 .DEFAULT_GOAL := demo
 
 demo: install
@@ -25,10 +26,14 @@ ON_FOUR_CORES = $(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadgroup
 test-upgrade: install
 	$(ON_FOUR_CORES) -m 'upgrade and not control' $(ARGS)
 
-# Exit code 5 means that ARGS chose none of that run's tests.
-test-heavy: install
+test-heavy: test-busy test-idle
+
+# Exit code 5 means that ARGS chose none of that half's tests.
+test-busy: install
 	$(ON_FOUR_CORES) -m 'heavy and not idle and not control' $(ARGS) || [ $$? = 5 ]
-	$(BIN)/pytest -n $$(nproc) --dist loadgroup -m 'idle and not control' $(ARGS) || [ $$? = 5 ]
+
+test-idle: install
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 14 --dist loadgroup -m 'idle and not control' $(ARGS) || [ $$? = 5 ]
 
 test-controls: install
 	$(ON_FOUR_CORES) -m control $(ARGS)

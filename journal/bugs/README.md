@@ -109,6 +109,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [L104](L104-swap-of-nodes-counts-a-stub.md): a change that adds a node counted a stub as a copy
 - [L105](L105-silent-node-has-the-last-text.md): a silent node is removed with the last text of a damaged upload
 - [L106](L106-one-bit-costs-a-whole-log.md): one bad bit in the log's manifest made `recover` give up the log
+- [L107](L107-cut-backup-passes-for-whole.md): `recover` took a half-copied backup for whole
 
 ## Wrong answers
 
@@ -266,6 +267,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W167](W167-whole-call-before-cut-text.md): a whole tool call is left out of a reply if cut text follows it
 - [W168](W168-keyword-of-another-draft.md): a strict schema's keywords from another draft were passed over
 - [W169](W169-stray-mark-moves-the-answer.md): a stray quotation mark in the reasoning let half an answer be committed
+- [W170](W170-ended-session-was-recalled.md): a session that ended at 256 calls gave its deadline to the next
 
 ## Leaks
 
@@ -519,6 +521,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C146](C146-no-roll-back-after-a-failed-finalize.md): the leader of a `finalize` that never committed cannot roll back
 - [C147](C147-sole-node-waits-for-removed-ones.md): after a change to one node, a restart waited for the removed ones
 - [C148](C148-ending-long-jobs-stalls-leaders.md): long jobs that timed out together stalled every leader in turn
+- [C135](C135-rest-of-a-stub-hides-text.md): what is left of a stub hides recovered text
+- [C140](C140-two-lost-steps-hung-a-job.md): a job hung when two of its parallel steps were lost
+- [C141](C141-parallel-steps-went-two-at-a-time.md): sound parallel steps started two at a time
+- [C142](C142-a-batch-narrowed-other-jobs.md): a batch made its tenant's other jobs run one item at a time
 
 ## Jobs and routing
 
@@ -617,6 +623,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J102](J102-uncheckable-schema-is-accepted.md): a strict schema that cannot be checked gets no 422
 - [J103](J103-no-vouching-before-finalize.md): a provider that needs `vouched_for` cannot serve between an upgrade and `finalize`
 - [J104](J104-long-line-after-the-tag.md): a long answer on the line of `</think>` counted as all reasoning
+- [J105](J105-stream-ignored-its-executor.md): a stream fell silent when its job returned to its first executor
+- [J106](J106-burst-of-appends-was-refused.md): an idle cluster refused part of a burst of appends
 
 ## Other faults
 
