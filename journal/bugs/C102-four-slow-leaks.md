@@ -17,3 +17,6 @@ The last two were cycles, so [a full scan](../garbage-collection.md) would have 
 
 **Tests.** `test_a_hot_prefix_does_not_keep_the_servers_that_have_gone`, `test_only_so_many_tenants_keep_an_account`,
 `test_a_chat_whose_write_fails_is_freed_without_a_collection` and `test_a_subscription_that_is_cut_short_is_freed_without_a_collection`. Each failed before its fix.
+
+`test_a_checker_that_has_ended_is_freed_without_a_collection` is an expected failure for the pipes. Five checkers that ended left five such cycles, on uvloop and on asyncio's own loop.
+It does not show or explain the [growth of 0.3 to 0.4 MiB a minute](../soak.md), which takes over an hour to see and has no test. Nor has the table of addresses one.

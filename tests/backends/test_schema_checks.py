@@ -1,22 +1,26 @@
 """A schema check is right both ways, and whatever the schema, it costs others next to nothing."""
 
 import asyncio
+import gc
 import json
 import random
 import subprocess
 import sys
 import time
+import weakref
 
 import jsonschema
 import psutil
 import pytest
 from support.machines import machines_in
-from support.scripted_server import answering
+from support.open_bugs import open_bug
+from support.scripted_server import answering, until
 from support.waiting import repeating, within
 
 from keelhaul.backends import schemas
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.formats import FormatChecker
+from keelhaul.backends.schema_limits import MOST_PROCESSES
 from keelhaul.config.schema import Cluster, Key, Model
 
 DRAFT_7 = "http://json-schema.org/draft-07/schema#"
@@ -262,6 +266,31 @@ async def test_many_tenants_long_checks_leave_a_process_for_a_short_one(checker)
     assert not any(task.done() for task in slow)
     for task in slow:
         task.cancel()
+
+
+@open_bug("K24", "a trivial check waited for")
+async def test_many_tenants_short_but_slow_checks_do_not_hold_up_a_trivial_one(checker):
+    """The wait is counted in checks, so that it does not depend on the machine."""
+    slow = [asyncio.create_task(cause(checker, "{}", forking(), str(n))) for n in range(20)]
+    await asyncio.sleep(0)
+    assert await cause(checker, "1", {}, "zenith") is None
+    ahead = sum(task.done() for task in slow)
+    await asyncio.gather(*slow)
+    assert ahead <= MOST_PROCESSES, f"a trivial check waited for {ahead} of 20 slow ones"
+
+
+@open_bug("C102", "its pipe is still in memory")
+async def test_a_checker_that_has_ended_is_freed_without_a_collection(checker):
+    gc.disable()
+    try:
+        assert await cause(checker, "1", {}) is None
+        await until(lambda: checker._idle)
+        (pipe,) = [weakref.ref(process.stdout) for process in checker._idle]
+        await checker.aclose()
+        is_freed = await asyncio.to_thread(within, 2, lambda: pipe() is None)
+        assert is_freed, "its pipe is still in memory"
+    finally:
+        gc.enable()
 
 
 async def test_a_checker_that_is_killed_costs_no_answer(checker):

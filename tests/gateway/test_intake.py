@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
+from support.open_bugs import open_bug
 
 from keelhaul.admission.door import likeness
 from keelhaul.gateway import intake
@@ -101,6 +102,19 @@ async def test_a_starved_process_sends_few_jobs_and_none_that_would_run_out_of_t
     leader.intake._turn_s = lambda: leader.turn_s
     outcomes, _ = await leader.serve(leader.submit(left_s=left_s) for _ in range(100))
     assert most_sent / 2 <= outcomes.count("job") == 100 - outcomes.count("busy") <= most_sent
+
+
+@open_bug("K39", "new sessions got in")
+async def test_a_starved_process_refuses_new_sessions_before_calls_of_begun_ones():
+    leader = Leader(commit_turns=5, turn_s=0.2)
+    leader.intake._turn_s = lambda: leader.turn_s
+    calls = [SessionCall(f"s{number}", has_begun=number < 100) for number in range(200)]
+    senders = [intake.sender_of(JobRequest("Why?", (), session=call)) for call in calls]
+    outcomes, _ = await leader.serve(leader.submit(sender, left_s=9) for sender in senders)
+    refused, admitted = outcomes[:100].count("busy"), outcomes[100:].count("job")
+    assert not (refused and admitted), (
+        f"{admitted} new sessions got in, and {refused} calls of begun ones that came first did not"
+    )
 
 
 async def test_a_distant_leader_gets_as_many_jobs_a_second_as_a_near_one():

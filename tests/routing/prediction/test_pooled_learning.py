@@ -3,6 +3,7 @@ from itertools import permutations
 
 import numpy as np
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.routing.statistics.effects import Effect
@@ -62,6 +63,20 @@ def teach_two_topics(regression, lesson, jobs):
 def test_scores_that_always_beat_the_forecast_do_not_raise_it_without_end():
     regression = ScriptedPool(models(4, 16)).router.state.predictor.quality.regression
     assert 0.5 < teach_two_topics(regression, (0.2, 0.5), 2000) < 1.5
+
+
+@pytest.mark.parametrize("count", [1, pytest.param(12, marks=open_bug("K36", "the margin is"))])
+def test_routers_that_share_a_false_lesson_keep_to_the_limit_of_one_router(count):
+    routers = [Regression(MARGIN_PRIOR, Table(), is_anchored=True) for _ in range(count)]
+    for _second in range(100):
+        margins = [teach_two_topics(router, (0.2, 0.5), 20) for router in routers]
+        for router in routers:
+            # A router shares only once it has seen a step.
+            router.observe([OVERALL.start], 0.0, 0.1)
+        news = [router.share() for router in routers]
+        for teller, listener in permutations(range(count), 2):
+            routers[listener].absorb(news[teller])
+    assert max(margins) < 1.5, f"after 2,000 jobs at each router, the margin is {max(margins):.1f}"
 
 
 def test_a_belief_about_words_fades_once_their_jobs_show_nothing():

@@ -7,6 +7,7 @@ from statistics import fmean
 
 import pytest
 from msgspec.structs import replace
+from support.open_bugs import open_bug
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
@@ -68,6 +69,25 @@ def test_labels_neither_win_nor_lose_their_tenant_the_strong_model(if_small):
         if task.results[0].model == "large":
             tokens[task.request.tenant] += task.results[0].output_tokens
     assert tokens["zenith"] / tokens.total() == pytest.approx(0.5, abs=0.1)
+
+
+@pytest.mark.parametrize("labels", [False, pytest.param(True, marks=open_bug("K24", "is left"))])
+def test_labels_that_praise_one_model_do_not_take_it_from_another_tenant(labels):
+    small, *scarce = models(1, 64, names=("small", "medium", "large"))
+    pool = ScriptedPool([small, *[replace(model, slots=4) for model in scarce]])
+    rng = random.Random(1)
+    for _ in range(150):
+        seen = len(pool.completed)
+        for _ in range(10):
+            for tenant in rng.sample(("acme", "zenith"), 2):
+                pool.submit(text="Why?", tenant=tenant)
+            pool.run(0.1)
+        for task in pool.completed[seen:]:
+            if labels and task.request.tenant == "zenith":
+                pool.router.feedback(pool.now, task, task.results[0].model == "medium")
+    tasks = [task for task in pool.completed[-1500:] if task.results[0].model == "medium"]
+    share = fmean(task.request.tenant == "acme" for task in tasks)
+    assert share > 0.3, f"of two like tenants, one is left {share:.0%} of the model"
 
 
 def test_hopeful_labels_do_not_move_a_tenant_up_an_overloaded_queue():

@@ -1,0 +1,19 @@
+# K46: a hang-up dies with its nodes, and the client sends `Decimal("NaN")` (open)
+
+**Found by** a reader of the journal's caveats (a model). No fix was tried for either.
+
+## The hang-up
+
+**How it shows.** A chat with a `Keelhaul-Request-Id` loses its caller, and the cluster's only node is killed 1 s later. The job still runs 16 s after the restart. Without the kill it is cancelled.
+
+**Cause.** While a proxy may repeat the chat, the hang-up is [only in memory](B52-hang-up-is-lost-with-its-node.md).
+
+**Test.** `test_a_chat_is_cancelled_though_its_only_node_dies_soon_after_the_hang_up` is an expected failure.
+
+## The decimal
+
+**How it shows.** `Decimal("NaN")` and `Decimal("Infinity")` are encoded as strings. The same floats are refused.
+
+**Cause.** `encode_body` looks for such numbers after `msgspec.to_builtins`, which has made every decimal a string.
+
+**Test.** The cases with `Decimal` in `tests/client/test_decimal_that_is_no_number.py` are expected failures.
