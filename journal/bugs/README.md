@@ -739,8 +739,16 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B137](B137-cut-off-runner-ends-chats-late.md): a cut-off runner ends chats after 10.7 s, not 9
 - [B140](B140-reload-empties-a-tenants-list.md): a reload took a tenant's only model
 - [B141](B141-rename-before-finalize.md): a rename before `finalize` stranded steps
+- [K22](K22-listener-can-guess-the-secret.md): a listener can guess the cluster's secret offline (open)
+- [K24](K24-tenants-worsen-each-others-service.md): one tenant can worsen another's service (open)
+- [K36](K36-routers-share-a-false-lesson.md): routers that share a false lesson pass its limit (open)
+- [K39](K39-starved-node-refuses-begun-sessions.md): a starved node refuses begun sessions while it admits new ones (open)
 - [K41](K41-quota-is-not-stored.md): a quota's count is not stored (open)
 - [K42](K42-late-bill-of-a-lost-machine.md): a lost machine's request may be billed after it has stopped counting (open)
+- [K45](K45-killed-node-fails-live-chats.md): live chats fail when the node that runs them is killed (open)
+- [K46](K46-lost-hang-up-and-decimal-nan.md): a hang-up dies with its nodes, and the client sends `Decimal("NaN")` (open)
+- [K56](K56-sound-node-not-ready.md): a sound node was not ready after another began to lag (not reproduced)
+- [K59](K59-report-and-reconfigure-seen-once.md): a report counted a job too many, and a `reconfigure` took over 20 s (not reproduced)
 - [B142](B142-rename-at-a-start.md): before `finalize`, a rename that a start read gave a model a new id
 - [B143](B143-rename-with-the-upgrade.md): a rename in the very start that upgrades a node gives a model a new id (open)
 
