@@ -33,7 +33,7 @@ test-busy: install
 	$(ON_FOUR_CORES) -m 'heavy and not idle and not control' $(ARGS) || [ $$? = 5 ]
 
 test-idle: install
-	$(BIN)/pytest -n $$(nproc) --maxprocesses 14 --dist loadgroup -m 'idle and not control' $(ARGS) || [ $$? = 5 ]
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m 'idle and not control' $(ARGS) || [ $$? = 5 ]
 
 test-controls: install
 	$(ON_FOUR_CORES) -m control $(ARGS)

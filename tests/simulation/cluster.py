@@ -6,6 +6,7 @@ from random import Random
 
 from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.replay import added_partitions_batch, founding_batch, read_batch
+from keelhaul.peers.protocol import NEWEST
 from simulation.checks import Checks
 from simulation.disk import Archive, Disk, Loss
 from simulation.network import Network
@@ -46,7 +47,8 @@ class Cluster:
         """`added` has the first partition's cluster, and this one's number and membership."""
         self.first, self.partition, membership = added or (self, 0, None)
         self.setup, self.shards = setup, setup.shards
-        self.founding = Membership.founding(map(chr, range(ord("a"), ord("a") + setup.size)))
+        names = map(chr, range(ord("a"), ord("a") + setup.size))
+        self.founding = Membership.founding(names, NEWEST)
         # The newest that has been committed.
         self.membership = membership or self.founding
         self.history = [self.founding]
