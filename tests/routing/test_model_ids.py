@@ -108,3 +108,29 @@ def test_an_adapter_is_refused_where_its_base_has_changed():
     ids = answered((SMALL, "s", "small"), (LEGAL, "s", "legal"))
     assert not ids.accepts(SMALL, "s", "pretrained", MODELS)
     assert not ids.accepts(LEGAL, "s", "legal", MODELS)
+
+
+@pytest.mark.parametrize("listed", ["small", "small.gguf"])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_base_with_an_alias_serves_beside_its_adapter_until_it_is_swapped(listed, order):
+    ids = ModelIds()
+    for model, model_id in [(SMALL, "org/small"), (LEGAL, "legal")][::order] * 2:
+        assert ids.accepts(model, "s", model_id, MODELS, listed)
+    assert ids.change(SMALL, "s") is None
+    assert not ids.accepts(LEGAL, "s", "legal", MODELS, "tiny")
+    assert ids.change(SMALL, "s") == (listed, "tiny")
+    ids.note_reload(MODELS)
+    assert ids.accepts(LEGAL, "s", "legal", MODELS, "tiny")
+
+
+def test_a_swap_shows_in_the_first_list_after_a_reply_of_the_base():
+    assert not answered((SMALL, "s", "small")).accepts(LEGAL, "s", "legal", MODELS, "tiny")
+
+
+@pytest.mark.parametrize("listed", ["tiny", None])
+def test_a_swap_shows_in_the_first_reply_of_the_base_after_a_list(listed):
+    ids = ModelIds()
+    assert ids.accepts(LEGAL, "s", "legal", MODELS, "small")
+    assert not ids.accepts(SMALL, "s", "tiny", MODELS, listed)
+    ids.note_reload(MODELS)
+    assert ids.accepts(SMALL, "s", "tiny", MODELS, listed)

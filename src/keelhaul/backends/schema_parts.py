@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from typing import Any
 
-import referencing
 import referencing.jsonschema
+from jsonschema_specifications import REGISTRY as META_SCHEMAS  # type: ignore[import-untyped]
 
 # Keywords that hold a schema or a list of them, and those that hold schemas by name.
 _DIRECT = (
@@ -18,7 +18,7 @@ _NAMED = ("properties", "patternProperties", "dependentSchemas", "dependencies")
 def reachable_parts(schema: dict[str, Any], draft_id: str) -> Iterator[tuple[dict[str, Any], Any]]:
     """Each with the resolver of its references. Raises if one of those leads nowhere."""
     resource_of = referencing.jsonschema.specification_with(draft_id).create_resource
-    root = referencing.jsonschema.EMPTY_REGISTRY.resolver_with_root(resource_of(schema))
+    root = META_SCHEMAS.resolver_with_root(resource_of(schema))
     waiting: list[tuple[object, Any]] = [(schema, root)]
     seen = set()
     while waiting:
@@ -30,7 +30,9 @@ def reachable_parts(schema: dict[str, Any], draft_id: str) -> Iterator[tuple[dic
         for name in ("$ref", "$dynamicRef"):
             if isinstance(part.get(name), str):
                 target = resolver.lookup(part[name])
-                waiting.append((target.contents, target.resolver))
+                # The standard's meta-schemas are sound, and each is read by its own draft's rules.
+                if part[name].partition("#")[0] not in META_SCHEMAS:
+                    waiting.append((target.contents, target.resolver))
         for child in _children(part):
             if isinstance(child, dict):
                 waiting.append((child, resolver.in_subresource(resource_of(child))))

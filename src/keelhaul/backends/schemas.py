@@ -196,6 +196,7 @@ class _Check:
             "format": self._format,
             "patternProperties": self._pattern_properties,
             "additionalProperties": self._additional_properties,
+            "additionalItems": self._additional_items,
             "anyOf": self._any_of,
             "contains": self._contains,
             "enum": self._enum,
@@ -356,6 +357,12 @@ class _Check:
         return self._library["prefixItems" if is_older_form else "items"](
             validator, wanted, value, schema
         )
+
+    def _additional_items(self, validator: Any, wanted: Any, value: object, schema: Any) -> Errors:
+        """It has a meaning only beside a list of `items`. The library raises beside a boolean."""
+        if not isinstance(schema.get("items"), list):
+            return None
+        return self._library["additionalItems"](validator, wanted, value, schema)
 
     def _exclusive_bound(self, name: str, validator: Any, bound: Any, *rest: Any) -> Errors:
         # In draft 4 this is a flag, which the library would take for 0 or 1.

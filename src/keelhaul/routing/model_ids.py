@@ -4,7 +4,7 @@ Every process has a copy, which all its routers use. It commits what they add, a
 the settings, and merges in what the others have committed.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -57,7 +57,7 @@ class ModelIds:
         for key in list(self._servers):
             self._update(key)
         for model in models:
-            for url in model.servers:
+            for url in _sources(*model.servers):
                 seen = self._seen(model, url)
                 is_anothers = seen.latest != model.asked_for and _is_asked_for(seen.latest, models)
                 # One that has only ever answered as another model is in the wrong list.
@@ -80,6 +80,13 @@ class ModelIds:
         if "changing_ids" in model.vouched_for:
             return True
         key, seen = (model.asked_for, url), self._seen(model, url)
+        # Its adapters' replies may have shown what the server ran before this first answer.
+        if not seen.accepted and any(other.base == model.name for other in models):
+            if base_id is None and self._seen(model, _list_of(url)).accepted:
+                # The list no longer shows a base, so only the reply can be compared with it.
+                base_id = model_id
+            if not self._accepts_list(model, url, base_id, models):
+                return False
         if seen.accepted and model_id == seen.first:
             is_its_own = True
         elif seen.accepted:
@@ -94,10 +101,11 @@ class ModelIds:
 
     def change(self, model: Model, url: str) -> tuple[str, str] | None:
         """The id that the server gave at first and the one that it gives now, if they differ."""
-        seen = self._seen(model, url)
-        if seen.first == seen.latest or "changing_ids" in model.vouched_for:
-            return None
-        return seen.first, seen.latest
+        for source in _sources(url):
+            seen = self._seen(model, source)
+            if seen.first != seen.latest and "changing_ids" not in model.vouched_for:
+                return seen.first, seen.latest
+        return None
 
     def table(self) -> IdTable:
         return IdTable(self._reloads, list(self._servers.items()))
@@ -116,7 +124,7 @@ class ModelIds:
 
     def prune(self, models: Collection[Model]) -> None:
         if len(self._servers) > _MOST_FORMER_SERVERS:
-            present = {(model.asked_for, url) for model in models for url in model.servers}
+            present = {(each.asked_for, url) for each in models for url in _sources(*each.servers)}
             former = [key for key in self._servers if key not in present]
             for key in former[:-_MOST_FORMER_SERVERS]:
                 del self._servers[key]
@@ -138,7 +146,7 @@ class ModelIds:
     def _has_given(self, model: Model, model_id: str) -> bool:
         # An adapter's reply may have its base's id.
         return model.base is None and any(
-            self._seen(model, url).accepted == model_id for url in model.servers
+            self._seen(model, url).accepted == model_id for url in _sources(*model.servers)
         )
 
     def _lacks_adapter(
@@ -149,11 +157,31 @@ class ModelIds:
         if base is None:
             return False
         # No job may ask for the base itself, so the server's list stands in for its reply.
-        if base_id is not None and not self.accepts(base, url, base_id, models):
+        if not self._accepts_list(base, url, base_id, models):
             return True
-        seen = self._seen(base, url)
-        has_other_base = bool(seen.accepted) and self.change(base, url) is not None
-        return has_other_base or (model_id != model.asked_for and model_id == seen.latest)
+        both = [self._seen(base, source) for source in _sources(url)]
+        if any(seen.accepted for seen in both) and self.change(base, url) is not None:
+            return True
+        return model_id != model.asked_for and any(model_id == seen.latest for seen in both)
+
+    def _accepts_list(
+        self, base: Model, url: str, base_id: str | None, models: Collection[Model]
+    ) -> bool:
+        """Notes the id that the server lists its base by, which its replies need not give."""
+        if base_id is None:
+            return True
+        replied, listed = self._seen(base, url), self._seen(base, _list_of(url))
+        if base_id == replied.accepted:
+            # Here the two agree, so the list also shows that a swapped base has been put back.
+            for source in _sources(url):
+                seen = self._seen(base, source)
+                if not base_id == seen.accepted == seen.latest:
+                    self._accept((base.asked_for, source), base_id)
+            return True
+        if replied.accepted and not listed.accepted and base_id != base.asked_for:
+            # With no earlier list, only the earlier replies can show a swap.
+            self._accept((base.asked_for, _list_of(url)), replied.accepted)
+        return self.accepts(base, _list_of(url), base_id, models)
 
     def _seen(self, model: Model, url: str) -> _Seen:
         return self._servers.get((model.asked_for, url), _UNSEEN)
@@ -169,6 +197,17 @@ class ModelIds:
     def _put(self, key: _Key, seen: _Seen) -> None:
         self._servers.pop(key, None)
         self._servers[key] = seen
+
+
+def _list_of(url: str) -> str:
+    """In place of a URL. That entry has the ids from the server's list of models."""
+    return f"list of {url}"
+
+
+def _sources(*urls: str) -> Iterator[str]:
+    for url in urls:
+        yield _list_of(url)
+        yield url
 
 
 def _is_asked_for(model_id: str, models: Collection[Model]) -> bool:

@@ -327,7 +327,8 @@ def note_overflow(run: Run, failure: Failure, models: Sequence[ModelState]) -> N
     step, model = run.step, run.choice.model
     if failure.cut_prompt:
         step.history.avoided[run.host] = math.inf
-        if all(step.history.avoided.get(server) == math.inf for server in model.servers):
+        in_use = (server for server in model.servers if not server.draining)
+        if all(step.history.avoided.get(server) == math.inf for server in in_use):
             step.history.barred.add(model)
         return
     fit = step.history.fits.setdefault(model, Fit(run.max_tokens))
