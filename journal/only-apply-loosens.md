@@ -22,7 +22,7 @@ and never sees what was edited. A start is a reload, and a recovery passes the s
 - A cluster that is run with `--watch-config` needs one `keelhaul apply` to raise a budget or a quota, to widen a tenant's list, or to undo a model's removal.
 - An edit that changes a tenant's list from one model to another takes the first away, and does not give the second. Keeping the first would send text where the file forbids it.
 - If all of a tenant's models would go in such an edit, its accepted jobs would fail. That edit of the models waits for `apply` as a whole.
-- A server that `apply` took from a model, or that a model moved away from altogether, needs `apply` to return. Refusing every former server was not chosen, since a pool that is scaled by reloads could then never grow back.
+- A server that `apply` took from a model, or that a model moved away from altogether, needs `apply` to return. Refusing every former server was not chosen, since a pool that is scaled by reloads could then never grow back. A model with a key is [an exception](bugs/B144-undone-move-stops-a-model.md).
 - Servers are remembered by address, because a query may hold a key that differs between machines. So one of several servers at the same address can return by a reload.
   So can one that was taken from a pool before `finalize`, since 0.6.0 cannot read `removed_servers`.
 - An old file still brings back its removed workflows, and its trials of models that are not `listed_only`. Those are things that a reload may add, and the settings keep no record of removed ones.

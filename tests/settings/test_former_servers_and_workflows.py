@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from support.open_bugs import open_bug
 
 from keelhaul.config.rules import check_rules
 from keelhaul.config.schema import Config, Model, Node, Tenant, Workflow
@@ -135,3 +136,58 @@ def test_a_second_node_commits_no_move_of_servers_whose_owner_moves_too():
     limit = (Tenant("acme", models=("m",)),)
     last = file(at("a"), at("b", "hosted"), tenants=limit)
     assert_is_left_out(applied(last), last, file(at("ab"), at("c", "hosted"), tenants=limit))
+
+
+def with_key(host):
+    return file(at(host, api_key="key"))
+
+
+def with_query(host):
+    return file(Model("m", (f"http://{host}/v1?key=1",)))
+
+
+@pytest.mark.parametrize("on", [with_key, with_query])
+def test_a_reload_undoes_a_move_with_secrets_unless_apply_made_it(on):
+    moved = reload(applied(on("a")), on("a"), on("b")).settings
+    assert assert_is_taken(moved, on("b"), on("a")).version > moved.version
+    assert_is_left_out(applied(on("a"), on("b")), on("b"), on("a"))
+
+
+@open_bug("S138", "moved back")
+def test_an_old_file_undoes_no_move_with_a_key_that_was_applied_before_finalize():
+    settings = changes.first_settings(b"", b"", with_key("a"))
+    settings = changes.applied(settings, with_key("b"), shorten_retention=False)
+    assert reload(settings, with_key("b"), with_key("a")).left_out, "the model moved back"
+
+
+def test_a_drain_begins_and_ends_while_a_return_is_left_out():
+    whole, swapped = file(at("abc")), file(at("abc", draining=at("b").servers))
+    after = reload(applied(whole, file(at("ab"))), file(at("ab")), swapped)
+    (model,) = after.settings.entries.models
+    assert (model.servers, model.draining) == (at("ab").servers, at("b").servers)
+    (model,) = reload(after.settings, after.read, whole).settings.entries.models
+    assert (model.servers, model.draining) == (at("ab").servers, ())
+
+
+def test_the_last_server_is_not_drained_for_one_that_is_left_out():
+    swapped = file(at("ab", draining=at("a").servers))
+    assert_is_left_out(applied(file(at("ab")), file(at("a"))), file(at("a")), swapped)
+
+
+@pytest.mark.parametrize(
+    ("narrow", "wide"),
+    [
+        ({"min_model": "b"}, {}),
+        ({"max_model": "b"}, {}),
+        ({"min_model": "c"}, {"min_model": "b"}),
+        ({"max_model": "a"}, {"models": ("a", "c")}),
+        ({"max_model": "b", "models": ("a", "c")}, {"models": ("a", "c")}),
+    ],
+)
+def test_a_reload_tightens_a_steps_bounds_and_lifts_none(narrow, wide):
+    models = [at(name, name) for name in "abc"]
+    narrow, wide = (
+        file(*models, workflows=(Workflow("w", (StepBody(**each),)),)) for each in (narrow, wide)
+    )
+    free = file(*models, workflows=(Workflow("w", (StepBody(),)),))
+    assert_is_left_out(assert_is_taken(applied(free), free, narrow), narrow, wide)

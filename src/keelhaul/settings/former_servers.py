@@ -27,10 +27,18 @@ def has_former_servers(settings: Settings, held: Model, wanted: Model) -> bool:
     """Whether `wanted` has a server that the cluster's model `held` has left."""
     present = _addresses(locations(held))
     left = {address for its_id, address in settings.removed_servers if its_id == held.id}
-    for former in settings.former_models:
-        if former.id == held.id and present.isdisjoint(then := _addresses(former.servers)):
-            left |= then
+    # The file from before a move has no secret for the new servers, so keeping those would stop
+    # the model. That price is paid only for servers that `apply` is known to have removed.
+    if not _needs_secrets(held):
+        for former in settings.former_models:
+            if former.id == held.id and present.isdisjoint(then := _addresses(former.servers)):
+                left |= then
     return not (left - present).isdisjoint(_addresses(locations(wanted)))
+
+
+def _needs_secrets(model: Model) -> bool:
+    has_dns_query = model.servers_dns is not None and model.servers_dns.endswith("?")
+    return model.api_key is not None or bool(model.queries) or has_dns_query
 
 
 def _servers(settings: Settings) -> set[tuple[int, str]]:

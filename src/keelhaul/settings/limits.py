@@ -19,7 +19,7 @@ from keelhaul.settings.merging import SERVER_FIELDS, by_name, with_references
 from keelhaul.settings.model_identity import ids_of_entries, locations, returning_models, with_ids
 from keelhaul.settings.queries import base_of, renamed, still_listed
 from keelhaul.settings.schema import Entries, HashedKey, Settings, is_same
-from keelhaul.settings.workflow_limits import is_wider
+from keelhaul.settings.workflow_limits import ModelNames, is_wider
 
 
 class Allowed(NamedTuple):
@@ -148,6 +148,11 @@ def _with_servers_of(held: Model, model: Model) -> Model:
     if model.asked_for != held.asked_for:
         model = replace(model, model=held.model if model.name == held.name else held.asked_for)
     kept, fields = renamed(held, model.name), (*SERVER_FIELDS, "draining", "api_key")
+    listed = still_listed(model.servers, model, kept)
+    draining = {*still_listed(model.draining, model, kept), *(set(kept.draining) - set(listed))}
+    # The last server is not drained in favor of one that is left out.
+    if draining not in (set(kept.draining), set(kept.servers)):
+        kept = replace(kept, draining=tuple(url for url in kept.servers if url in draining))
     return replace(model, **{field: getattr(kept, field) for field in fields})
 
 
@@ -236,8 +241,10 @@ def _workflows(before: Entries, wanted: Entries, left_out: list[str]) -> Iterato
     new_names = _new_names(before.models, wanted.models)
     held = by_name(with_references(before, new_names).workflows)
     listed_only = {new_names.get(m.name, m.name) for m in before.models if not m.is_ordered}
+    former = [new_names.get(model.name, model.name) for model in before.models]
+    models = ModelNames([model.name for model in wanted.models], former, listed_only)
     for workflow in wanted.workflows:
-        if workflow.name in held and is_wider(held[workflow.name], workflow, listed_only):
+        if workflow.name in held and is_wider(held[workflow.name], workflow, models):
             left_out.append(_needs_apply(f"more models for a step of workflow {workflow.name}"))
             yield held[workflow.name]
         else:
