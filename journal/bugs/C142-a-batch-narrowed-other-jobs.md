@@ -8,4 +8,6 @@
 
 **Fix.** A tenant has a share for each set of models. A job also leaves free a quarter of what it holds, so jobs with the same models even out as their steps commit.
 
-**Test.** `tests/executor/test_wide_job_beside_a_batch.py`.
+Our first version told sets apart only by `models`. Another tester showed the same time-out with `min_model` and `max_model`, which now count too.
+
+**Tests.** `tests/executor/test_wide_job_beside_other_batches.py` and `tests/executor/test_wide_job_beside_a_batch.py`.

@@ -53,8 +53,8 @@ class Branching:
 
 def _holder(run: RunningJob, share: FairShare) -> Hashable:
     """A tenant has a share for each set of models, so a queue for one leaves the others usable."""
-    models = run.request.steps[index_of(run.unstarted[-1])].models
+    step = run.request.steps[index_of(run.unstarted[-1])]
     # A new holder is never refused, so past the limit a tenant gets no further ones.
-    if models is None or share.used >= share.limit:
+    if share.used >= share.limit:
         return run.tenant
-    return run.tenant, frozenset(models)
+    return run.tenant, frozenset(step.models or ()), step.min_model, step.max_model
