@@ -8,4 +8,6 @@
 
 **Fix.** Each `Watch` gives the number for the text. Once a leader has settled, that is at least the first of its term. A leader of 0.6.0 gives none, and then watchers follow any text, as in that release.
 
-**Test.** `tests/gateway/test_stream_returns_to_its_first_executor.py`.
+Our first version froze every stream for 3 s when a leader hung, as another tester found: the next leader gave lower numbers until it had settled. An executor now keeps the highest.
+
+**Tests.** `tests/gateway/test_streams_flow_through_a_fail_over.py` and `tests/gateway/test_stream_returns_to_its_first_executor.py`.

@@ -31,12 +31,12 @@ class DraftOutbox:
 class Audience:
     __slots__ = (
         "_chars",
+        "_handout",
         "_has_moved",
         "_numbers",
         "_outbox",
         "_pieces",
         "_subscriptions",
-        "handout",
         "latest",
     )
 
@@ -46,11 +46,15 @@ class Audience:
         self._pieces: list[str] = []
         self._chars = 0
         self._outbox, self._has_moved = outbox, has_moved
-        # That of the latest `Watch`.
-        self.handout: int | None = None
+        self._handout: int | None = None
         self._subscriptions = Subscriptions()
         # The subscribers' numbers by process, or None if that must be worked out again.
         self._numbers: dict[Addressee, list[int]] | None = None
+
+    def renumber(self, handout: int | None) -> None:
+        """An unsettled leader may give a lower number than watchers have seen, so it is ignored."""
+        if handout is None or self._handout is None or handout > self._handout:
+            self._handout = handout
 
     def subscribe(self, now: float, subscriber: Subscriber) -> None:
         self._subscriptions.renew(now, subscriber)
@@ -61,11 +65,11 @@ class Audience:
                 self._pieces = ["".join(self._pieces)]
                 text = self._pieces[0][start : start + MOST_CHARS_A_PIECE]
                 piece = [subscriber.number], held.step, held.attempt, start, text, held.source
-                self._outbox.add(subscriber.to, self.handout, piece)
+                self._outbox.add(subscriber.to, self._handout, piece)
         elif self._has_moved:
             # An earlier executor may wake and speak before this one has any text of its own.
             empty = [subscriber.number], 0, 0, 0, "", subscriber.source
-            self._outbox.add(subscriber.to, self.handout, empty)
+            self._outbox.add(subscriber.to, self._handout, empty)
 
     def has_left(self, now: float) -> bool:
         self._subscriptions.lapse(now)
@@ -82,7 +86,7 @@ class Audience:
         self._chars = offset + len(text)
         text = text[:MOST_CHARS_A_PIECE]
         for to, numbers in (self._numbers or self._group()).items():
-            self._outbox.add(to, self.handout, (numbers, step, number, offset, text, source))
+            self._outbox.add(to, self._handout, (numbers, step, number, offset, text, source))
 
     def _group(self) -> dict[Addressee, list[int]]:
         self._numbers = numbers = dict[Addressee, list[int]]()

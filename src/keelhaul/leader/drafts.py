@@ -43,7 +43,7 @@ class Subscriber(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Drafts(msgspec.Struct, array_like=True, gc=False, tag=35):
     to: Addressee
     pieces: list[Piece]
-    # That of the latest `Watch` of these pieces' jobs. An executor of 0.6.0 does not say.
+    # The highest in any `Watch` of these pieces' jobs. An executor of 0.6.0 does not say.
     handout: int | None = None
 
 
