@@ -246,8 +246,9 @@ class JobRequest(JobFields, frozen=True):
     model_lists: tuple[tuple[int, ModelList], ...] = ()
     session: SessionCall | None = None
     before_headers: BeforeHeaders | None = None
-    # Its steps need at least the settings that it, or an append, was accepted under.
-    settings_version: int = 0
+    # Its steps need at least the settings that it, or an append, was accepted under. Every job
+    # stores this, so its stored name is short.
+    settings_version: int = msgspec.field(default=0, name="v")
 
     @property
     def continues_a_session(self) -> bool:
