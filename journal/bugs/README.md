@@ -375,6 +375,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [S137](S137-old-file-widened-a-workflow.md): an old file widened the `models` of a workflow's step
 - [S138](S138-old-file-brought-back-servers.md): an old file brought back servers that a model had left
 - [S139](S139-old-trial-followed-a-name.md): the trial of a job that 0.6.0 accepted followed a name
+- [S140](S140-old-file-lifts-a-bound.md): an old file lifted the bounds of a workflow's step
 
 ## The cluster
 
@@ -625,6 +626,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J104](J104-long-line-after-the-tag.md): a long answer on the line of `</think>` counted as all reasoning
 - [J105](J105-stream-ignored-its-executor.md): a stream fell silent when its job returned to its first executor
 - [J106](J106-burst-of-appends-was-refused.md): an idle cluster refused part of a burst of appends
+- [J110](J110-base-and-adapter-shut-each-other-out.md): a base and its adapter shut each other out
+- [J111](J111-valid-strict-schemas-refused.md): some valid strict schemas were refused
+- [J112](J112-cut-prompt-sent-again.md): a cut prompt is sent again to the server that cut it, while another is down
 
 ## Other faults
 
@@ -751,6 +755,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [K59](K59-report-and-reconfigure-seen-once.md): a report counted a job too many, and a `reconfigure` took over 20 s (not reproduced)
 - [B142](B142-rename-at-a-start.md): before `finalize`, a rename that a start read gave a model a new id
 - [B143](B143-rename-with-the-upgrade.md): a rename in the very start that upgrades a node gives a model a new id (open)
+- [B144](B144-undone-move-stops-a-model.md): undoing a move by a reload stopped a model that has a key
+- [B145](B145-drain-dropped-with-a-return.md): a drain was dropped along with a returning server
 
 ## Tests
 
