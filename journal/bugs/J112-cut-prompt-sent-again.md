@@ -1,4 +1,4 @@
-# J112: a cut prompt is sent again to the server that cut it, while another is down
+# J112: a cut prompt was sent again to the server that cut it
 
 **Found by** the independent tester of the last fixes (a model).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The step gave up on the model only once every server had cut its prompt. Until then, with no other server in service, it fell back on the one that it avoided.
 
-**Fix.** In part: draining servers no longer count. Doing the same for one that is down was rejected, since it would fail jobs that a restarting server could answer. The step should wait for that server.
+**Fix.** Draining servers no longer count. Doing the same for one that is down was rejected, since it would fail jobs that a restarting server could answer. The step waits up to 30 s for that server, and does not go back to the one that cut its prompt.
 
-**Test.** `tests/backends/test_sound_replies_are_kept.py`. The case of a server that is down is an expected failure.
+**Test.** `tests/backends/test_sound_replies_are_kept.py` and `tests/routing/attempts/test_cut_prompts.py`.
 
-**Cost.** None.
+**Cost.** Such a job may take 30 s to fail. A step that moves to another executor may try the same server once more.

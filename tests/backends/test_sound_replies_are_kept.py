@@ -4,7 +4,6 @@ import json
 
 import pytest
 from support.model_servers import PAID, answer, chats, listing, model, provider, refusal
-from support.open_bugs import open_bug
 from support.scripted_server import answering
 from support.site import Site
 
@@ -81,9 +80,7 @@ def requests_for_a_cut_prompt(folder, other):
         return len(chats(cutting))
 
 
-@pytest.mark.parametrize(
-    "other", ["draining", pytest.param("down", marks=open_bug("J112", "was sent again"))]
-)
+@pytest.mark.parametrize("other", ["draining", "down"])
 def test_a_cut_prompt_is_paid_for_once_beside_a_server_that_takes_no_steps(tmp_path, other):
     assert requests_for_a_cut_prompt(tmp_path, other) == 1, "the prompt was sent again"
 

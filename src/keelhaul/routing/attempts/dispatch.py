@@ -165,6 +165,8 @@ class Dispatcher:
         if self._state.slow_checks.holds_back(step):
             self._await_checks(step)
             return
+        if step.history.cut_at:
+            fitting.end_waits_after_cuts(now, step)
         allowed = eligible.wanted(now, step, self._state.models)
         if not allowed:
             self._go_without_model(now, step)

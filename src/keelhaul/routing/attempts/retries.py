@@ -72,7 +72,7 @@ class Retries:
             self._dispatcher.end_live_step(now, step, code, said)
             return
         if fault is Fault.CONTEXT:
-            fitting.note_overflow(run, failure, self._state.models)
+            fitting.note_overflow(now, run, failure, self._state.models)
             if self._spend(now, step, TOO_LONG[0], f"{TOO_LONG[1]} {said}"):
                 self._dispatcher.retry(now, step)
             return

@@ -145,8 +145,9 @@ class Server:
         """False if a crash here could not be blamed on this step, or on just one of two.
 
         Also false while it has told this step to wait, or the step may have crashed enough others.
+        One that has cut the step's prompt never may.
         """
-        if now < step.history.refused_until.get(self, now):
+        if self in step.history.cut_at or now < step.history.refused_until.get(self, now):
             return False
         if step.awaits_verdicts(now):
             # One that fails everyone has nothing more to lose, and may have recovered.

@@ -45,6 +45,8 @@ class StepHistory(msgspec.Struct, eq=False):
     judged_by: set[Server] = set()
     # The servers that rejected it, when and how. They are to blame only if another accepts it.
     rejections: dict[Server, tuple[float, Failure]] = {}
+    # The servers that cut its prompt, and when. They would do so again, and may charge for it.
+    cut_at: dict[Server, float] = {}
     # The servers that sent it a Retry-After, and when that ends.
     refused_until: dict[Server, float] = {}
     # Set once a server that serves others has failed it, after which it counts against no server.

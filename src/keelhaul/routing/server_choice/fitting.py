@@ -13,7 +13,7 @@ from keelhaul.routing.interface import Completion, Failure
 from keelhaul.routing.pool.limits import Fit, ServerProfile
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, RoutedJob, Run, Step
+from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Choice, RoutedJob, Run, Step
 
 TEMPLATE_TOKENS = 32
 # How much too low an estimate of a prompt's tokens often is.
@@ -322,10 +322,11 @@ def is_momentary(now: float, run: Run, failure: Failure) -> bool:
     return now - max(step.history.first_full_cache_at, profile.crowded_at) < FULL_CACHE_S
 
 
-def note_overflow(run: Run, failure: Failure, models: Sequence[ModelState]) -> None:
+def note_overflow(now: float, run: Run, failure: Failure, models: Sequence[ModelState]) -> None:
     """The request was too large for its server, or its output for the request. Choose the next."""
     step, model = run.step, run.choice.model
     if failure.cut_prompt:
+        step.history.cut_at[run.host] = now
         step.history.avoided[run.host] = math.inf
         in_use = (server for server in model.servers if not server.draining)
         if all(step.history.avoided.get(server) == math.inf for server in in_use):
@@ -342,6 +343,14 @@ def note_overflow(run: Run, failure: Failure, models: Sequence[ModelState]) -> N
     shown = profile_for(step, model, run.server).room(0)
     if not fit.cut_tokens and shown >= model.config.context_tokens:
         _share_refusal(step, fit, model.config.context_tokens, models)
+
+
+def end_waits_after_cuts(now: float, step: Step) -> None:
+    """After a server has cut the prompt, its model's others get only so long to come back."""
+    cut_at = step.history.cut_at
+    for model in {server.model for server, at in cut_at.items() if now - at >= OUTAGE_GRACE_S}:
+        if not any(server.counted_slots and server not in cut_at for server in model.servers):
+            step.history.barred.add(model)
 
 
 def _share_refusal(step: Step, fit: Fit, context_tokens: int, models: Sequence[ModelState]) -> None:

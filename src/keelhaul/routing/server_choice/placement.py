@@ -139,7 +139,7 @@ def _open_for_retry(now: float, step: Step, choice: Choice) -> list[Server]:
         servers = [server for server in servers if step.history.avoided.get(server, now) <= now]
     elif any(s.counted_slots and s not in step.history.judged_by for s in choice.model.servers):
         servers = [server for server in servers if server not in step.history.judged_by]
-    if step.history.refused_until or step.history.lost_on:
+    if step.history.refused_until or step.history.lost_on or step.history.cut_at:
         servers = [server for server in servers if server.may_host(now, step)]
     if step.history.suspected_until > now:
         counts = {s: len(s.suspects_beside(now, step)) for s in servers if s.may_host(now, step)}
