@@ -1,6 +1,6 @@
 # C130: a passing error stopped the cluster if a job had been deleted in the open segment
 
-**Found by** the tester of this round's fixes to storage (a model). Never released.
+**Found by** the tester of the fixes to storage after 0.6.0 (a model). Never released.
 
 **How it showed.** No node got ready, though each had all the text in a stray.
 

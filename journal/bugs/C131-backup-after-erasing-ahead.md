@@ -1,6 +1,6 @@
 # C131: `backup` refused a sound archive after a deletion on a full disk
 
-**Found by** the tester of this round's fixes to storage (a model). Never released.
+**Found by** the tester of the fixes to storage after 0.6.0 (a model). Never released.
 
 **How it showed.** It said that a file had a blank in place of a row.
 

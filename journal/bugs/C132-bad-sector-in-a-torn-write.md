@@ -1,6 +1,6 @@
 # C132: a bad sector in an unconfirmed write kept a single node's jobs unreadable
 
-**Found by** the tester of this round's fixes to storage (a model). Never released.
+**Found by** the tester of the fixes to storage after 0.6.0 (a model). Never released.
 
 **How it showed.** 20 of 20 intact jobs answered 503, even after `--vouch`.
 

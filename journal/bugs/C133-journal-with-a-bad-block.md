@@ -1,6 +1,6 @@
 # C133: a bad block in a journal stopped a node's archive
 
-**Found by** the tester of this round's fixes to storage (a model). Never released.
+**Found by** the tester of the fixes to storage after 0.6.0 (a model). Never released.
 
 **How it showed.** Every new job got `busy`, and deleted text stayed.
 

@@ -1,6 +1,6 @@
 # L90: a change of nodes left only a disk that could not read
 
-**Found by** the tester of this round's fixes to storage (a model). Never released.
+**Found by** the tester of the fixes to storage after 0.6.0 (a model). Never released.
 
 **How it showed.** `reconfigure` said `Done`, and 20 of 20 jobs then answered 503.
 

@@ -1,6 +1,6 @@
 # L91: a shrink during a conversion counted a repair that was only in memory
 
-**Found by** the tester of this round's fixes to storage (a model). 0.6.0 has it too.
+**Found by** the tester of the fixes to storage after 0.6.0 (a model). 0.6.0 has it too.
 
 **How it showed.** One job was damaged in the old files of the node that was to remain. After `Done` and a restart, it answered 503.
 

@@ -1,6 +1,6 @@
 # L92: mended jobs vanished if a read error cleared between two passes over a stray
 
-**Found by** the tester of this round's fixes to storage (a model). It is a case of L67 that the fix had missed.
+**Found by** the tester of the fixes to storage after 0.6.0 (a model). It is a case of L67 that the fix had missed.
 
 **How it showed.** 10 of 10 jobs answered 404 at all three nodes.
 
