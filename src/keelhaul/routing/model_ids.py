@@ -97,6 +97,9 @@ class ModelIds:
             self._accept(key, model_id)
         elif model_id != seen.latest:
             self._update(key, first=seen.first or model.asked_for, latest=model_id)
+        if seen.accepted and not is_its_own:
+            # If the list has changed too, its return will show that the base has been put back.
+            self._accepts_list(model, url, base_id if model.base is None else None, models)
         return is_its_own
 
     def change(self, model: Model, url: str) -> tuple[str, str] | None:
@@ -173,7 +176,9 @@ class ModelIds:
         replied, listed = self._seen(base, url), self._seen(base, _list_of(url))
         if base_id == replied.accepted:
             # Here the two agree, so the list also shows that a swapped base has been put back.
-            for source in _sources(url):
+            # A list that never changed says nothing about replies that did.
+            has_returned = listed.latest not in ("", base_id)
+            for source in _sources(url) if has_returned else [_list_of(url)]:
                 seen = self._seen(base, source)
                 if not base_id == seen.accepted == seen.latest:
                     self._accept((base.asked_for, source), base_id)
