@@ -20,6 +20,7 @@ A clone may have every entry that has been claimed. So a new leader waits 10 s, 
 That wait was at first the only guard against a fresh clone, and a tester broke it with one request that the bucket never answered. So a slow list is now repeated after 3 s.
 A claim also names its cluster's hosts, and one that shares none with the reader is a rival's. Hosts are compared, and not ports, since nodes' files may reach a peer by different ports.
 The hosts of removed nodes count for the reader, or a cluster that moved during an outage of the bucket would be its own rival, as a tester showed.
+So do the hosts of the API addresses in its file, since files may also reach a peer at different hosts (S141).
 Claims do not run out. `adopt-bucket` removes those of rivals, and fails if one is back within 10 s.
 
 ## Costs and limits

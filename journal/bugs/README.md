@@ -268,6 +268,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W168](W168-keyword-of-another-draft.md): a strict schema's keywords from another draft were passed over
 - [W169](W169-stray-mark-moves-the-answer.md): a stray quotation mark in the reasoning let half an answer be committed
 - [W170](W170-ended-session-was-recalled.md): a session that ended at 256 calls gave its deadline to the next
+- [W175](W175-adapter-wipes-a-changed-id.md): an adapter's reply wiped its base's change of id
 
 ## Leaks
 
@@ -376,6 +377,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [S138](S138-old-file-brought-back-servers.md): an old file brought back servers that a model had left
 - [S139](S139-old-trial-followed-a-name.md): the trial of a job that 0.6.0 accepted followed a name
 - [S140](S140-old-file-lifts-a-bound.md): an old file lifted the bounds of a workflow's step
+- [S141](S141-cluster-is-its-own-rival.md): a cluster took its own claim on the bucket for a clone's
 
 ## The cluster
 
