@@ -759,6 +759,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B143](B143-rename-with-the-upgrade.md): a rename in the very start that upgrades a node gives a model a new id (open)
 - [B144](B144-undone-move-stops-a-model.md): undoing a move by a reload stopped a model that has a key
 - [B145](B145-drain-dropped-with-a-return.md): a drain was dropped along with a returning server
+- [B146](B146-later-reload-drains-the-last-server.md): a later reload drained a model's last server
 
 ## Tests
 

@@ -151,7 +151,15 @@ def _with_model_edits(held: Model, read: Model, edited: set[str]) -> Model:
         held = replace(held, draining=still_listed(held.draining, held, read))
     if "cost" in edited and held.cost is None:
         edited = edited | {"budget_per_day"}
-    return _with_fields(held, read, edited)
+    merged = _with_fields(held, read, edited)
+    if _is_drained(merged) and not _is_drained(read):
+        # The file counts on a server that the cluster lacks.
+        return replace(merged, draining=held.draining)
+    return merged
+
+
+def _is_drained(model: Model) -> bool:
+    return set(model.servers) <= set(model.draining)
 
 
 def _in_order(held: list[Model], filed: list[Model], *, is_reordered: bool) -> tuple[Model, ...]:
