@@ -9,9 +9,11 @@ from keelhaul.cli._remote import headline, one_line, print_json, print_table, re
 from keelhaul.client import AsyncClient, CompletedStep
 from keelhaul.jobs.result import Decision
 from keelhaul.jobs.spans import Activity, Span, Timing
+from keelhaul.jobs.step_ids import item_id, title_of
 from keelhaul.jobs.view import Step
 
 _SHOWN_CHARS = 200
+_FAILED = "failed the job"
 _WITHOUT_A_SERVER = {
     "pending": "not committed",
     "skipped": "skipped",
@@ -20,7 +22,7 @@ _WITHOUT_A_SERVER = {
 _ACTIVITIES: dict[Activity, str] = {
     "running": "running",
     "discarded": "in discarded attempts",
-    "failed": "in failed attempts",
+    "failed": "in failed attempts, and waiting to retry",
     "judged": "being graded",
     "held": "waiting to try again for a better answer",
     "queued": "waiting for a slot",
@@ -54,10 +56,13 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
     asked_steps: Iterator[dict[str, Any]] = itertools.chain(
         request.get("steps", ()), itertools.repeat({})
     )
+    # An error that one step caused begins with that step's title.
+    culprit = job.error.message.partition(":")[0] if job.error else ""
     for number, (step, fields) in enumerate(zip(job.steps, asked_steps, strict=False), 1):
         title = f"\nStep {number}, {one_line(step.name or step.kind)}"
+        has_failed = culprit.partition(",")[0] == title_of(number - 1)
         if (parts := step.rounds if step.items is None else step.items) is None:
-            _print_step(title, step, fields)
+            _print_step(title, step, fields, has_failed=has_failed)
             for span in timing.spans if step.status == "pending" else ():
                 if span.step == number - 1:
                     click.echo(f"{span.from_s:.2f} to {span.to_s:.2f} s: {_words(span)}")
@@ -66,10 +71,11 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
         done = sum(part.status != "pending" for part in parts)
         state = f"{done} of {len(parts)} items" if word == "item" else f"{done} rounds"
         state += ", and none met its test" if step.exhausted else ""
-        click.secho(f"{title}: {step.status}, {state}", bold=True)
+        click.secho(f"{title}: {_FAILED if has_failed else step.status}, {state}", bold=True)
         _print_asked(fields)
         for place, part in enumerate(parts, 1):
-            _print_step(f"{title}, {word} {place}", part, {})
+            has_failed = culprit == title_of(item_id(number - 1, place - 1))
+            _print_step(f"{title}, {word} {place}", part, {}, has_failed=has_failed)
 
 
 def _print_timing(timing: Timing, *, is_running: bool) -> None:
@@ -85,11 +91,13 @@ def _words(span: Span) -> str:
     return _ACTIVITIES[span.activity] + (f" on {span.model}" if span.model else "")
 
 
-def _print_step(title: str, step: Step, fields: dict[str, Any]) -> None:
+def _print_step(title: str, step: Step, fields: dict[str, Any], *, has_failed: bool) -> None:
     if isinstance(step, CompletedStep) and step.model is not None:
         click.secho(f"{title}: {step.output_tokens} tokens from {step.model}", bold=True)
     else:
-        click.echo(f"{title}: {_WITHOUT_A_SERVER[step.status]}")
+        click.echo(f"{title}: {_FAILED if has_failed else _WITHOUT_A_SERVER[step.status]}")
+    if step.item is not None:
+        click.echo(f"Item: {_start_of(step.item)}")
     _print_asked(fields)
     if isinstance(step, CompletedStep):
         if step.model is None:

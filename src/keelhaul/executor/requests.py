@@ -11,7 +11,7 @@ from keelhaul.jobs.step_ids import index_of
 from keelhaul.routing.interface import Attempt, Close, FreeSlot, Probe, Send
 
 Request = Send | Close | FreeSlot | Probe | Follow
-# The time of a step's earlier requests counts as a wait.
+# A step's first request and its latest ones. The time of the others counts as a pause.
 _SPANS_KEPT = 32
 
 
@@ -68,7 +68,8 @@ class Requests:
         branch = cast(Branch, attempt.task)
         branch.requests.remove(attempt)
         if attempt.inputs.id == branch.step and not attempt.is_side:
-            branch.spans = (*branch.spans[1 - _SPANS_KEPT :], _span(now, attempt, activity))
+            first, *later = *branch.spans, _span(now, attempt, activity)
+            branch.spans = first, *later[1 - _SPANS_KEPT :]
         self.unfollow(attempt)
         return branch
 

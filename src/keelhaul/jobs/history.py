@@ -23,7 +23,7 @@ from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, Ste
 from keelhaul.jobs.request import JobFields, JobRequest
 from keelhaul.jobs.result import SKIPPED
 from keelhaul.jobs.row import LOST, Row
-from keelhaul.jobs.shown_steps import servers_in, shown_step, shown_steps
+from keelhaul.jobs.shown_steps import add_item_texts, servers_in, shown_step, shown_steps
 from keelhaul.jobs.template import INPUT
 from keelhaul.jobs.view import (
     Job,
@@ -184,6 +184,7 @@ class JobState:
             output_from=request.output_from or msgspec.UNSET,
         )
         if with_request:
+            add_item_texts(progress, job.steps, first)
             submitted = self.submitted
             asked = submitted.steps + request.steps[len(submitted.steps) :]
             fields = msgspec.to_builtins(replace(submitted, steps=asked).without_headers())

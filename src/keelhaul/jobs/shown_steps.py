@@ -8,6 +8,9 @@ from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.step_ids import item_id
 from keelhaul.jobs.view import CompletedStep, PendingStep, SkippedStep, Step
 
+# Many steps may run for the items of one output, so whole items could make a view of gigabytes.
+_ITEM_CHARS = 200
+
 
 def shown_steps(progress: JobProgress, first: int = 0) -> list[Step]:
     return [shown_step(progress, index) for index in range(first, len(progress.request.steps))]
@@ -25,6 +28,13 @@ def shown_step(progress: JobProgress, index: int) -> Step:
         results = (progress.outputs.get(item_id(index, item)) for item in range(len(items)))
         step.items = [_shown(asked, result) for result in results]
     return step
+
+
+def add_item_texts(progress: JobProgress, steps: list[Step], first: int) -> None:
+    for index, step in enumerate(steps, first):
+        if step.items:
+            for shown, text in zip(step.items, progress.items(index) or (), strict=True):
+                shown.item = text if len(text) <= _ITEM_CHARS else f"{text[:_ITEM_CHARS]}..."
 
 
 def servers_in(step: Step) -> list[str]:

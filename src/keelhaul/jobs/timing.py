@@ -35,7 +35,7 @@ def timing(history: list[Entry], job: JobState, unsettled: Unsettled | None) -> 
             late_s = max(0.0, total_s - job.appended_after_s - job.request.time_limits_s[1])
     total_s = round(total_s, 3)
     spans += _waits_for_the_client(history, job, total_s)
-    flat = flattened(spans, total_s)
+    flat = list(_with_pauses_as_failed(flattened(spans, total_s)))
     flat = flattened([*flat, *_gaps(flat, job, total_s)], total_s)
     parts = dict.fromkeys(ACTIVITIES, 0.0)
     for span in flat:
@@ -56,6 +56,14 @@ def _spans_of(step: int, result: StepResult) -> Iterator[Span]:
         )
         yield Span("queued", first.started_s - first.queued_s, ended_s, step)
         yield Span("held", ended_s, ended_s + result.routing[-1].held_s, step)
+
+
+def _with_pauses_as_failed(flat: list[Span]) -> Iterator[Span]:
+    """A pause before a retry is the failure's doing. As a wait, it would call for more servers."""
+    yield from flat[:1]
+    for last, span in pairwise(flat):
+        is_pause = (last.activity, span.activity) == ("failed", "queued") and last.step == span.step
+        yield Span("failed", span.from_s, span.to_s, span.step) if is_pause else span
 
 
 def _waits_for_the_client(history: list[Entry], job: JobState, total_s: float) -> Iterator[Span]:

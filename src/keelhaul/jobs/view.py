@@ -22,6 +22,8 @@ class PendingStep(msgspec.Struct, tag_field="status", tag="pending", omit_defaul
     rounds: "list[Step] | None" = None
     # With `repeat`: no round met its test.
     exhausted: bool = False
+    # Of one of `items`, and only beside the job's `request`: the start of its text.
+    item: str | None = None
 
     status: ClassVar[Literal["pending"]] = "pending"
 
@@ -47,6 +49,7 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_de
     items: "list[Step] | None" = None
     rounds: "list[Step] | None" = None
     exhausted: bool = False
+    item: str | None = None
 
     status: ClassVar[Literal["completed"]] = "completed"
 
@@ -59,6 +62,7 @@ class SkippedStep(msgspec.Struct, tag_field="status", tag="skipped", omit_defaul
     items: "list[Step] | None" = None
     rounds: "list[Step] | None" = None
     exhausted: bool = False
+    item: str | None = None
 
     status: ClassVar[Literal["skipped"]] = "skipped"
 

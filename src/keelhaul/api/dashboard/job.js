@@ -42,8 +42,9 @@ export function showJob(job) {
   const rows = byId("job-steps");
   job.steps.forEach((step, index) => {
     const old = rows.children[index];
-    if (old && progress(step) === progress(drawn.steps[index])) return;
-    const row = stepRow(step, job.request?.steps[index], index, old?.open ?? index === 0);
+    const failure = failureOf(job, index);
+    if (old && progress(step) === progress(drawn.steps[index]) && !failure === !failureOf(drawn, index)) return;
+    const row = stepRow(step, job.request?.steps[index], index, old?.open ?? index === 0, failure);
     // Only the parts that have changed are drawn again.
     old?.querySelectorAll(".parts > details").forEach((kept, place) => {
       if (partsOf(drawn.steps[index])[place].status === "pending") return;
@@ -73,6 +74,14 @@ const partsOf = (step) => step.items ?? step.rounds;
 const committed = (parts) => parts.filter((part) => part.status !== "pending").length;
 const progress = (step) => `${step.status} ${partsOf(step)?.length} ${committed(partsOf(step) ?? [])}`;
 const decisionsOf = (step) => (partsOf(step) ?? [step]).flatMap((part) => part.routing ?? []);
+
+/** An error that one step caused begins with that step's number, and its item's or round's. */
+function failureOf({ error }, index) {
+  const [, step, item] = error?.message.match(/^Step (\d+)(?:, item (\d+))?[:,]/) ?? [];
+  return Number(step) === index + 1 ? { item: item - 1 } : null;
+}
+
+const failedTheJob = () => span("bad", "failed the job");
 
 function age({ created_at, duration_s, deadline_s, late_s }) {
   const taken_s = duration_s ?? Math.max(Date.now() / 1000 - created_at, 0);
@@ -123,15 +132,15 @@ function asked(label, content, className = "") {
   return el("div", {}, span("soft", `${label}:`), box);
 }
 
-function stepRow(step, request, index, open) {
+function stepRow(step, request, index, open, failure) {
   const task = asked("Asked", [request?.system, request?.prompt ?? request?.instruction].filter(Boolean).join("\n\n"));
   const name = span("", `${index + 1}. `, el("bdi", {}, step.name ?? step.kind));
   if (step.name && step.name !== step.kind) name.append(span("soft", " ", el("bdi", {}, step.kind)));
-  return partsOf(step) ? partsRow(step, name, task, open) : runRow(step, name, task, open);
+  return partsOf(step) ? partsRow(step, name, task, open, failure) : runRow(step, name, task, open, Boolean(failure));
 }
 
 /** One bar spans all of a step's items or rounds, which each have a row within. */
-function partsRow(step, name, task, open) {
+function partsRow(step, name, task, open, failure) {
   const parts = partsOf(step);
   const decisions = decisionsOf(step);
   const from_s = Math.min(...decisions.map((decision) => decision.started_s));
@@ -139,7 +148,11 @@ function partsRow(step, name, task, open) {
   const extent = decisions.length ? bar(from_s, to_s, "attempt all-parts") : "";
   const count = step.items ? `${committed(parts)} of ${counted(parts.length, "item", "items")}` : counted(parts.length, "round", "rounds");
   const facts = span("soft", count, step.exhausted ? span("warn", ", and none met its test") : "");
-  const rows = parts.map((part, place) => runRow(part, span("soft", `${step.items ? "item" : "round"} ${place + 1}`), "", false));
+  if (failure) facts.prepend(failedTheJob(), " after ");
+  const rows = parts.map((part, place) => {
+    const label = span("soft", `${step.items ? "item" : "round"} ${place + 1}`);
+    return runRow(part, label, asked("Item", part.item), false, failure?.item === place);
+  });
   return el("details", { open }, el("summary", {}, name, el("div", {}, extent), facts), task, el("div", { className: "parts" }, ...rows));
 }
 
@@ -152,11 +165,11 @@ function bar(from_s, to_s, className, title = "", background = "") {
   return el("div", { className, title, style });
 }
 
-function runRow(step, name, task, open) {
+function runRow(step, name, task, open, hasFailed) {
   if (!step.model) {
     const state = { pending: "not committed", skipped: "skipped", completed: "given by the client" }[step.status];
     const text = step.output ? el("pre", { dir: "auto", tabIndex: 0 }, step.output) : "";
-    return el("details", { open }, el("summary", {}, name, el("div"), span("soft", state)), task, text);
+    return el("details", { open }, el("summary", {}, name, el("div"), hasFailed ? failedTheJob() : span("soft", state)), task, text);
   }
   const bars = step.routing.map((decision) => {
     const className = `attempt ${decision.outcome === "committed" ? "" : "discarded"}`;

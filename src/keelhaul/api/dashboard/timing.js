@@ -5,7 +5,7 @@ import { byId, el, keyed, prose, seconds, span } from "./elements.js";
 const ACTIVITIES = {
   running: ["running", "var(--good)"],
   discarded: ["discarded attempts", "var(--c2)"],
-  failed: ["failed attempts", "var(--bad)"],
+  failed: ["failed attempts, and waiting to retry", "var(--bad)"],
   judged: ["being graded", "var(--c1)"],
   held: ["waiting to try again for a better answer", "var(--c3)"],
   queued: ["waiting for a slot", "var(--warn)"],
