@@ -6,12 +6,11 @@
 
 **Cause.** W136's check passes over counts under 128, which may be placeholders. It also cannot see a loss that leaves more tokens than words.
 
-**Fix.** In part. No context is under 128 tokens, so a true count that low means that whole messages were dropped, and Ollama keeps the system's and the last.
-Such a count is now an overflow if it is enough for those messages, while the whole chat has too many words for 2,048 tokens.
+**Fix.** A first try told placeholders from true small counts by whether they fitted the last message. That left single messages and chats under 2,500 words unjudged.
+The special case is now gone: a placeholder and a cut send the same bytes, so every count is judged, once the prompt has too many words for the smallest context in use, 256 tokens.
 
-**Still open.** A count that is too low even for the last message is still taken for a placeholder. Refusing it would fail all longer prompts at servers with made-up counts.
-A loss that leaves more tokens than words cannot be told without the model's tokenizer.
+**Still open.** A loss that leaves more tokens than words. See [the caveats](../caveats-about-answers.md).
 
-**Test.** `test_a_small_count_that_fits_only_the_last_message_is_a_cut` in `tests/backends/test_replies_in_doubt.py`, and an expected failure there.
+**Tests.** `test_a_cut_that_leaves_only_a_few_tokens_is_seen_without_a_fingerprint` and `test_a_small_count_is_a_cut_unless_the_chat_fits_any_context`.
 
-**Cost.** A server with a small made-up count needs `low_prompt_counts` for long chats that end in a short message.
+**Cost.** A server with a made-up count other than 0 needs `low_prompt_counts` for prompts over 300 words.
