@@ -6,8 +6,9 @@
 
 **Cause.** W123's fix leaves out the last call of each cut step, since its record does not say where the cut fell.
 
-**Fix.** None yet. Keeping each call whose JSON is closed was rejected: a server's parser may close cut arguments itself, and the last call of a cut step has not been checked against its tool. Only the order in the stream is proof. To store that needs a new field in the step's record, used only after `finalize`.
+**Fix.** If visible text follows the last fragment of a call whose arguments are closed, the call is checked like any other, and the step stores `cut_after_calls`. Replies then keep it.
+Keeping each call whose JSON is closed was rejected: a server's parser may close cut arguments itself. Only the order in the stream is proof.
 
-**Test.** `tests/backends/test_counts_on_a_node.py`, an expected failure.
+**Tests.** `tests/backends/test_counts_on_a_node.py`, and the last two in `tests/backends/test_replies_in_doubt.py`.
 
-**Cost.** The caller must ask again with a higher limit.
+**Cost.** Release 0.6.0 cannot read the field, so until `finalize` the call is still left out of a reply that says `length`.

@@ -1,7 +1,6 @@
 """What a provider's counts of tokens make a node do with its reply."""
 
 from support.model_servers import PAID, answer, chats, model, provider
-from support.open_bugs import open_bug
 from support.site import Site
 
 TOOLS = [{"type": "function", "function": {"name": "read", "parameters": {"type": "object"}}}]
@@ -27,7 +26,6 @@ def test_a_whole_call_is_kept_when_reasoning_brings_the_sum_just_past_the_limit(
         assert outcome('{"path": "a') == outcome("{}") == ("length", 0)
 
 
-@open_bug("W167", "expected the whole call")
 def test_a_whole_call_is_kept_when_cut_text_follows_it(tmp_path):
     call = {"index": 0, "id": "c1", "function": {"name": "read", "arguments": '{"path": "a.py"}'}}
     usage = {"prompt_tokens": 20, "completion_tokens": 50}

@@ -4,7 +4,6 @@ import json
 import time
 
 import pytest
-from support.open_bugs import open_bug
 from support.scripted_server import (
     DONE,
     ScriptedServer,
@@ -98,7 +97,6 @@ async def test_a_prompt_has_a_token_for_each_word(harness, counts, vouched_for, 
     assert outcome.text == "Hi" if is_answer else outcome[0] is Fault.CONTEXT
 
 
-@open_bug("W164", "expected an overflow")
 async def test_a_cut_that_leaves_only_a_few_tokens_is_seen_without_a_fingerprint(harness):
     await harness.play(counted(prompt_tokens=30, completion_tokens=1), task=task("word " * 8000))
     assert [each.fault for each in harness.failures] == [Fault.CONTEXT], "expected an overflow"
@@ -229,9 +227,9 @@ def test_a_stray_mark_does_not_make_a_quoted_tag_the_answers_start():
 
 @pytest.mark.parametrize(
     ("first_words", "last_words", "is_cut"),
-    [(8000, 20, True), (8000, 200, False), (1000, 20, False)],
+    [(8000, 20, True), (8000, 200, True), (1000, 20, True), (200, 20, False)],
 )
-async def test_a_small_count_that_fits_only_the_last_message_is_a_cut(
+async def test_a_small_count_is_a_cut_unless_the_chat_fits_any_context(
     harness, first_words, last_words, is_cut
 ):
     turns = ("user", "word " * first_words), ("assistant", "Yes."), ("user", "word " * last_words)
@@ -240,3 +238,40 @@ async def test_a_small_count_that_fits_only_the_last_message_is_a_cut(
         counted(prompt_tokens=30, completion_tokens=1), task=Task("job_1", request, 0.0)
     )
     assert [each.fault for each in harness.failures] == ([Fault.CONTEXT] if is_cut else [])
+
+
+def calling(arguments, name="read"):
+    return delta(
+        tool_calls=[{"index": 0, "id": "c", "function": {"name": name, "arguments": arguments}}]
+    )
+
+
+async def cut_after(harness, *events):
+    path = {"properties": {"path": {"type": "string"}}}
+    functions = {"name": "read", "parameters": path, "strict": True}, {"name": "list"}
+    tools = tuple({"type": "function", "function": each} for each in functions)
+    script = streamed(*events, finish("length"), usage(100, 20), DONE)
+    return await harness.play(script, task=task(max_tokens=100, tools=tools))
+
+
+@pytest.mark.parametrize(
+    ("events", "is_whole"),
+    [
+        ((calling('{"path": "a"}'), delta("Now I")), True),
+        ((delta("So:"), calling('{"path": "a"}'), *[delta("more ")] * 3), True),
+        ((calling("{}", "list"), delta("Now I")), True),
+        ((delta("So:"), calling('{"path": "a"}')), False),
+        ((calling('{"path": "a"}'), delta("\n")), False),
+        ((calling('{"path": "a'), delta("Now I")), False),
+        ((calling('{"path": "a'), delta("Now I"), calling('"}')), False),
+        ((calling("{}"), delta("Now I")), False),
+    ],
+)
+async def test_only_text_after_a_closed_call_shows_that_the_cut_spared_it(
+    harness, events, is_whole
+):
+    assert (await cut_after(harness, *events)).cut_after_calls == is_whole
+
+
+async def test_a_call_that_the_cut_spared_is_checked_like_any_other(harness):
+    assert (await cut_after(harness, calling('{"path": 1}'), delta("Now I")))[0] is Fault.UNUSABLE

@@ -107,7 +107,7 @@ class Outcome:
         if answer is None:
             return cls(text, (), job.truncated, usage)
         calls = answer.tool_calls or ()
-        if answer.finish_reason == "length":
+        if answer.finish_reason == "length" and not answer.cut_after_calls:
             # However a cut call is marked, some framework completes its arguments and runs it.
             calls = calls[:-1]
         reasoning = answer.reasoning if calls else None

@@ -82,6 +82,8 @@ class Answer:
         self._chars_at_finish = self._chars_at_first_finish = -1
         self._loop_check_at: float = RUNAWAY_CHARS
         self._calls: ToolCalls | None = None
+        # How many pieces of content had come by the last fragment of a call.
+        self._pieces_at_call = 0
         self._announces_calls = False
         self._stop_string: str | None = None
         self._stop_token: int | None = None
@@ -206,6 +208,7 @@ class Answer:
         chars = sum(map(self._calls.add, fragments))
         if chars:
             self._joined_events += 1
+            self._pieces_at_call = len(self._pieces)
         return chars
 
     def _add(self, chunks: list[Chunk]) -> None:
@@ -312,9 +315,12 @@ class Answer:
         cached = usage.cached
         if cached is None and isinstance(self._timings, dict):
             cached = count(self._timings.get("cache_n"))
-        text, calls = self._checked_text(is_cut=is_cut), self._whole_calls(is_cut=is_cut)
+        text = self._checked_text(is_cut=is_cut)
+        cut_after_calls = is_cut and self._prompt.has_own_limit and self._has_text_after_calls()
+        may_cut_a_call = is_cut and not cut_after_calls
+        calls = self._whole_calls(is_cut=may_cut_a_call)
         if self._prompt.step.tools or self._prompt.step.tool_choice == "none":
-            checks.require_chosen_tools(self._prompt.step, calls or (), is_cut=is_cut)
+            checks.require_chosen_tools(self._prompt.step, calls or (), is_cut=may_cut_a_call)
         tokens = counted or max(pieces, estimate_tokens(self.chars))
         return Completion(
             text,
@@ -330,7 +336,14 @@ class Answer:
             reasoning=self._reasoning_before(text) if calls else None,
             has_logprobs=self._has_logprobs,
             stop_sequence=None if is_cut else stop,
+            cut_after_calls=cut_after_calls,
         )
+
+    def _has_text_after_calls(self) -> bool:
+        """Closed JSON alone does not show that a call ended, since a parser may have closed it."""
+        if self._calls is None or not self._calls.has_all_arguments:
+            return False
+        return not checks.is_blank("".join(self._pieces[self._pieces_at_call :]))
 
     def _share_of_reasoning(self, tokens: int, text: str) -> int:
         """An estimate, for a server that does not count it."""

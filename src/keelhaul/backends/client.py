@@ -277,7 +277,8 @@ class ModelClient:
         if calls is None:
             await self._formats.require(completion.text, step.response_format, tenant)
         else:
-            whole = calls[:-1] if completion.finish_reason == "length" else calls
+            is_cut = completion.finish_reason == "length" and not completion.cut_after_calls
+            whole = calls[:-1] if is_cut else calls
             await self._formats.require_strict_calls(whole, step.tools or (), tenant)
             if stream.has_unchecked_arguments:
                 await self._formats.require_members(whole, step.tools or (), tenant)

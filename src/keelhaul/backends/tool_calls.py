@@ -135,6 +135,14 @@ class ToolCalls:
         """An empty object does not count, since it may stand for arguments that never came."""
         return bool(parse(self.latest_arguments()))
 
+    @property
+    def has_all_arguments(self) -> bool:
+        """As `is_last_closed`, but an empty object is all that some tools take."""
+        call = self._calls[-1]
+        parameters = self._declared.get(call.name, {}).get("parameters")
+        takes_some = isinstance(parameters, dict) and bool(parameters.get("properties"))
+        return self.is_last_closed or (not takes_some and parse(self.latest_arguments()) == {})
+
     def latest_arguments(self) -> str:
         return "".join(self._calls[-1].arguments)
 

@@ -176,6 +176,8 @@ def pack_result(result: StepResult) -> bytes:
         # Its output is an earlier step's, and `JobState` takes it from there.
         result = replace(result, output="")
     fields = list(astuple(result))
+    if not result.cut_after_calls:
+        fields.pop()  # Release 0.6.0 cannot read it.
     fields[_ROUTING] = decisions = [list(astuple(decision)) for decision in result.routing]
     for decision in decisions:
         decision[_OPTIONS] = list(map(astuple, decision[_OPTIONS]))

@@ -65,6 +65,8 @@ class StepResult(msgspec.Struct, frozen=True, gc=False):
     reasoning: str | None = None
     # The step's own stop string that ended it, if the server said so.
     stop_sequence: str | None = None
+    # With "length": whether the limit fell in text that followed the calls, so that all are whole.
+    cut_after_calls: bool = False
 
     @property
     def chars(self) -> int:

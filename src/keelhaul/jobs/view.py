@@ -45,6 +45,8 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_de
     # Only beside `tool_calls`.
     reasoning: str | None = None
     stop_sequence: str | None = None
+    # With "length": whether even the last of `tool_calls` is known to be whole.
+    cut_after_calls: bool = False
     name: str | None = None
     items: "list[Step] | None" = None
     rounds: "list[Step] | None" = None

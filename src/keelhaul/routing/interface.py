@@ -185,6 +185,7 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     # Whether any token came with them, though only those of the text make a score.
     has_logprobs: bool = False
     stop_sequence: str | None = None
+    cut_after_calls: bool = False
 
 
 class Fault(enum.Enum):

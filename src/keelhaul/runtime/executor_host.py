@@ -76,6 +76,7 @@ class ExecutorHost:
         # By node: how to send to it.
         self.senders: dict[str, Callable[[list[Notice]], None]] = {}
         self.send_drafts: Callable[[Drafts], None] = lambda drafts: None
+        self.is_past_0_6: Callable[[], bool] = lambda: False
         self.load = load
         self.usage = Usage(counters)
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
@@ -293,6 +294,8 @@ class ExecutorHost:
         self._send_soon()
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
+        if completion.cut_after_calls and not self.is_past_0_6():
+            completion = replace(completion, cut_after_calls=False)
         self._end(attempt, completion)
         self._outputs.add(attempt, completion)
 

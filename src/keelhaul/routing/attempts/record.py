@@ -56,6 +56,7 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
         completion.reasoning_tokens,
         completion.reasoning,
         completion.stop_sequence,
+        completion.cut_after_calls,
     )
 
 
