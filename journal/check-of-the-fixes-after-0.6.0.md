@@ -23,9 +23,6 @@ Each was seen once or only read, and has no test.
 
 - Cutting off only a joining node moved jobs off both runners, and requests ran 6.3 s past a time-out.
 - A planned hand-over redid a live step.
-- A reload that reorders the models may widen what a workflow's `max_model` permits.
-- Undoing by a reload a move that also changed `model` counts as a removed model's return, and may stop a model that has a key.
-- A reload that adds a `listed_only` model to a trial ends that trial.
 - A reload's consent holds one id for a model's other servers, so a rolling change may need a reload for each.
 - A cut prompt whose other server only answers 429 fails after 30 s as `context_exceeded`, before its time-out.
 - The bucket's claims, and the audit before a swap of nodes, are in no Spin model.

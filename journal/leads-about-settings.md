@@ -17,5 +17,8 @@ The tester of the fixes left these, from random histories and from reading.
 | --- | --- |
 | An old file brought back a model's former server under a new id, and a second node committed a move that the first had left out. | Both are part of S138. |
 | A removal that one node holds back for a tenant's sake is committed by the next. | Left as it is. The first has by then taken the model from the tenant, as the file asks, so nothing is loosened. |
-| A reload that adds a `listed_only` model to a running trial ends that trial. | Left as it is. The alert says so, and keeping the old split could send text where the new file forbids it. |
+| A reload that adds a `listed_only` model to a running trial ends that trial. | Fixed with S143: only that model is left out. Keeping the old split could send text where the new file forbids it. |
+| A reload that reorders the models may widen a `max_model`. | Reproduced. This is S142. |
+| Undoing a move that also changed `model` may stop a model that has a key. | Reproduced. This is part of J113. |
+| A reload's consent holds one id for a model's other servers. | Only read, and left. Every change that was seen is accepted for its own server. A second new id needs a second reload only for servers that change later, which errs on the safe side. |
 | The requests that have Ollama or llama.cpp count a prompt are not checked against the settings. | Only read, and not changed. They follow the answer, and go to the server that has just had that prompt. |

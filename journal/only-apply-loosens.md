@@ -23,8 +23,7 @@ and never sees what was edited. A start is a reload, and a recovery passes the s
 - An edit that changes a tenant's list from one model to another takes the first away, and does not give the second. Keeping the first would send text where the file forbids it.
 - If all of a tenant's models would go in such an edit, its accepted jobs would fail. That edit of the models waits for `apply` as a whole.
 - A server that `apply` took from a model, or that a model moved away from altogether, needs `apply` to return. Refusing every former server was not chosen, since a pool that is scaled by reloads could then never grow back. A model with a key is [an exception](bugs/B144-undone-move-stops-a-model.md).
-- Servers are remembered by address, because a query may hold a key that differs between machines. So one of several servers at the same address can return by a reload.
-  So can one that was taken from a pool before `finalize`, since 0.6.0 cannot read `removed_servers`.
+- Servers are remembered by address, because a query may hold a key that differs between machines. Several at one address are told apart by fingerprints. One that 0.6.0 removed is not remembered.
 - An old file still brings back its removed workflows, and its trials of models that are not `listed_only`. Those are things that a reload may add, and the settings keep no record of removed ones.
 - `former_amounts` is written until `finalize`, since 0.6.0 needs it after a rollback.
 

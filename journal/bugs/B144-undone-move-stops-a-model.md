@@ -8,6 +8,6 @@
 
 **Fix.** A model that needs a key or a query is kept only from the servers that `apply` is recorded to have removed. Lending the key was not chosen, since it would reach servers that it was not listed with. Dropping the rule for all models would have given up protection that stops nothing.
 
-Two costs remain. Nothing records an `apply` before `finalize`, so S138 is open for such moves. After a recorded one, a machine with the old file cannot use the model, since the only other choice is to send text to the removed servers.
+That left two costs: moves before `finalize` (S138), and [J113](J113-old-file-stops-a-moved-model.md).
 
 **Tests.** `tests/settings/test_old_file_and_pools.py` and `test_former_servers_and_workflows.py`.

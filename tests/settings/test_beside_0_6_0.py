@@ -42,3 +42,25 @@ def test_0_6_0_runs_by_what_was_committed_and_new_fields_wait_for_finalize(tmp_p
         assert within(10, lambda: site.try_apply(models=(last, vouched)).returncode == 0)
         assert site.finish("Last.", step={"models": ["new"]})["status"] == "completed"
         assert {each.path.partition("?")[2] for each in chats(gateway, "Last.")} == {"deployment=c"}
+
+
+def test_a_move_is_remembered_through_a_change_that_0_6_0_commits(tmp_path):
+    with Site(tmp_path) as site:
+        rented, site.nodes = site.add_server(), ["n1"]
+        old, new = (Model("m", (each.url,), api_key="key") for each in (rented, site.add_server()))
+
+        def start(model, **options):
+            site.start("n1", file=site.write("n1", models=(model,)), **options)
+            site.wait_ready("n1")
+
+        start(old, command=release("0.6.0"))
+        site.stop("n1")
+        start(old)
+        site.change(models=(new,))
+        for options in {"command": release("0.6.0")}, {}:
+            site.stop("n1")
+            start(replace(new, slots=3), **options)
+            assert site.call("n1", "/v1/cluster")[1]["settings_version"] == 3
+        site.edit("n1", models=(old,))
+        assert site.finish("SECRET")["status"] == "completed"
+        assert not chats(rented, "SECRET")

@@ -1,12 +1,14 @@
 """Which edits of a model's servers and of a step's `models` a reload leaves to `apply`."""
 
+from itertools import permutations, product
+
 import pytest
 from msgspec.structs import replace
-from support.open_bugs import open_bug
 
+from keelhaul.config.permitted import permitted_ranks
 from keelhaul.config.rules import check_rules
 from keelhaul.config.schema import Config, Model, Node, Tenant, Workflow
-from keelhaul.jobs.bodies import StepBody
+from keelhaul.jobs.bodies import StepBody, TrialBody
 from keelhaul.jobs.compression import decompress
 from keelhaul.settings import changes
 from keelhaul.settings.schema import pack, unpack_settings
@@ -153,11 +155,41 @@ def test_a_reload_undoes_a_move_with_secrets_unless_apply_made_it(on):
     assert_is_left_out(applied(on("a"), on("b")), on("b"), on("a"))
 
 
-@open_bug("S138", "moved back")
 def test_an_old_file_undoes_no_move_with_a_key_that_was_applied_before_finalize():
     settings = changes.first_settings(b"", b"", with_key("a"))
     settings = changes.applied(settings, with_key("b"), shorten_retention=False)
     assert reload(settings, with_key("b"), with_key("a")).left_out, "the model moved back"
+
+
+@pytest.mark.parametrize("finalizes", [False, True])
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [(with_query("a"), with_query("b")), (file(at("ab")), file(at("a")))],
+)
+def test_servers_that_apply_took_before_finalize_stay_away(old, new, finalizes):
+    settings = changes.applied(changes.first_settings(b"", b"", old), new, shorten_retention=False)
+    edited = replace(new, tenants=(Tenant("acme", tokens_per_minute=5),))
+    settings = unpack_settings(pack(assert_is_taken(settings, new, edited)))
+    if finalizes:
+        settings = changes.with_fingerprints_of(settings, edited)
+    assert_is_left_out(settings, edited, replace(old, tenants=edited.tenants))
+    settings = changes.applied(settings, old, shorten_retention=False)
+    assert not changes.differences(settings.entries, old)
+
+
+def deployments(names, key=1):
+    return file(Model("m", tuple(f"http://gateway/v1?deployment={n}&key={key}" for n in names)))
+
+
+@pytest.mark.parametrize("kept", ["x", "xy", "xw"])
+def test_a_server_that_differs_only_in_its_query_stays_away_too(kept):
+    settings = applied(deployments("xyz"), deployments(kept))
+    assert_is_left_out(settings, deployments(kept), deployments("xyz", key=2))
+    grown = assert_is_taken(settings, deployments(kept), deployments(kept + "v"))
+    assert_is_taken(grown, deployments(kept + "v"), deployments(kept))
+    settings = applied(deployments("xyz"), deployments(kept), deployments("xyz"))
+    settings = assert_is_taken(settings, deployments("xyz"), deployments("xy"))
+    assert_is_taken(settings, deployments("xy"), deployments("xyz"))
 
 
 def test_a_drain_begins_and_ends_while_a_return_is_left_out():
@@ -191,3 +223,76 @@ def test_a_reload_tightens_a_steps_bounds_and_lifts_none(narrow, wide):
     )
     free = file(*models, workflows=(Workflow("w", (StepBody(),)),))
     assert_is_left_out(assert_is_taken(applied(free), free, narrow), narrow, wide)
+
+
+def bounded(order, *bounds):
+    """A model for each letter of `order`, and a workflow for each bound."""
+    workflows = (Workflow(f"w{n}", (StepBody(**each),)) for n, each in enumerate(bounds))
+    return file(*(at(name, name) for name in order), workflows=tuple(workflows))
+
+
+def seen_by(settings, workflow=0):
+    models, (step,) = settings.entries.models, settings.entries.workflows[workflow].steps
+    return {models[rank].name for rank in permitted_ranks(step, models)}
+
+
+@pytest.mark.parametrize("bound", [{"max_model": "b"}, {"min_model": "c"}])
+def test_a_reload_takes_just_those_orders_that_widen_no_bound(bound):
+    last = bounded("abcd", bound)
+    settings = applied(last)
+    for order in permutations("abcd"):
+        read = bounded(order, bound)
+        is_sound = seen_by(applied(read)) <= seen_by(settings)
+        (assert_is_taken if is_sound else assert_is_left_out)(settings, last, read)
+
+
+def test_a_new_model_gets_only_the_steps_that_its_file_gives_it():
+    bounds = {"max_model": "a"}, {"max_model": "b"}
+    settings = applied(bounded("abc", *bounds))
+    for last, order in product(("abc", "cba"), permutations("abcn")):
+        read = bounded(order, *bounds)
+        after = reload(settings, bounded(last, *bounds), read).settings
+        for n in range(2):
+            assert seen_by(after, n) <= seen_by(settings, n) | (seen_by(applied(read), n) & {"n"})
+    assert_is_taken(settings, bounded("abc", *bounds), bounded("nabc", *bounds))
+
+
+@pytest.mark.parametrize("moved", [at("c", "other", model="c"), at("cd", "other", model="c")])
+def test_a_new_name_is_no_way_past_a_bound(moved):
+    last = bounded("ac", {"max_model": "a"})
+    read = file(moved, at("a", "a"), workflows=last.workflows)
+    assert seen_by(reload(applied(last), last, read).settings) == {"a"}
+
+
+def test_a_new_workflow_waits_if_the_clusters_order_would_widen_it():
+    assert_is_left_out(applied(bounded("ba")), bounded("ab"), bounded("ab", {"max_model": "a"}))
+    assert_is_taken(applied(bounded("ab")), bounded("ab"), bounded("ba", {"max_model": "b"}))
+
+
+@pytest.mark.parametrize("limit", [{"max_model": "a"}, {"models": ("a",)}])
+def test_servers_do_not_join_a_model_whose_steps_ruled_them_out(limit):
+    flows = {"workflows": bounded("a", limit).workflows}
+    last = file(at("ab", "a"), at("cd", "c"), **flows)
+    assert_is_left_out(applied(last), last, file(at("abd", "a"), at("c", "c"), **flows))
+    assert_is_taken(applied(last), last, file(at("a", "a"), at("bcd", "c"), **flows))
+
+
+def trying(names, share=0.5):
+    closed = (at(name, name, listed_only=True) for name in "uv")
+    return file(at("a"), *closed, trials=(TrialBody("try", share, dict.fromkeys(names, 1.0)),))
+
+
+def test_a_trial_goes_on_while_a_further_model_is_left_out():
+    assert_is_left_out(applied(trying("mu")), trying("mu"), trying("muv"))
+    assert_is_taken(applied(trying("mu")), trying("mu"), trying("mu", share=0.7))
+
+
+def test_a_model_leaves_a_trial_though_its_successor_is_left_out():
+    after = reload(applied(trying("mu")), trying("mu"), trying("mv"))
+    assert after.left_out and after.settings.entries.trials == trying("m").trials
+
+
+def test_an_old_file_resumes_no_trial_of_a_listed_only_model():
+    stopped = trying("mu", share=0.0)
+    after = reload(applied(trying("mu"), stopped), stopped, trying("mu"))
+    assert after.left_out and after.settings.entries.trials == trying("m").trials

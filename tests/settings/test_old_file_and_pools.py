@@ -29,6 +29,37 @@ def test_control_a_model_with_no_key_still_works(tmp_path):
     assert ending_after_a_move_is_undone(tmp_path, None) == ("completed", None)
 
 
+@pytest.mark.parametrize("is_applied", [True, False])
+def test_an_old_file_does_not_stop_a_model_whose_move_it_cannot_undo(tmp_path, is_applied):
+    """A move that changes `model` too is a removal, so no reload undoes that either."""
+    with Site(tmp_path) as site:
+        old, new = site.add_server(), site.add_server()
+        blue = model("m", old, api_key="old-key")
+        green = model("m", new, api_key="new-key", model="m" if is_applied else "other")
+        site.form(["n1"], models=(blue,))
+        if is_applied:
+            site.apply(models=(green,))
+        for each in green, blue, blue:
+            site.edit("n1", models=(each,))
+            job = site.run_job(job={"timeout_s": 10})
+            assert (job["status"], job["error"]) == ("completed", None)
+        assert not chats(old)
+
+
+def test_an_old_order_of_models_lifts_no_bound_of_a_step(tmp_path):
+    with Site(tmp_path) as site:
+        outside = site.add_server()
+        models = model("outside", outside), model("own", site.add_server())
+        workflows = (Workflow("w", (StepBody("Do.", max_model="own"),)),)
+        site.form(["n1"], models=models[::-1], workflows=workflows)
+        site.edit("n1", models=models, workflows=workflows)
+        body = {"workflow": "w", "input": "SECRET. Think 0.5 s."}
+        for job in [site.call("n1", "/v1/jobs", body)[1] for _ in range(60)]:
+            path = f"/v1/jobs/{job['id']}?wait=30"
+            assert site.call("n1", path, timeout_s=45)[1]["status"] == "completed"
+        assert not chats(outside, "SECRET")
+
+
 def reaches_the_model_ruled_out(folder, **limit):
     with Site(folder) as site:
         outside = site.add_server()

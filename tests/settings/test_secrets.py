@@ -7,7 +7,13 @@ from msgspec.structs import replace
 from keelhaul.config.schema import Config, Key, Model
 from keelhaul.settings.changes import applied, first_settings, with_fingerprints_of
 from keelhaul.settings.keys import digest_of
-from keelhaul.settings.secrets import declared, in_force, models_lacking_secrets, usable
+from keelhaul.settings.secrets import (
+    declared,
+    in_force,
+    models_lacking_secrets,
+    own_entries,
+    usable,
+)
 
 A, B = "http://a/v1", "http://b/v1"
 
@@ -126,3 +132,27 @@ def test_with_no_fingerprints_a_list_of_another_length_is_not_used():
     for own, count in ("abc", 0), ("bc", 2):
         (model,) = in_force(settings, Config((), (deployments(own),))).models
         assert len(usable(model).servers) == count
+
+
+def after_reading(settings, *entries):
+    own = {}
+    for entry in entries:
+        own = own_entries(settings, file := Config((), (entry,)), own)
+    model = usable(in_force(settings, file, own).models[0])
+    return [(model.address(url), model.api_key) for url in model.servers]
+
+
+@pytest.mark.parametrize("old", [Model("m", (A,)), Model("m", (A,), api_key="old")])
+@pytest.mark.parametrize("new", [Model("m", (B,), api_key="new"), Model("m", (f"{B}?key=new",))])
+def test_a_file_from_before_a_move_leaves_a_machine_the_new_servers_secrets(old, new):
+    settings = committed_from((old,), (new,))
+    assert after_reading(settings, new, old, old) == [(new.servers[0], new.api_key)]
+    assert after_reading(settings, old) == []
+
+
+def test_any_other_file_still_changes_or_withdraws_a_key():
+    new = Model("m", (B,), api_key="new")
+    settings = committed_from((replace(new, servers=(A, B)),), (new,))
+    assert after_reading(settings, new, Model("m", (A, B), api_key="newer")) == [(B, "newer")]
+    assert after_reading(settings, new, Model("m", (B,))) == []
+    assert after_reading(settings, new, Model("other", ("http://c/v1",))) == []

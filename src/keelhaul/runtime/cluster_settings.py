@@ -16,7 +16,7 @@ from typing import Protocol
 from keelhaul.api.service import WantedSettings
 from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import check_rules
-from keelhaul.config.schema import Config
+from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Lag, Problem, conflict, in_doubt, invalid, unavailable
 from keelhaul.jobs.records import Document
@@ -27,7 +27,7 @@ from keelhaul.settings.copy import Copy, News, Refusal, known
 from keelhaul.settings.keys import Keyring, hashed_keys
 from keelhaul.settings.release_0_6 import check_0_6_can_read
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, unpack_settings
-from keelhaul.settings.secrets import as_config, declared_models, in_force, normalized
+from keelhaul.settings.secrets import as_config, declared_models, in_force, normalized, own_entries
 
 _log = logging.getLogger(__name__)
 _ASK_S, _ASK_AT_FIRST_S = 0.25, 0.05
@@ -70,6 +70,7 @@ class ClusterSettings:
         self.on_operators_word: Callable[[], None] = lambda: None
         self._profile, self._is_exposed, self._on_change = profile, is_exposed, on_change
         self._copy = Copy()
+        self._own_entries: dict[int, Model] = {}
         self._nonce: int | None = None
         self._cluster = b""
         self._sources: Sources | None = None
@@ -300,7 +301,11 @@ class ClusterSettings:
     def _combine(self) -> None:
         """Until there are settings, the file sizes the process, and its keys read the status."""
         settings = self.committed
-        self.config = self.file if settings is None else in_force(settings, self.file)
+        if settings is None:
+            self.config = self.file
+        else:
+            self._own_entries = own_entries(settings, self.file, self._own_entries)
+            self.config = in_force(settings, self.file, self._own_entries)
         if settings is not None and (settings.entries.keys or not self._is_exposed):
             self.keyring = Keyring((*settings.issued_keys, *settings.entries.keys), settings.salt)
             self._are_keys_committed = True

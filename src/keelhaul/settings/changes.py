@@ -18,7 +18,12 @@ from keelhaul.settings.limits import Allowed, with_limits_of, with_model_limits_
 from keelhaul.settings.merging import by_name, comparable, merged
 from keelhaul.settings.model_identity import earlier_names, former_models, with_ids
 from keelhaul.settings.queries import have_other_queries, with_fingerprints_from
-from keelhaul.settings.release_0_6 import former_amounts, storable
+from keelhaul.settings.release_0_6 import (
+    former_amounts,
+    removed_servers,
+    storable,
+    storing_removed_servers,
+)
 from keelhaul.settings.schema import Entries, HashedKey, Settings
 from keelhaul.settings.secrets import normalized
 
@@ -49,7 +54,8 @@ def with_fingerprints_of(settings: Settings, file: Entries) -> Settings:
     if settings.is_past_0_6:
         return settings
     entries = with_fingerprints_from(file.models, settings.entries)
-    return replace(settings, entries=entries, is_past_0_6=True)
+    settings = replace(settings, entries=entries, is_past_0_6=True)
+    return storing_removed_servers(settings, removed_servers(settings))
 
 
 def applied(
@@ -67,10 +73,13 @@ def applied(
         )
     if locks_out(settings.entries.keys, entries.keys):
         raise ConfigError("keys: the last operator's key cannot be removed")
-    models = with_ids(_as_known_from(own, settings), normalized(entries).models, own)
+    known = _as_known_from(own, settings)
+    models = with_ids(known, normalized(entries).models, own)
     changed = _changed(settings, replace(entries, models=models), own)
     check_is_plain(settings.entries.models, changed.entries.models)
-    changed = with_suspension(with_removed_servers(settings, changed), suspended=False)
+    if changed is not settings:
+        changed = with_removed_servers(changed, known.entries.models, models)
+    changed = with_suspension(changed, suspended=False)
     if changed.is_spending_suspended:
         return replace(changed, version=settings.version + 1, is_spending_suspended=False)
     return changed

@@ -6,7 +6,7 @@ force. It never looks at what was edited. See journal/only-apply-loosens.md.
 """
 
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -19,7 +19,13 @@ from keelhaul.settings.merging import SERVER_FIELDS, by_name, with_references
 from keelhaul.settings.model_identity import ids_of_entries, locations, returning_models, with_ids
 from keelhaul.settings.queries import base_of, renamed, still_listed
 from keelhaul.settings.schema import Entries, HashedKey, Settings, is_same
-from keelhaul.settings.workflow_limits import ModelNames, is_wider
+from keelhaul.settings.workflow_limits import (
+    ModelNames,
+    is_wider,
+    let_in_by,
+    out_of_bounds,
+    ranks_of,
+)
 
 
 class Allowed(NamedTuple):
@@ -36,7 +42,9 @@ def within_limits(settings: Settings, wanted: Entries, file: Entries) -> Allowed
         left_out.append("a lower retention_s, which needs `keelhaul apply --shorten-retention`")
         wanted = replace(wanted, retention_s=before.retention_s)
     wanted = replace(wanted, models=tuple(_models(settings, wanted.models, left_out)))
+    wanted = replace(wanted, models=_in_safe_order(before, wanted, left_out))
     wanted = replace(wanted, workflows=tuple(_workflows(before, wanted, left_out)))
+    wanted = _within_files_bounds(before, wanted, file, left_out)
     wanted = replace(wanted, tenants=tuple(_tenants(before, wanted, left_out)))
     wanted = replace(wanted, trials=tuple(_trials(before, wanted, left_out)))
     return Allowed(replace(wanted, keys=_keys(settings, wanted, file, left_out)), left_out)
@@ -183,7 +191,7 @@ def _stricter_owners(
     """By id: the names of other models whose limits their servers would shed by joining this."""
     if not (gained := locations(model) - locations(held)):
         return {}
-    lists = [t.models for t in settings.entries.tenants if t.models and held.name in t.models]
+    lists = [names for names in _lists_of_models(settings.entries) if held.name in names]
     owners = {}
     for other in givers:
         is_opened = model.is_ordered and not other.is_ordered
@@ -195,6 +203,15 @@ def _stricter_owners(
         if is_alike and former.id not in ids:
             owners[former.id] = former.name
     return owners
+
+
+def _lists_of_models(entries: Entries) -> Iterator[Collection[str]]:
+    """The models that each tenant, and each step of a workflow, is confined to."""
+    yield from (tenant.models for tenant in entries.tenants if tenant.models)
+    ranks = ranks_of(entries.models)
+    for workflow in entries.workflows:
+        for step in workflow.steps:
+            yield set(step.models or ranks) - out_of_bounds(step, ranks)
 
 
 def _limited(model: Model, limits: Sequence[Model], left_out: list[str]) -> Model:
@@ -238,11 +255,7 @@ def _tenants(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[
 
 
 def _workflows(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[Workflow]:
-    new_names = _new_names(before.models, wanted.models)
-    held = by_name(with_references(before, new_names).workflows)
-    listed_only = {new_names.get(m.name, m.name) for m in before.models if not m.is_ordered}
-    former = [new_names.get(model.name, model.name) for model in before.models]
-    models = ModelNames([model.name for model in wanted.models], former, listed_only)
+    held, models = _in_new_names(before, wanted.models)
     for workflow in wanted.workflows:
         if workflow.name in held and is_wider(held[workflow.name], workflow, models):
             left_out.append(_needs_apply(f"more models for a step of workflow {workflow.name}"))
@@ -251,16 +264,69 @@ def _workflows(before: Entries, wanted: Entries, left_out: list[str]) -> Iterato
             yield workflow
 
 
+def _in_safe_order(before: Entries, wanted: Entries, left_out: list[str]) -> tuple[Model, ...]:
+    """The order gives a step's bounds their meaning, so it can widen a step that nobody edited."""
+    held, models = _in_new_names(before, wanted.models)
+    for each in _workflows(before, wanted, []):
+        if each.name in held and is_wider(held[each.name], each, models):
+            left_out.append(_needs_apply(f"an order of models that widens workflow {each.name}"))
+            known = [model for model in wanted.models if model.name in models.before]
+            in_turn = iter(sorted(known, key=lambda model: models.before[model.name]))
+            return tuple(next(in_turn) if model in known else model for model in wanted.models)
+    return wanted.models
+
+
+def _in_new_names(
+    before: Entries, after: Sequence[Model]
+) -> tuple[dict[str, Workflow], ModelNames]:
+    new_names, ids = _new_names(before.models, after), {model.id for model in before.models}
+    listed_only = {new_names.get(m.name, m.name) for m in before.models if not m.is_ordered}
+    # A new id and name are no way round a bound either.
+    ranks = {
+        new.name: rank
+        for rank, old in enumerate(before.models)
+        for new in after
+        if new.id not in ids and new.asked_for == old.asked_for and locations(new) & locations(old)
+    }
+    ranks |= {new_names.get(name, name): rank for name, rank in ranks_of(before.models).items()}
+    held = by_name(with_references(before, new_names).workflows)
+    return held, ModelNames(ranks_of(after), ranks, listed_only)
+
+
+def _within_files_bounds(
+    before: Entries, wanted: Entries, file: Entries, left_out: list[str]
+) -> Entries:
+    """What a file adds gets no more than its own order gives it, if the cluster keeps another."""
+    ranks = ranks_of([model for model in wanted.models if model.is_ordered])
+    meant, held, workflows = ranks_of(file.models), by_name(before.workflows), []
+    for each in wanted.workflows:
+        if each.name in held or not let_in_by(ranks, [each], meant):
+            workflows.append(each)
+        else:
+            left_out.append(_needs_apply(f"workflow {each.name} with another order of models"))
+    exposed, models = let_in_by(ranks, workflows, meant), list(wanted.models)
+    for rank, model in enumerate(models):
+        if model.name in exposed and all(model.id != old.id for old in before.models):
+            left_out.append(_needs_apply(f"the place of {model.name} in another order of models"))
+            models[rank] = replace(model, listed_only=True)
+    return replace(wanted, models=tuple(models), workflows=tuple(workflows))
+
+
 def _trials(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[Trial]:
     """A trial shows a `listed_only` model the text of jobs that do not name it."""
     new_names = _new_names(before.models, wanted.models)
-    tried = {name for trial in before.trials for name, weight in trial.split.items() if weight}
+    tried = {name for trial in before.trials for name in _tried_by(trial)}
     closed = {model.name for model in before.models if not model.is_ordered} - tried
     for trial in wanted.trials:
-        if any(trial.split.get(new_names[name]) for name in closed & new_names.keys()):
+        if barred := _tried_by(trial).intersection(map(new_names.get, closed)):
             left_out.append(_needs_apply(f"the trial {trial.name} of a listed_only model"))
-        else:
-            yield trial
+        split = {name: weight for name, weight in trial.split.items() if name not in barred}
+        if any(split.values()):
+            yield replace(trial, split=split)
+
+
+def _tried_by(trial: Trial) -> set[str]:
+    return {name for name, weight in trial.split.items() if weight and trial.share}
 
 
 def _new_names(before: Sequence[Model], after: Sequence[Model]) -> dict[str, str]:

@@ -87,6 +87,22 @@ def still_listed(names: Sequence[str], old: Model, new: Model) -> tuple[str, ...
     return tuple(name for name in found if name in new.servers)
 
 
+def servers_lost_by_query(old: Model, new: Model) -> set[str]:
+    """Those of several at one address that `new` lacks, each with the parts that told it apart."""
+    if not (_has_fingerprints(old) and _has_fingerprints(new)):
+        return set()
+    telling = _telling_parts(old).items()
+    servers = {f"{base_of(name)}?{'&'.join(sorted(parts))}" for name, parts in telling if parts}
+    return {server for server in servers if not has_server(new, server)}
+
+
+def has_server(model: Model, server: str) -> bool:
+    """`server` is as `servers_lost_by_query` gives it."""
+    base, _, telling = server.partition("?")
+    own = (each for name, each in model.queries.items() if base_of(name) == base)
+    return any(_parts(telling) <= _parts(each) for each in own)
+
+
 def own_urls(committed: Model, own: Model, salt: bytes) -> dict[str, str]:
     """By a committed server's name: the URL with a query that this machine's entry has for it."""
     plain = set(committed.servers) - committed.queries.keys()

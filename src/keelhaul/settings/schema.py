@@ -72,7 +72,8 @@ class Settings(Section, frozen=True):
     former_amounts: tuple[tuple[int, str, float], ...] = ()
     # Whether no machine can run 0.6.0, which drops fingerprints and cannot read `vouched_for`.
     is_past_0_6: bool = False
-    # A model's id, and an address that `keelhaul apply` took from it. Empty until `is_past_0_6`.
+    # A model's id, and an address that `keelhaul apply` took from it. Until `is_past_0_6`,
+    # these are among the `former_amounts`.
     removed_servers: frozenset[tuple[int, str]] = frozenset()
 
     @property

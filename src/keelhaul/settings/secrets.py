@@ -6,7 +6,7 @@ only to the servers that its own file gives with it, so no change of the setting
 another address.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import TypeVar, cast
 
 from msgspec import Struct
@@ -14,6 +14,7 @@ from msgspec.structs import fields, replace
 
 from keelhaul.config.schema import Config, Key, Model, Tenant, Workflow
 from keelhaul.jobs.trials import Trial
+from keelhaul.settings.former_servers import has_former_servers
 from keelhaul.settings.keys import hashed_keys
 from keelhaul.settings.model_identity import ids_of_entries
 from keelhaul.settings.queries import (
@@ -60,11 +61,38 @@ def normalized(entries: Entries) -> Entries:
     return _with_plain_defaults(written)
 
 
-def in_force(settings: Settings, file: Config) -> Config:
+def own_entries(settings: Settings, file: Config, earlier: Mapping[int, Model]) -> dict[int, Model]:
+    """By a committed model's id: the entry that gives this machine its secrets for that model.
+
+    A file from before a move cannot undo the move, so it does not take away the `earlier` entry's
+    secrets either. Those still go only to the servers that they were listed with.
+    """
+    models, salt = settings.entries.models, settings.salt
+    filed = declared_models(file, salt)
+    ids = ids_of_entries(filed, models, settings.former_models)
+    own = {ids[each.name]: each for each in with_queries_apart(file.models) if each.name in ids}
+    removed = set(ids.values()).difference(model.id for model in models)
+
+    def is_outdated(entry: Model, model: Model) -> bool:
+        if ids.get(entry.name) == model.id:
+            return has_former_servers(settings, model, entry)
+        return entry.name == model.name and ids.get(entry.name) in removed
+
+    def lacking(model: Model, entries: Mapping[int, Model]) -> int:
+        entry = entries.get(model.id, Model(model.name))
+        return _count_lacking(model, _with_own_secrets(model, entry, salt))
+
+    for model in models:
+        is_old = model.id in earlier and any(is_outdated(entry, model) for entry in filed)
+        if is_old and lacking(model, earlier) < lacking(model, own):
+            own[model.id] = earlier[model.id]
+    return own
+
+
+def in_force(settings: Settings, file: Config, own: Mapping[int, Model] | None = None) -> Config:
     """The file, with the cluster's entries in place of its own. A key's `token` is its digest."""
     entries, salt = settings.entries, settings.salt
-    ids = ids_of_entries(declared_models(file, salt), entries.models, settings.former_models)
-    own = {ids[each.name]: each for each in with_queries_apart(file.models) if each.name in ids}
+    own = own_entries(settings, file, {}) if own is None else own
     models = []
     for committed in entries.models:
         entry = own.get(committed.id, Model(committed.name))
@@ -100,7 +128,7 @@ def models_lacking_secrets(entries: Entries, config: Config) -> list[str]:
     return [
         model.name
         for wanted, model in zip(entries.models, config.models, strict=True)
-        if model.locked or _sources(model).count(None) > _sources(wanted).count(None)
+        if _count_lacking(wanted, model)
     ]
 
 
@@ -143,6 +171,11 @@ def _without_secrets(model: Model) -> Model:
 
 def _cut_query(url: str | None) -> str | None:
     return url and "".join(url.partition("?")[:2])
+
+
+def _count_lacking(wanted: Model, model: Model) -> int:
+    """How many of the committed servers and sources `model`, which is in force, cannot use."""
+    return len(model.locked) + _sources(model).count(None) - _sources(wanted).count(None)
 
 
 def _sources(model: Model) -> tuple[str | None, str | None]:

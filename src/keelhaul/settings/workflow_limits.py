@@ -1,17 +1,25 @@
-"""Whether a new version of a workflow lets a step use a model that was ruled out for it."""
+"""Whether a new version of a workflow, or a new order of models, gives a step more models."""
 
-from collections.abc import Sequence, Set
+import math
+from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
 
-from keelhaul.config.schema import Workflow
+from keelhaul.config.schema import Model, Workflow
 from keelhaul.jobs.bodies import StepBody
+
+# By a model's name: its place in the order, weakest first.
+Ranks = Mapping[str, int]
 
 
 class ModelNames(NamedTuple):
-    # Both lists are weakest first, and use the names from after the change.
-    after: Sequence[str]
-    before: Sequence[str]
+    # Both use the names from after the change.
+    after: Ranks
+    before: Ranks
     listed_only: Set[str]
+
+
+def ranks_of(models: Sequence[Model]) -> Ranks:
+    return {model.name: rank for rank, model in enumerate(models)}
 
 
 def is_wider(held: Workflow, wanted: Workflow, models: ModelNames) -> bool:
@@ -22,22 +30,41 @@ def is_wider(held: Workflow, wanted: Workflow, models: ModelNames) -> bool:
         had_lists = all(each.models is not None for each in earlier)
         if had_lists and (step.models is None or not named.issuperset(step.models)):
             return True
-        if _permitted(step, models).difference(*(_permitted(each, models) for each in earlier)):
-            return True
+        # A bound that names no model is for the rules of a file to refuse.
+        if {step.min_model, step.max_model} <= {None, *models.after}:
+            permitted = _candidates(step, models) - out_of_bounds(step, models.after)
+            if permitted.difference(*(_permitted_before(each, models) for each in earlier)):
+                return True
     return False
 
 
-def _permitted(step: StepBody, models: ModelNames) -> set[str]:
-    names = set(models.after) - models.listed_only if step.models is None else set(step.models)
-    # A bound whose model is being removed still rules out the models that it did.
-    order = models.after if step.min_model in models.after else models.before
-    if step.min_model in order:
-        names.difference_update(order[: order.index(step.min_model)])
-    order = models.after if step.max_model in models.after else models.before
-    if step.max_model in order:
-        names.difference_update(order[order.index(step.max_model) + 1 :])
-    # An unknown name is for the rules of a file to refuse.
-    return names.intersection([*models.after, *models.before])
+def let_in_by(ranks: Ranks, workflows: Iterable[Workflow], meant: Ranks) -> set[str]:
+    """The models that a step's bounds rule out in the order that was `meant`, but not in this."""
+    steps = [step for workflow in workflows for step in workflow.steps]
+    return {
+        name
+        for step in steps
+        for name in out_of_bounds(step, meant) - out_of_bounds(step, ranks)
+        if name in ranks and (step.models is None or name in step.models)
+    }
+
+
+def _candidates(step: StepBody, models: ModelNames) -> set[str]:
+    if step.models is None:
+        return models.after.keys() - models.listed_only
+    return models.after.keys() & step.models
+
+
+def _permitted_before(step: StepBody, models: ModelNames) -> set[str]:
+    """A reload may add a model within the bounds."""
+    new = out_of_bounds(step, models.after) - models.before.keys()
+    return _candidates(step, models) - out_of_bounds(step, models.before) - new
+
+
+def out_of_bounds(step: StepBody, ranks: Ranks) -> set[str]:
+    lowest = ranks.get(step.min_model or "", 0)
+    highest = ranks.get(step.max_model or "", math.inf)
+    return {name for name, rank in ranks.items() if not lowest <= rank <= highest}
 
 
 def _earlier_versions(
