@@ -28,7 +28,9 @@ Claims do not run out. `adopt-bucket` removes those of rivals, and fails if one 
 Each leader makes one list request every 2 s for each of its cluster's ids, and renews its claim once a minute if its log has grown. Erasures wait 10 s after a change of leader.
 
 Silence cannot be told from death. A rehearsal can adopt while the live cluster is down or cut off from the bucket, and a clone can erase then if it has the same host names and the last claimed entry. Both stop once the live cluster is back.
-A cluster on 0.6.0 makes no claims. These rules are tested, but are not in `spec/bucket.pml`.
+A cluster on 0.6.0 makes no claims.
+
+`spec/claims.pml` has these rules. Writing it showed [L116](bugs/L116-late-list-ends-a-clones-wait.md), and its two "limit" cases are [L115](bugs/L115-copy-erases-while-the-live-cluster-is-down.md).
 
 ## Other leads about the bucket
 

@@ -25,4 +25,3 @@ Each was seen once or only read, and has no test.
 - A planned hand-over redid a live step.
 - A reload's consent holds one id for a model's other servers, so a rolling change may need a reload for each.
 - A cut prompt whose other server only answers 429 fails after 30 s as `context_exceeded`, before its time-out.
-- The bucket's claims, and the audit before a swap of nodes, are in no Spin model.

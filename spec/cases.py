@@ -35,6 +35,8 @@ STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
 MISREADS = "old_release_reads_nothing_new"
 COMES_BACK = "late_try_creates_nothing"
 SERVES_OLD = "old_disk_serves_nothing"
+LAST_COPY = "last_copy_stays"
+COPY_ERASES = "copy_erases_nothing"
 
 
 def bits(nodes):
@@ -95,6 +97,14 @@ def growth(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "growth.pml")
 
 
+def audit(name, switches, breaks=None):
+    return Case(name, switches, breaks, model="audit.pml", depth=100_000)
+
+
+def claims(name, switches, breaks=None):
+    return Case(name, switches, breaks, model="claims.pml")
+
+
 MUST_HOLD = [
     Case("3 nodes", "N=3 TERMS=2 CRASHES=1"),
     Case("5 nodes", f"N=5 TERMS=1 CRASHES=1 {LEAN}"),
@@ -146,6 +156,11 @@ MUST_HOLD = [
     restarts("restarts of 5", "N=5 STOPPERS=1", large=True),
     copies("copies on 3", "N=3"),
     copies("copies on 4", "N=4 LOSSES=1", large=True),
+    audit("a node is removed", ""),
+    audit("a node is swapped", "SWAP"),
+    claims("a clone", ""),
+    claims("a rehearsal that adopts", "REHEARSAL"),
+    claims("a clone elsewhere, in an outage", "ELSEWHERE MAY_BE_DOWN ADOPTIONS=0"),
     growth("a disk from before a growth", ""),
     growth("its later partitions", "PARTITIONS"),
     versions("an upgrade", ""),
@@ -233,6 +248,14 @@ MUST_FAIL = [
     bucket("unlisted objects are swept", "SWEEPS_THE_UNLISTED ONLY_LOSS", "live_jobs_are_kept"),
     bucket("a rehearsal owns the bucket", "RESTORE LEADERS=1 NO_OWNERS", "live_jobs_are_kept"),
     bucket("expiry leaves no marker", "RESTORE LEADERS=1 NO_MARKER", "restored_jobs_are_kept"),
+    audit("a silent node has no text", "SILENCE_IS_NO_TEXT", LAST_COPY),
+    audit("a silent node's last word counts", "LAST_WORD_COUNTS", LAST_COPY),
+    audit("a swap waits for no audit", "SWAP SWAP_DOES_NOT_WAIT", LAST_COPY),
+    audit("only an old node audits a swap", "SWAP OLD_NODE_IS_ENOUGH", LAST_COPY),
+    claims("a new leader hardly waits", "GRACE=1", COPY_ERASES),
+    claims("an old entry is claimed again", "NO_NEW_ENTRY", COPY_ERASES),
+    claims("a list from within the wait counts", "OLD_LIST_COUNTS", COPY_ERASES),
+    claims("a claim names no hosts", "NO_HOSTS ELSEWHERE MAY_BE_DOWN ADOPTIONS=0", COPY_ERASES),
     generations("no fence", "NO_FENCE", COMES_BACK),
     generations("the fence stops only arrivals", "FENCE_ONLY_ON_ARRIVAL", COMES_BACK),
     generations("a replica before the fence", "ANY_REPLICA_WILL_DO", COMES_BACK),
@@ -257,6 +280,8 @@ MUST_FAIL = [
     late("reached: a key is used again", "NO_REUSE", "no_key_is_used_again"),
     late("limit: a late hang-up", "PLAIN LATE_HANG_UP", ACTS_LATE),
     late("limit: later than retention", "EXPIRY", ACTS_LATE),
+    claims("limit: a clone in an outage", "MAY_BE_DOWN ADOPTIONS=0", COPY_ERASES),
+    claims("limit: adopting in an outage", "REHEARSAL MAY_BE_DOWN", COPY_ERASES),
     growth("limit: an old disk and file", "OLD_FILE", SERVES_OLD, large=True),
     restarts("limit: a bare majority", "BARE_MAJORITY N=3", FORGOTTEN),
     restarts("limit: a planned stop of all", "STOP_OF_ALL N=3", FORGOTTEN),

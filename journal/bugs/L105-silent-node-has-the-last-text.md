@@ -6,6 +6,6 @@
 
 **Cause.** The audit reads an upload back only if a peer has its text, and a silent one cannot say so.
 
-**Open.** A peer that is in reach and does not answer now counts as having it. For one that is out of reach, only reading the whole bucket would do. That would hold up the replacement of every dead machine, for days with a large bucket, while the cluster is a node short. So it was not built.
+**Fix.** The burden of proof is reversed. Every stub's uploads must read back, unless all members are [known to have dropped that text](../auditing-stubs.md).
 
-**Test.** `tests/bucket/test_stub_still_counts_as_a_copy.py`.
+**Tests.** `tests/bucket/test_stub_still_counts_as_a_copy.py`, `tests/bucket/test_audit.py`, and "a silent node has no text" in `spec/cases.py`.

@@ -11,6 +11,7 @@ from obstore.exceptions import GenericError
 from support.archive_rows import job_row
 from support.bucket_leader import Lost, leading, places_in, use_small_limits
 from support.memory_bucket import FaultyStore
+from support.open_bugs import open_bug
 
 from keelhaul.disk import uploader
 from keelhaul.disk.bucket_claim import Contested
@@ -278,6 +279,38 @@ async def test_a_copy_destroys_nothing_until_the_live_cluster_has_stopped(
         assert not any("/uploads/" in name for name in lost.store.contents())
         with pytest.raises(Contested):
             await live.uploader.claim.require_alone()
+
+
+async def test_a_list_from_within_the_wait_permits_nothing(tmp_path, lost, monkeypatch):
+    monkeypatch.setattr(uploader, "SETTLING_S", 0.5)
+    async with leading(tmp_path / "clone", lost.store, b"a") as clone:
+        copy_state(lost.leader, clone)
+        await clone.uploader.claim.keep()
+        call = clone.archiver.bucket.call
+
+        async def with_a_late_answer(work):
+            answer = await call(work)
+            clone.archiver.bucket.call = call
+            await lost.leader.uploader.claim.keep()
+            await asyncio.sleep(1.1)
+            return answer
+
+        clone.archiver.bucket.call = with_a_late_answer
+        with pytest.raises(Contested):
+            await clone.uploader.claim.require_alone()
+
+
+@open_bug("L115", "the copy has erased")
+@pytest.mark.parametrize("cluster", [(b"a",), (b"b", (b"a",))], ids=["clone", "rehearsal"])
+async def test_a_copy_erases_nothing_while_the_live_cluster_is_down(tmp_path, lost, cluster):
+    async with leading(tmp_path / "copy", lost.store, *cluster) as copy:
+        copy_state(lost.leader, copy)
+        copy.delete(1)
+        with suppress(Contested):
+            if copy.uploader.awaits_adoption:
+                await copy.run(copy.uploader.adopt)
+            await copy.run(copy.uploader.erase)
+        assert lost.stored() == lost.leader.kept, "the copy has erased a live job"
 
 
 async def test_the_next_leader_is_no_rival(tmp_path, lost):

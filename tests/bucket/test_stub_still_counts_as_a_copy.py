@@ -11,7 +11,6 @@ import pytest
 from msgspec.structs import replace
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, only_in_the_bucket, overwrite
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.sick_disk import THREE
 from support.stored_jobs import files_holding
 from support.waiting import within
@@ -60,10 +59,28 @@ def story(tmp_path, *, is_paused=False, is_swapped=False):
         assert found == {200: 20} or texts, f"{dict(found)}, and no text, after: {done.stdout!r}"
 
 
-@open_bug("L105", "and no text, after", always=False)
 def test_the_node_with_the_text_is_silent_during_its_removal(tmp_path):
     story(tmp_path, is_paused=True)
 
 
 def test_control_it_answers_and_is_only_removed(tmp_path):
     story(tmp_path)
+
+
+def test_a_dead_node_is_swapped_once_its_damaged_upload_is_given_up(tmp_path):
+    with running_seaweed(tmp_path / "seaweed") as seaweed, Machines(tmp_path) as m:
+        bucket = Bucket.of(settings := seaweed.settings())
+        m.start(*THREE, file=m.file(THREE, archive=settings))
+        m.wait_ready(*THREE)
+        m.kill("n3")
+        m.wait_ready("n1", "n2")
+        only_in_the_bucket(m, ["n1", "n2"], ids_of(m.completed("n1", 5)))
+        part, content = min(objects(bucket).items())
+        overwrite(bucket, part, content[::-1])
+        m.start("n4", file=(file := m.file(["n1", "n2", "n4"], "new", archive=settings)))
+        assert within(30, lambda: m.call("n4", "/readyz")[0])
+        swap = "reconfigure", "--config", file, "--url", m.url("n1")
+        with pytest.raises(subprocess.TimeoutExpired):
+            m.run(*swap, timeout_s=15)
+        for words in ("mend-bucket", part, "--give-up", "--url", m.url("n1")), swap:
+            assert (done := m.run(*words, timeout_s=60)).returncode == 0, done

@@ -52,6 +52,20 @@ def test_a_dead_node_is_replaced_and_learns_of_it_when_it_returns():
     assert cluster.within(1, lambda: dead.process is None)
 
 
+@pytest.mark.parametrize("unchecked", [(0, 1), (3,)], ids=["the old nodes", "the new node"])
+def test_a_swap_waits_for_the_audits_of_an_old_node_and_a_new_one(unchecked):
+    cluster = Script(3)
+    begin(cluster, "abd")
+    cluster.start(cluster.machines[3])
+    replicas = [cluster.machines[node].process.replica for node in unchecked]
+    for replica in replicas:
+        replica.audited_version = -1
+    cluster.wait(5)
+    assert cluster.membership.stage is Stage.LEARNING
+    replicas[0].audited_version = cluster.membership.version
+    assert cluster.within(3, lambda: cluster.membership.has_removed(2))
+
+
 @pytest.mark.parametrize(("names", "reason"), [("xyz", "keeps none"), ("ac", "without c")])
 def test_an_unsafe_change_is_refused(names, reason):
     cluster = Script(3)

@@ -44,7 +44,7 @@ class Leader:
         self.uploader = uploader.Uploader(
             self.shard, self, layout, self.archiver, list, lambda: Hosts(frozenset([host]))
         )
-        self.kept, self.peers, self.membership = {}, {}, SimpleNamespace(voters={0})
+        self.kept, self.peers, self.membership = {}, {}, Membership.founding("a")
 
     def in_reach(self):
         return self.peers
@@ -112,7 +112,7 @@ class Lost:
         for after, through in (0, 4), (4, 9):
             self.peer.store([RowRange(0, rows[after:through], through, after)])
             self.peer.seal()
-        leader.peers[1], leader.membership.voters = self.peer, {0, 1}
+        leader.peers[1], leader.membership = self.peer, Membership.founding("ab")
         self.drop_first_segment(leader.archive)
 
     def drop_first_segment(self, archive):

@@ -278,19 +278,25 @@ class Changes:
             return "a majority of the new membership to recover"
         if not self._can_go_on_alone(membership):
             return _NO_QUORUM
-        # The nodes that leave may have the only good copy of a row. A learner's text is fresh, but
-        # its stubs are unchecked.
-        is_swap = bool(learners) and not membership.before <= membership.after
-        needs_audit = not learners or (is_swap and membership.protocol >= _AUDITS_SWAPS)
-        audited = {node: heartbeat.audited_version for node, heartbeat in up.items()}
-        audited[self._detector.me] = self._audited_version
-        # A learner may have copied text where the nodes that stay have only stubs.
-        whole = self._whole() & membership.after
-        auditors = (whole - learners) or whole
-        checked = [n for n in auditors if audited[n] >= membership.version]
-        if needs_audit and not checked:
-            names = ", ".join(membership.names(membership.after))
-            return f"one of {names} to check its copy of the ended jobs"
+        return self._audits_lack(membership)
+
+    def _audits_lack(self, membership: Membership) -> str:
+        """The nodes that leave may have the only good copy of a row. See `spec/audit.pml`."""
+        learners = membership.after - membership.before
+        is_swap = not membership.before <= membership.after
+        if learners and not (is_swap and membership.protocol >= _AUDITS_SWAPS):
+            return ""
+        versions = {n: beat.audited_version for n, beat in self._detector.up_peers().items()}
+        versions[self._detector.me] = self._audited_version
+        whole, old = self._whole(), membership.after - learners
+        audited = {node for node in whole if versions[node] >= membership.version}
+        # Only a learner's text has just been read, and it may have stubs where an old node has
+        # text. It may also have text where the old nodes could serve nothing but their stubs.
+        groups = [learners] * bool(learners) + [old] * bool(old & whole or not learners)
+        for group in groups:
+            if not group & audited:
+                names = ", ".join(membership.names(group))
+                return f"one of {names} to check its copy of the ended jobs"
         return ""
 
     def _whole(self) -> set[int]:

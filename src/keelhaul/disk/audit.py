@@ -12,7 +12,8 @@ from keelhaul.consensus.membership import Membership, Stage
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
-from keelhaul.jobs.problem import Problem
+from keelhaul.disk.text_survey import TextSurvey
+from keelhaul.jobs.records import Upload
 from keelhaul.storage.bucket.upload import require_sound
 from keelhaul.storage.errors import BucketError
 
@@ -24,16 +25,21 @@ _PAGE_BYTES = 4 << 20
 
 
 class Audit:
-    def __init__(self, replica: Replica, archiver: Archiver) -> None:
+    def __init__(self, replica: Replica, archiver: Archiver, survey: TextSurvey) -> None:
         self._replica = replica
         self._archiver = archiver
+        self._survey = survey
+        # Those that have been read back for the present change, so that a failure repeats none.
+        self._sound: set[Upload] = set()
         replica.audited_version = -1
 
     async def run(self) -> None:
-        replica = self._replica
+        replica, version = self._replica, -1
         while True:
             await asyncio.sleep(_POLL_S)
             membership = replica.membership
+            if membership.version != version:
+                version, self._sound = membership.version, set()
             if not self._is_wanted(membership):
                 continue
             if membership.after <= membership.before:
@@ -81,27 +87,14 @@ class Audit:
         return True
 
     async def _may_rely_on(self, shard: Shard, after: int, through: int) -> bool:
-        """A stub is no copy. So if a peer still has its text, its uploads must read back."""
+        """A stub is no copy. Unless no member has its text any more, its uploads must read back."""
         try:
-            if await self._peer_has_text(shard.number, after, through):
-                for upload in shard.ledger.uploads.between(after, through):
+            if not await self._survey.have_all_dropped(shard, through):
+                for upload in set(shard.ledger.uploads.between(after, through)) - self._sound:
                     await self._archiver.bucket.call(partial(require_sound, upload=upload))
-        except Problem:
-            return False
+                    self._sound.add(upload)
         except (BucketError, OSError) as error:
             _log.warning("the change of nodes waits for the bucket", extra={"cause": str(error)})
             await asyncio.sleep(_BUCKET_RETRY_S)
             return False
         return True
-
-    async def _peer_has_text(self, shard: int, after: int, through: int) -> bool:
-        while after < through:
-            pages, _ = await self._archiver.copies(shard, after)
-            if len(pages) <= len(self._replica.in_reach()):
-                # A peer has not answered, and may have it.
-                return True
-            rows = [row for page in pages if not page.stub for row in page.rows]
-            if any(row.index <= through and not row.is_deletion for row in rows):
-                return True
-            after = min((p.through for p in pages if p.through > after), default=through)
-        return False

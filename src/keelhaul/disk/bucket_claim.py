@@ -7,7 +7,7 @@ entry, so any other claim is a rival's. While there is one, nothing is overwritt
 A copy may have every entry that the live leader has claimed. So a claim also names the hosts of its
 cluster, and is a rival's if it has none in common with this one. For a copy that runs under the
 same host names, a new leader waits before its first change, and a leader that sees a rival claims
-an entry that it has committed since.
+an entry that it has committed since. See `spec/claims.pml`.
 """
 
 import asyncio
@@ -77,7 +77,7 @@ class BucketClaim:
         self._own: set[_Claim] = set()
         # The terms of the rivals that were seen before the own claims were made.
         self._answered: set[int] = set()
-        self._renewed_at = self._alone_since = self._now()
+        self._renewed_at = self._alone_since = self._looked_at = self._now()
 
     async def change(self, work: Callable[[Bucket], _T]) -> _T:
         """Whatever overwrites or removes a committed upload must go through here."""
@@ -85,9 +85,10 @@ class BucketClaim:
         return await self._link.call(work)
 
     async def require_alone(self) -> None:
+        """Only a list that was asked for after the wait counts, however late its answer came."""
         await self.require_no_rival()
-        while (wait_s := self._alone_since + self._grace_s - self._now()) > 0:
-            await asyncio.sleep(wait_s)
+        while self._looked_at < (due_at := self._alone_since + self._grace_s):
+            await asyncio.sleep(due_at - self._now())
             await self.require_no_rival()
 
     async def require_no_rival(self) -> None:
@@ -100,6 +101,7 @@ class BucketClaim:
     async def keep(self) -> list[str]:
         """Makes or renews the claims if that is due. Returns the folders that have rivals."""
         async with self._lock:
+            asked_at = self._now()
             found = await self._listed(folders := self._folders())
             rivals = set(filter(self._is_rival, found))
             is_standing = {each.term for each in self._own} == {self._shard.committed[0]}
@@ -110,6 +112,7 @@ class BucketClaim:
                 self._answered = {each.term for each in rivals}
             if rivals or not is_standing:
                 self._alone_since = self._now()
+            self._looked_at = asked_at
             return sorted({each.folder for each in rivals})
 
     async def dismiss_rivals(self, folders: Sequence[str]) -> None:

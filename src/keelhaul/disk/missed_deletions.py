@@ -12,12 +12,12 @@ import msgspec
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver, Deletions
 from keelhaul.jobs.coverage import Coverage
-from keelhaul.peers.requests import CopyDeletions
+from keelhaul.peers.requests import CopyDeletions, Request
 
 _ROUND_S = 2.0
 _decode = msgspec.msgpack.Decoder(Deletions).decode
 
-AskPeers = Callable[[CopyDeletions], Awaitable[list[msgspec.Raw]]]
+AskPeers = Callable[[Request], Awaitable[list[msgspec.Raw]]]
 
 
 class MissedDeletions:

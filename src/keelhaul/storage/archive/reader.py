@@ -134,6 +134,14 @@ class Reader:
         infos = [each.info for each in self._contents.view.after(shard, 0)]
         return [(info.after, info.through) for info in infos if info.uploads]
 
+    def text_after(self, shard: int) -> int | None:
+        """Where the first segment begins that a stub could yet replace."""
+        expired = self.expired(shard)
+        for segment in self._contents.view.after(shard, expired):
+            if not segment.info.uploads and segment.query(index.HAS_TEXT_AFTER, expired):
+                return segment.info.after
+        return None
+
     def key_hashes(self) -> Iterator[list[bytes]]:
         """Of the rows on this disk, a segment at a time."""
         for segment in self._contents.view.segments:
