@@ -12,6 +12,21 @@ A new term begins with no sessions. For a while, a call that its home does not k
 
 A second tester found two more cases. A call that had borrowed a deadline reported it to the session, so calls now report their own, or the one that they recalled. The search also left out cancelled and background jobs, and now reads them.
 
+The search still failed 100 of 200 sessions after a restart, and any whose jobs were deleted. So the home now commits a `SessionSaved` record for each accepted call, and the call's reply waits for it.
+A call no longer goes on without the home's answer, nor with a deadline that is still undecided. It waits, and at last gets 503.
+
+| option | why not, or why |
+| --- | --- |
+| Lift the limit on searches | Each new session would list every partition for 5 minutes after a fail-over, and deleted jobs would still be missed. |
+| A record for the first call only | The next leader could not tell whether the session had been idle for 5 minutes, or had made its 256 calls. |
+| A record before the job is submitted | A refusal would have to take it back, and may not get through. |
+| **A record after each accepted call** | Chosen. The job already runs while it commits. |
+
+Our first try put the term into a session's serial, to recognise a report from before a fail-over. Real terms are too large for that, and every call failed.
+
 **Tests.** `test_session_after_a_lost_first_call.py`, `test_refused_call_sets_deadline.py`, `test_session_deadline.py` and `test_session_recall.py` in `tests/gateway`, and `tests/leader/test_session_book.py`.
 
-**Limits.** A search lists jobs in every partition, so a process makes at most 100 in 20 s, for 1 s each. Sessions beyond that still start their deadline again. So do those whose jobs were all deleted, which only a record in the log would mend. A call that has waited 1 s for another's verdict takes its deadline, though the session does not.
+**Cost.** One more commit before each call's reply, and a read barrier before a session's first. Each node keeps up to 36,000 small records for a partition.
+
+**Still open.** The log lacks a session before `finalize`, and once a `repartition` has moved its home. Only the limited search helps there.
+A call that joined and was never reported, because its node died, counts as accepted after 10 s, so the session's time may count from it.

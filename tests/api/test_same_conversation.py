@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import agents
 import anthropic
 import openai
+import openai.lib.streaming.chat
 import pydantic_ai
 import pytest
 from langchain.agents import create_agent

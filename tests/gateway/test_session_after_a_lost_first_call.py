@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.job_calls import accept, ended, send
 from support.machines import Machines
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 NODES, STEPS = ["n1", "n2", "n3"], [{"instruction": "Take 1 s."}]
@@ -28,7 +27,7 @@ def refused_first(folder, lag_s):
         with ThreadPoolExecutor() as threads:
             first = threads.submit(send, m, STEPS, node=door, key="used", headers=session(1))
             time.sleep(0.85)
-            accept(m, STEPS, node=leader, headers=session(600))
+            assert accept(m, STEPS, node=leader, headers=session(600))["deadline_s"] > 580
             assert first.result()[0] == 422
         time.sleep(3)
         left_s = accept(m, STEPS, node=leader, headers=session(600))["deadline_s"]
@@ -59,9 +58,7 @@ def restarted(folder, first):
         assert accept(m, STEPS, headers=session(60))["deadline_s"] < 60, "its deadline began again"
 
 
-@pytest.mark.parametrize(
-    "first", ["cancelled", pytest.param("deleted", marks=open_bug("W141", "began again"))]
-)
+@pytest.mark.parametrize("first", ["cancelled", "deleted"])
 def test_a_deadline_outlasts_a_restart_whatever_became_of_the_first_call(tmp_path, first):
     restarted(tmp_path, first)
 

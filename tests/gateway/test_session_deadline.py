@@ -6,6 +6,7 @@ import pytest
 from support.job_calls import accept, ended
 from support.machines import machines_in
 from support.open_bugs import open_bug
+from support.waiting import within
 
 STEPS = [{"instruction": "Answer."}]
 HEADERS = {"Keelhaul-Session": "s", "Keelhaul-Deadline": "60"}
@@ -31,7 +32,6 @@ def test_control_a_follower_stops(tmp_path):
 
 
 @pytest.mark.heavy
-@open_bug("W141", "sessions began their deadline again")
 def test_hundreds_of_sessions_keep_their_deadlines_through_a_restart(tmp_path):
     def call_each():
         sessions = [{"Keelhaul-Session": str(n), "Keelhaul-Deadline": "600"} for n in range(200)]
@@ -42,4 +42,21 @@ def test_hundreds_of_sessions_keep_their_deadlines_through_a_restart(tmp_path):
         m.stop("n1")
         m.start("n1")
         m.wait_ready("n1")
+        assert not (count := call_each().count(600)), f"{count} sessions began their deadline again"
+
+
+@pytest.mark.heavy
+@open_bug("W141", "sessions began their deadline again")
+def test_hundreds_of_sessions_keep_their_deadlines_through_a_repartition(tmp_path):
+    def call_each():
+        sessions = [{"Keelhaul-Session": str(n), "Keelhaul-Deadline": "600"} for n in range(400)]
+        return [accept(m, STEPS, headers=headers)["deadline_s"] for headers in sessions]
+
+    def is_split():
+        reply = m.call("n1", "/v1/cluster/partitions", {"partitions": 2}, method="PUT")[1]
+        return reply.get("state") == "done"
+
+    with machines_in(tmp_path, 1) as m:
+        call_each()
+        assert within(60, is_split)
         assert not (count := call_each().count(600)), f"{count} sessions began their deadline again"

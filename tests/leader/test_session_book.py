@@ -2,9 +2,14 @@
 
 import itertools
 
+import msgspec
 import pytest
 
+from keelhaul.consensus.encoding import pieces_of
+from keelhaul.jobs.ledger import Ledger, LedgerImage
+from keelhaul.jobs.records import Entry
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.saved_sessions import SavedSessions
 from keelhaul.jobs.sessions import MAX_CALLS, MAX_EARLIER_STEPS, EarlierStep, SessionCall
 from keelhaul.leader.sessions import CallReport, Ended, SessionBook
 
@@ -115,6 +120,7 @@ def test_calls_that_overlap_are_one_deep():
         (None, 200, 499, True),
         (None, 200, 501, False),
         (None, None, 800, True),
+        (9000, 5000, 5001, True),
     ],
 )
 def test_the_end_of_a_session(deadline_s, took_s, at, goes_on):
@@ -144,3 +150,39 @@ def test_memory_is_bounded_and_a_flood_costs_only_its_own_tenant():
     for number in range(2000):
         call(book, 3, tenant=str(number))
     assert book.size <= 300_000
+
+
+@pytest.mark.parametrize(
+    ("age_s", "took_s", "left_s"), [(20, 1, 875), (400, 1, 7), (400, 399, 495)]
+)
+def test_the_next_leader_carries_a_session_on_from_a_checkpoint(age_s, took_s, left_s):
+    book, ledger = SessionBook(), Ledger()
+    call(book, 0, deadline_s=900)
+    call(book, 5)
+    ledger.apply(1, Entry(1, 5.0, book.record(5, "t", "s", 0.0)))
+    ledger = Ledger(msgspec.msgpack.decode(b"".join(pieces_of(ledger.image(0))), type=LedgerImage))
+    book.begin(1000, term=2)
+    book.restore(1000, "s", ledger.sessions.find("t", "s")[1], age_s)
+    assert call(book, 1000, deadline_s=7, took_s=took_s).deadline_s == left_s
+
+
+def test_a_call_that_joined_under_the_last_leader_counts_once():
+    book = SessionBook()
+    report = CallReport(book.join(0, "t", "s", 60, None).serial, True, "job", 0, "", {}, 60)
+    book.begin(1, term=2)
+    for _ in range(2):
+        book.report(1, "t", "s", report)
+    assert book.record(1, "t", "s", 0.0).calls == 1
+    assert call(book, 11, deadline_s=500).deadline_s == 50
+
+
+def test_a_flood_pushes_only_its_own_tenants_sessions_out_of_the_log():
+    book, saved = SessionBook(), SavedSessions({}, most=16)
+    for tenant, name in [("quiet", "s"), *[("t", str(number)) for number in range(200)]]:
+        call(book, 0, name, tenant=tenant)
+        saved.apply(book.record(0, tenant, name, 0.0), 0.0)
+        assert len(saved.image()) <= 18
+    assert saved.find("quiet", "s")
+    assert saved.find("t", "199")
+    saved.expire(3601)
+    assert not saved.image()

@@ -110,7 +110,7 @@ class NodeService(Generic[_Worker]):
         name = hash_key(layout.key_id, request.tenant or DEFAULT_TENANT, request.session.id)
         ask_home = partial(self._ask, partition_of(name, partitions), result=object)
         submit = partial(self._submit, key=key, follows=follows, context=context)
-        return await submit_call(request, submit, ask_home, self.read, self._recall)
+        return await submit_call(request, submit, ask_home, self.read, self._recall, context)
 
     async def _latest_calls(self, tenant: str, session: str) -> list[Traced]:
         def read(job: JobSummary) -> Awaitable[list[Traced]]:

@@ -1,6 +1,6 @@
 """Submitting a call of a session, with what its home knows of the calls before it.
 
-No answer from the home is needed. Without one, the call goes by what stored jobs say.
+A call that gets no answer from the home is refused, since its deadline would be a guess.
 """
 
 import asyncio
@@ -11,7 +11,8 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.gateway.session_recall import SessionRecall
+from keelhaul.eventloop.request_context import RequestContext
+from keelhaul.gateway.session_recall import PATIENCE_S, SessionRecall
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sessions import MAX_EARLIER_STEPS
@@ -19,8 +20,7 @@ from keelhaul.jobs.view import CompletedStep, Job, Rendered, parts_of
 from keelhaul.leader.sessions import CallReport, Ended, Standing, Unread, earlier_step
 from keelhaul.peers.requests import JoinSession, ReportCall
 
-# The submission itself must still have the time for a fail-over.
-_JOIN_S, _READ_S, _REPORT_S = 1.5, 0.5, 0.5
+_READ_S, _REPORT_S = 0.5, 0.5
 _GONE = Ended(0.0, ())
 
 
@@ -30,6 +30,7 @@ async def submit_call(
     ask_home: Callable[[JoinSession | ReportCall], Awaitable[Any]],
     read: Callable[[str, str], Awaitable[Rendered]],
     recall: SessionRecall,
+    context: RequestContext,
 ) -> tuple[Rendered, bool]:
     assert request.session is not None
     tenant, name = request.tenant or DEFAULT_TENANT, request.session.id
@@ -53,32 +54,39 @@ async def submit_call(
                             ended[call.job_id] = _GONE
 
     async def report(job_id: str | None) -> None:
-        if standing.serial:
-            news = CallReport.of(standing.serial, request, ended, job_id)
-            # The deadline in its stamp may be borrowed from a call that has since been refused.
-            news = replace(news, deadline_s=deadline_s)
-            with suppress(Problem, TimeoutError):
-                async with asyncio.timeout(_REPORT_S):
-                    await ask_home(ReportCall(tenant, name, news))
+        news = CallReport.of(standing.serial, request, ended, job_id)
+        # The deadline in its stamp may be borrowed from a call that has since been refused.
+        news = replace(news, deadline_s=deadline_s, elapsed_s=standing.elapsed_s)
+        # An accepted call waits until the home has saved it, through a fail-over if need be.
+        patience_s = max(context.left_s, _REPORT_S) if news.counts else _REPORT_S
+        with suppress(Problem, TimeoutError):
+            async with asyncio.timeout(patience_s):
+                await ask_home(ReportCall(tenant, name, news))
 
-    try:
-        async with asyncio.timeout(_JOIN_S):
-            if not (standing := await join(None)).serial:
-                await hear_of(standing.unread)
-                standing = await join(standing.idle_s(ended))
-    except (Problem, TimeoutError):
-        standing = Standing(0, (), deadline_s, may_be_inherited=True)
-    if standing.may_be_inherited:
-        standing = await recall.restore(tenant, name, standing)
-        if standing.has_begun:
-            deadline_s = standing.deadline_s
-    await hear_of(standing.unread)
+    async with context:
+        if not (standing := await join(None)).serial:
+            await hear_of(standing.unread)
+            standing = await join(standing.idle_s(ended))
+        may_lack_a_call = standing.is_contended and not standing.has_begun
+        if standing.may_be_inherited:
+            standing, may_lack_a_call = await recall.restore(tenant, name, standing), True
+            if standing.has_begun:
+                deadline_s = standing.deadline_s
+        await hear_of(standing.unread)
     request = standing.stamp(request, ended)
     try:
         job, created = await submit(request)
     except Problem as problem:
         await report("" if problem.code == "outcome_unknown" else None)
         raise
+    if not created and may_lack_a_call:
+        # The node that took the first try may have died before it could report that.
+        if not standing.has_begun and context.left_s > PATIENCE_S:
+            standing = await recall.restore(tenant, name, standing)
+        if standing.has_begun:
+            deadline_s = standing.deadline_s
+            await report("")
+            return job, created
     await report(job.id if created else None)
     return job, created
 

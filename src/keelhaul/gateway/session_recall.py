@@ -1,4 +1,7 @@
-"""Finds the deadline of a session that began under an earlier leader, in its latest jobs."""
+"""Finds the deadline of a session that its home's log lacks, in its latest jobs.
+
+It may have begun before `finalize` or a `repartition`, or its first report may have been lost.
+"""
 
 import asyncio
 import time
@@ -12,7 +15,7 @@ from keelhaul.gateway.traffic import Traced
 from keelhaul.jobs.problem import Problem
 from keelhaul.leader.sessions import AFTER_DEADLINE_S, IDLE_S, Standing
 
-_PATIENCE_S = 1.0
+PATIENCE_S = 1.0
 # Each search lists jobs in every partition, and for a while every new session wants one. So a
 # process makes only this many in this time, or they would overload a cluster after a fail-over.
 _MOST_SEARCHES, _PERIOD_S = 100, 20.0
@@ -29,7 +32,7 @@ class SessionRecall:
         if len(searched_at) < _MOST_SEARCHES or now - searched_at[0] > _PERIOD_S:
             searched_at.append(now)
             with suppress(Problem, TimeoutError):
-                async with asyncio.timeout(_PATIENCE_S):
+                async with asyncio.timeout(PATIENCE_S):
                     calls = await self._latest_calls(tenant, name)
                 return resumed(standing, calls, time.time())
         return standing

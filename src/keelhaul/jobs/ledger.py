@@ -31,11 +31,13 @@ from keelhaul.jobs.records import (
     Labelled,
     Record,
     RetrySpent,
+    SessionSaved,
     StepDone,
     Summary,
     ends_job,
 )
 from keelhaul.jobs.row import Row
+from keelhaul.jobs.saved_sessions import SavedSessions, SessionsImage
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.jobs.uploads import Uploads
 
@@ -57,6 +59,7 @@ class LedgerImage(msgspec.Struct, array_like=True):
     last_created_at: float = 0.0
     documents: dict[str, Document] = {}
     uploads: Uploads = msgspec.field(default_factory=Uploads)
+    sessions: SessionsImage = {}
 
 
 class History(list[Entry]):
@@ -166,6 +169,7 @@ class Ledger:
         self.last_created_at = image.last_created_at
         self.documents = dict(image.documents)
         self.uploads = image.uploads.copy()
+        self.sessions = SavedSessions(image.sessions)
 
     def apply_all(self, after: int, entries: list[Entry]) -> None:
         """As `apply` for each in turn, with a short cut for a plain job's next step."""
@@ -224,6 +228,9 @@ class Ledger:
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
             self.uploads.expire(record.through_s)
+            self.sessions.expire(entry.time_s)
+        elif isinstance(record, SessionSaved):
+            self.sessions.apply(record, entry.time_s)
         elif isinstance(record, BucketRecord):
             self.uploads.apply(record, entry.time_s)
         elif isinstance(record, Document):
@@ -274,7 +281,8 @@ class Ledger:
             live = dict(live.items())
         rows, after = self.rows_since(archived), max(archived, self.rows_after)
         times = self.expired_through_s, self.last_ended_s, self.last_expiry, self.last_created_at
-        return LedgerImage(live, rows, after, *times, dict(self.documents), self.uploads.copy())
+        rest = dict(self.documents), self.uploads.copy(), self.sessions.image()
+        return LedgerImage(live, rows, after, *times, *rest)
 
     def _end(self, index: int, key_hash: bytes) -> None:
         history = self.live.pop(key_hash)

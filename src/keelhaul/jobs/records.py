@@ -174,6 +174,23 @@ class Labelled(_Record, frozen=True, tag=8):
     verdict: Verdict
 
 
+class SessionSaved(_Record, frozen=True, tag=9):
+    """How a session stood after an accepted call. Release 0.6.0 cannot read it."""
+
+    # See `saved_sessions.key_hash_of`.
+    key_hash: bytes
+    tenant: str
+    # Unix seconds, since the shard's clock stands still while every node is off.
+    saved_at: float
+    deadline_s: float | None
+    elapsed_s: float
+    # With no further call, it is over in this long at the latest.
+    lasts_s: float
+    calls: int
+    # The latest calls: each one's job, depth and age in seconds.
+    latest: tuple[tuple[str, int, float], ...]
+
+
 class Expired(_Record, frozen=True, tag=6):
     """Jobs that ended at or before this time on the shard's clock are gone."""
 
@@ -252,6 +269,7 @@ Record = (
     | Appended
     | Deleted
     | Labelled
+    | SessionSaved
     | Expired
     | Reconfigured
     | Document

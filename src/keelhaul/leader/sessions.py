@@ -1,8 +1,8 @@
 """The sessions whose home is this partition, in its leader's memory.
 
 A call's job lives wherever its key says, so each call first asks its session's home how the session
-stands, and then reports what became of it. None of this is replicated. After a change of leader, a
-session's next call looks for its deadline in the earlier calls' jobs.
+stands, and then reports what became of it. The log keeps a session's times and its latest calls
+for the next leader, but not the earlier steps, which only guide routing.
 """
 
 import itertools
@@ -14,13 +14,15 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.jobs.records import SessionSaved
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.saved_sessions import key_hash_of
 from keelhaul.jobs.sessions import MAX_CALLS, MAX_EARLIER_STEPS, EarlierStep
 from keelhaul.jobs.view import CompletedStep
 
 AFTER_DEADLINE_S, IDLE_S = 60.0, 300.0
-# A call may run for long, and only the next one finds out when it ended.
+# For one with no deadline. A call may run for long, and only the next one finds out when it ended.
 KEPT_S = 3600.0
 MOST_BYTES = 64 << 20
 _SESSION_BYTES, _STEP_BYTES, _OUTPUT_BYTES = 3000, 200, 200
@@ -29,6 +31,8 @@ _MOST_UNREAD = 3
 # A call that has not been reported by now never will be.
 _REPORT_S = 10.0
 LEAST_DEADLINE_S = 0.001
+# A serial begins with a digest of its term, since terms can be too large to fit beside a count.
+_SERIALS_PER_TERM, _TERM_DIGESTS = 1 << 36, 134_217_689
 
 
 class Unread(msgspec.Struct, frozen=True, array_like=True):
@@ -145,8 +149,13 @@ class _Session:
         return self.has_lapsed(now) or self.calls >= MAX_CALLS
 
     def has_lapsed(self, now: float) -> bool:
-        is_overdue = now - self.began_at > (self.deadline_s or math.inf) + AFTER_DEADLINE_S
-        return is_overdue or now - self.called_at > KEPT_S
+        return now > self.lapses_at
+
+    @property
+    def lapses_at(self) -> float:
+        if self.deadline_s is None:
+            return self.called_at + KEPT_S
+        return self.began_at + self.deadline_s + AFTER_DEADLINE_S
 
     def unread_at(self, now: float) -> tuple[Unread, ...]:
         return tuple([replace(each, age_s=now - each.age_s) for each in self.unread])
@@ -168,13 +177,44 @@ class SessionBook:
             self._term, self._term_began_at = term, now
             self._tenants.clear()
             self._count = self.size = 0
+            self._serials = itertools.count(term % _TERM_DIGESTS * _SERIALS_PER_TERM + 1)
 
-    def is_undecided(self, tenant: str, name: str, deadline_s: float | None) -> bool:
+    def has_begun(self, now: float, tenant: str, name: str) -> bool:
+        session = self._find(tenant, name)
+        return session is not None and session.calls > session.pending and not session.is_over(now)
+
+    def record(self, now: float, tenant: str, name: str, wall_time: float) -> SessionSaved | None:
+        if (session := self._find(tenant, name)) is None or session.calls <= session.pending:
+            return None
+        return SessionSaved(
+            key_hash_of(tenant, name),
+            tenant,
+            wall_time,
+            session.deadline_s,
+            now - session.began_at,
+            session.lapses_at - now,
+            session.calls - session.pending,
+            tuple([(each.job_id, each.depth, each.age_s) for each in session.unread_at(now)]),
+        )
+
+    def restore(self, now: float, name: str, saved: SessionSaved, age_s: float) -> None:
+        """Does nothing if the session is in memory, where it is at least as new."""
+        if self._find(saved.tenant, name) is None:
+            then = now - age_s
+            session = _Session(next(self._serials), then - saved.elapsed_s, then, saved.deadline_s)
+            session.calls = saved.calls
+            session.unread = [Unread(job, depth, "", then - s) for job, depth, s in saved.latest]
+            self._add(now, saved.tenant, name, session)
+
+    def is_undecided(
+        self, tenant: str, name: str, deadline_s: float | None, now: float = 0.0
+    ) -> bool:
         """Whether a call would now get its deadline from another, which may yet be refused."""
         session = self._find(tenant, name)
         if session is None or session.deadline_s is not None or not session.pending:
             return False
-        return session.offered_deadline_s not in (None, deadline_s)
+        is_awaited = now - session.called_at <= _REPORT_S
+        return is_awaited and session.offered_deadline_s not in (None, deadline_s)
 
     def join(
         self, now: float, tenant: str, name: str, deadline_s: float | None, idle_s: float | None
@@ -214,8 +254,17 @@ class SessionBook:
 
     def report(self, now: float, tenant: str, name: str, report: CallReport) -> None:
         session = self._find(tenant, name)
-        if session is None or session.serial != report.serial:
+        if session is not None and any(each.job_id == report.job_id for each in session.unread):
             return
+        if session is None or session.serial != report.serial:
+            is_of_this_term = report.serial // _SERIALS_PER_TERM == self._term % _TERM_DIGESTS
+            if not report.counts or (session is not None and is_of_this_term):
+                return
+            # The call was accepted, and the leader that it joined under has gone or forgotten it.
+            if session is None or session.is_over(now):
+                session = _Session(next(self._serials), now, now)
+            session.calls, session.pending = session.calls + 1, session.pending + 1
+            session.called_at = now
         self._remove(tenant, name)
         if report.counts:
             session.began_at = min(session.began_at, now - report.elapsed_s)
