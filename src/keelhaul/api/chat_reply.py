@@ -7,11 +7,11 @@ from typing import Any, Literal, Protocol
 
 import msgspec
 
+from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.prompt_size import PromptSize, estimate_tokens
 from keelhaul.jobs.request import StepRequest
-from keelhaul.jobs.steps import stand_ins
 from keelhaul.jobs.view import CompletedStep, Job, SkippedStep, parts_of
 
 
@@ -116,17 +116,33 @@ class Outcome:
 
 def may_answer_with_earlier_calls(job: Job) -> bool:
     return isinstance(job.steps[job.output_index], SkippedStep) and any(
-        isinstance(step, CompletedStep) and step.tool_calls for step in job.steps
+        isinstance(part, CompletedStep) and part.tool_calls
+        for step in job.steps
+        for part in step.rounds or [step]
     )
 
 
 def _answering_step(job: Job) -> CompletedStep | None:
-    last = job.output_index
-    places = [last]
+    """The step or round that wrote the job's output."""
+    place = job.output_index
+    part = job.steps[place]
     if job.request is not msgspec.UNSET:
-        places += stand_ins(msgspec.convert(job.request["steps"], list[StepRequest]), last)
-    steps = (job.steps[place] for place in places)
-    return next((step for step in steps if isinstance(step, CompletedStep)), None)
+        asked, graph = msgspec.convert(job.request["steps"], list[StepRequest]), Graph()
+        for step in asked:
+            graph.add(step)
+        rounds = [step.rounds or [step] for step in job.steps]
+        turn = len(rounds[place]) - 1
+        while isinstance(part, SkippedStep) and (test := asked[place].skip_if):
+            if (used := graph.places.get(test.use)) is None:
+                return None
+            if used not in graph.loops.get(place, ()):
+                turn = len(rounds[used]) - 1
+            elif used >= place:
+                turn -= 1
+            if turn < 0:
+                return None
+            place, part = used, rounds[used][turn]
+    return part if isinstance(part, CompletedStep) else None
 
 
 def _usage(job: Job, prompts: Sequence[PromptSize]) -> Usage:
