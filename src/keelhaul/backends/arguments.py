@@ -5,6 +5,8 @@ from typing import Any
 
 import msgspec
 
+from keelhaul.backends.references import References
+
 # The schema is a tenant's, and this runs on the event loop. Past these, another process checks it.
 _MOST_STEPS, _MOST_DEPTH = 20_000, 64
 _TYPE_NAMES: dict[type, str] = {dict: "object", list: "array", type(None): "null"}
@@ -29,6 +31,8 @@ class Requirements:
         self.has_given_up = False
         self._steps_left, self._most_depth = most_steps, most_depth
         self._root: object = None
+        # By the id of each tool's schema.
+        self._references: dict[int, References] = {}
 
     def are_unmet(self, arguments: dict[str, Any], parameters: object) -> bool:
         self._root = parameters
@@ -81,9 +85,15 @@ class Requirements:
         return members
 
     def _target(self, schema: dict[str, Any]) -> object:
-        if not (isinstance(ref := schema.get("$ref"), str) and ref.startswith("#")):
+        if not isinstance(schema.get("$ref"), str):
             return None
-        target = self._root
-        for name in ref[:1000].split("/", _MOST_DEPTH)[1:]:
-            target = target.get(name) if isinstance(target, dict) else None
+        known = self._references.get(id(self._root))
+        references = known or References(self._root, self._steps_left)
+        if known is None and references.steps > self._steps_left:
+            self.has_given_up, self._steps_left = True, 0
+            return None
+        self._references[id(self._root)] = references
+        target = references.target(schema)
+        self._steps_left -= references.steps
+        references.steps = 0
         return target
