@@ -1,5 +1,7 @@
 """The most that a server can bill for a request, and what it did bill."""
 
+import functools
+import sys
 import unicodedata
 
 import msgspec
@@ -24,6 +26,9 @@ _IMAGE_TOKENS = 50_000
 _TURNED_AWAY = (503, 529)
 _TIMED_OUT = 408
 _MOST_BELIEVED_TOKENS = 10**8
+_ASCII = bytes(range(128))
+# No character from here on has another spelling.
+_END_OF_DECOMPOSED = 0x30000
 
 
 def most_prompt_tokens(inputs: Inputs, model: Model) -> int:
@@ -32,7 +37,8 @@ def most_prompt_tokens(inputs: Inputs, model: Model) -> int:
     tokens = len(body := chat_body(prompt, model, USUAL))
     if not body.isascii():
         # Some tokenizers first spell out ligatures and the like.
-        tokens = max(tokens, len(unicodedata.normalize("NFKC", body.decode()).encode()))
+        others = body.translate(None, _ASCII).decode()
+        tokens += sum(others.translate(_growth_by_character()).encode())
     if step.tools or step.response_format:
         # Servers write schemas out again, with spaces and indents.
         tokens += _TOOLS_TOKENS + len(msgspec.json.encode([step.tools, step.response_format]))
@@ -42,6 +48,16 @@ def most_prompt_tokens(inputs: Inputs, model: Model) -> int:
             tokens += sum(_IMAGE_TOKENS - len(url) for url in images)
     # An adapter's request then has the same bound as its base's.
     return tokens - len(msgspec.json.encode(model.asked_for)) + _TEMPLATE_TOKENS
+
+
+@functools.cache
+def _growth_by_character() -> bytes:
+    """The bytes that NFKC adds to each. Normalising a whole text can take quadratic time."""
+    growth = bytearray(sys.maxunicode + 1)
+    for char in filter(unicodedata.decomposition, map(chr, range(_END_OF_DECOMPOSED))):
+        spelled_out = unicodedata.normalize("NFKC", char)
+        growth[ord(char)] = max(len(spelled_out.encode()) - len(char.encode()), 0)
+    return bytes(growth)
 
 
 def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
