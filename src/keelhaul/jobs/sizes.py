@@ -23,9 +23,8 @@ _to_json = msgspec.json.Encoder().encode
 
 
 def shown_bytes(result: StepResult) -> int:
-    calls = len(_to_json(result.tool_calls)) if result.tool_calls else 0
-    reasoning = len(_to_json(result.reasoning)) if result.reasoning else 0
-    return len(_to_json(result.output)) + calls + reasoning
+    others = filter(None, (result.tool_calls, result.reasoning, result.stop_sequence))
+    return sum([len(_to_json(part)) for part in (result.output, *others)])
 
 
 def too_many_values() -> Problem:
