@@ -49,8 +49,9 @@ def sent(request, *results):
 )
 def test_only_identifiers_in_double_braces_are_special(text, expanded):
     texts, expanded = {"a": "{{input}}", "input": "\\1"}, expanded or text
-    assert template.expand(text, texts) == expanded
-    chars, quotes = template.measure(text)
+    scanned = template.Template(text)
+    assert scanned.expand(texts) == expanded
+    chars, quotes = scanned.own_chars, scanned.quotes
     assert chars + sum(len(texts[name]) for name in quotes.elements()) == len(expanded)
 
 
@@ -117,7 +118,7 @@ def test_a_large_member_is_not_parsed_to_be_compared_with_a_small_value(monkeypa
 
     large = [[[], "a,b"]] * 5000
     assert is_skipped(large)
-    monkeypatch.delattr("keelhaul.jobs.conditions.json")
+    monkeypatch.delattr("keelhaul.jobs.json_outputs.json")
     assert not is_skipped([])
 
 

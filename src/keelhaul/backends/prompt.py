@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from keelhaul.backends import arguments
 from keelhaul.backends.dialect import Dialect
 from keelhaul.config.schema import Model
-from keelhaul.jobs import template
 from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import Message, TextPart, ToolCall
 from keelhaul.jobs.request import JobRequest, StepRequest
@@ -128,7 +127,7 @@ def step_messages(prompt: Prompt, dialect: Dialect) -> list[Turn]:
     if step.prompt is None:
         messages = _default_messages(prompt)
     else:
-        text = template.expand(step.prompt, prompt.inputs.texts())
+        text = request.template(step.prompt).expand(prompt.inputs.texts())
         messages = _with_last_user_text(list(request.messages or ()), text)
     if not dialect.takes_developer:
         messages = _without_developer(messages)

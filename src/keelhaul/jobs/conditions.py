@@ -1,6 +1,5 @@
 """The tests of an output, by which a step is skipped or a loop ends."""
 
-import json
 from typing import Any
 
 import msgspec
@@ -24,7 +23,7 @@ def holds(test: SkipIf | Until, output: str, parsed: JsonOutputs) -> bool:
     if member is None or _plainly_differs(member, wanted):
         return False
     try:
-        return _is_same(json.loads(member), test.equals)
+        return _is_same(parsed.value(output, test.field or ""), test.equals)
     except ValueError:
         return False
 

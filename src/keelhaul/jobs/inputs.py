@@ -74,7 +74,9 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
             if self.items.objection:
                 raise StepRejectedError(f"Its `for_each` {self.items.objection}.")
             return StepResult("[]", "", None, 0, "stop", 0)
-        if step.prompt and repeats.repeats_too_much(step.prompt, self.texts()):
+        if step.prompt and repeats.repeats_too_much(
+            self.request.template(step.prompt), self.texts()
+        ):
             raise StepRejectedError(f"Its `prompt` {repeats.CAUSE}.")
         if step.output is None:
             return None

@@ -1,5 +1,7 @@
 """Reading the outputs that a job's steps take for JSON."""
 
+import json
+from decimal import Decimal
 from itertools import accumulate
 
 import msgspec
@@ -14,16 +16,20 @@ _TO_LEVEL_CHANGE = bytes.maketrans(b"[{]}", b"\x01\x01\xff\xff")
 _NOT_BRACKETS = bytes(set(range(256)) - set(b"[]{}"))
 # No JSON holds this byte.
 _SEPARATOR = b"\0"
+# A shorter member is quick to parse again, and its objects could take many times its room.
+_LEAST_KEPT_BYTES = 16 << 10
 
 
 class JsonOutputs:
     """One job's. Hundreds of steps may read one large output, so each is parsed only once."""
 
-    __slots__ = ("_members",)
+    __slots__ = ("_members", "_values")
 
     def __init__(self) -> None:
         # By output: its members, each between separators. A dict could take 20 times the room.
         self._members: dict[str, bytes] = {}
+        # By output and field.
+        self._values: dict[tuple[str, str], object] = {}
 
     def member(self, output: str, field: str) -> bytes | None:
         """The JSON of a top-level member, if the output is an object that has it."""
@@ -34,6 +40,17 @@ class JsonOutputs:
             return None
         start = found + len(name)
         return members[start : members.index(_SEPARATOR, start)]
+
+    def value(self, output: str, field: str) -> object:
+        """That member, parsed. Raises ValueError. It may be kept, so it should hold few values."""
+        if (output, field) in self._values:
+            return self._values[output, field]
+        member = self.member(output, field) or b""
+        # Making an `int` takes time quadratic in its digits.
+        value = json.loads(member, parse_int=Decimal)
+        if len(member) >= _LEAST_KEPT_BYTES:
+            self._values[output, field] = value
+        return value
 
 
 def shallow_json(output: str) -> bytes | None:

@@ -34,7 +34,8 @@ class PromptSize(msgspec.Struct, frozen=True, gc=False):
             chars += len(msgspec.json.encode(step.tools))
         if step.prompt is None:
             return cls(chars)
-        plain_chars, quotes = template.measure(step.prompt)
+        scanned = request.template(step.prompt)
+        quotes = scanned.quotes.copy()
         replaced = (
             last_user_message(request.messages).content_chars
             if request.messages
@@ -42,7 +43,7 @@ class PromptSize(msgspec.Struct, frozen=True, gc=False):
         )
         if copies := quotes.pop(template.INPUT, 0):
             chars += copies * len(request.input_text)
-        return cls(chars - replaced + plain_chars, quotes)
+        return cls(chars - replaced + scanned.own_chars, quotes)
 
     def chars(self, earlier_chars: int, named_chars: Mapping[str, int]) -> int:
         """If the outputs that it sees are this large: in all, and by name."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from keelhaul.jobs.messages import Message, last_user_message
 from keelhaul.jobs.sampling import extra_options
 from keelhaul.jobs.sessions import BeforeHeaders, SessionCall, session_tag
+from keelhaul.jobs.template import Template
 from keelhaul.jobs.trials import Trial
 
 MAX_STEPS = 32
@@ -183,6 +184,16 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     def input_chars(self) -> int:
         """The size of the input, or of all the messages."""
         return len(self.input) if self.messages is None else self._messages_chars
+
+    def template(self, prompt: str) -> Template:
+        """The `prompt` of one of its steps, which is scanned only once."""
+        if prompt not in self._templates:
+            self._templates[prompt] = Template(prompt)
+        return self._templates[prompt]
+
+    @cached_property
+    def _templates(self) -> dict[str, Template]:
+        return {}
 
     def sends_images(self, step: StepRequest) -> bool:
         """Whether the prompt of a step, which may be one to append, holds any."""

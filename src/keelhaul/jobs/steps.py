@@ -49,8 +49,9 @@ def first_objection(
 
 def first_repeating(steps: Sequence[StepRequest], input_text: str) -> tuple[int, Objection] | None:
     """The first of `steps` that quotes the input too often. Outputs are checked later."""
+    texts = {template.INPUT: input_text}
     for index, step in enumerate(steps):
-        if step.prompt and repeats.repeats_too_much(step.prompt, {template.INPUT: input_text}):
+        if step.prompt and repeats.repeats_too_much(template.Template(step.prompt), texts):
             return index, Objection("prompt", repeats.CAUSE)
     return None
 

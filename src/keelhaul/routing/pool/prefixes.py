@@ -13,7 +13,6 @@ from collections import OrderedDict
 from typing import TYPE_CHECKING
 
 from keelhaul.config.schema import Model
-from keelhaul.jobs import template
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.routing.interface import Task
 from keelhaul.routing.pool.prefill import age_bin
@@ -180,7 +179,7 @@ def _text(task: Task) -> str:
     else:
         users = [n for n, message in enumerate(messages, 1) if message.role == "user"]
         del parts[users[-1] if users else len(parts) :]
-        parts.append(template.expand(step.prompt, task.inputs.texts()))
+        parts.append(request.template(step.prompt).expand(task.inputs.texts()))
     return "".join(parts)
 
 
