@@ -268,7 +268,6 @@ async def test_many_tenants_long_checks_leave_a_process_for_a_short_one(checker)
         task.cancel()
 
 
-@open_bug("K24", "a trivial check waited for")
 async def test_many_tenants_short_but_slow_checks_do_not_hold_up_a_trivial_one(checker):
     """The wait is counted in checks, so that it does not depend on the machine."""
     slow = [asyncio.create_task(cause(checker, "{}", forking(), str(n))) for n in range(20)]

@@ -46,10 +46,11 @@ class _Check:
     rigour: Rigour
     cause: asyncio.Future[str | None]
     mishaps: int = 0
+    outlasted_trial: bool = False
 
     @property
     def is_long(self) -> bool:
-        return allowed_s(self.text, self.schema) > LONG_CHECK_S
+        return self.outlasted_trial or allowed_s(self.text, self.schema) > LONG_CHECK_S
 
     def settle(self, cause: str | None) -> None:
         if not self.cause.done():
@@ -191,12 +192,15 @@ async def _run_batch(process: asyncio.subprocess.Process, batch: deque[_Check]) 
     """Settles checks from the front, and leaves the rest. Raises OSError if the process fails."""
     assert process.stdin is not None and process.stdout is not None
     if not process.stdin.is_closing():
-        checks = [(check.text, check.schema, check.rigour) for check in batch]
+        checks = [(check.text, check.schema, check.rigour, not check.is_long) for check in batch]
         process.stdin.write(msgspec.json.encode(checks) + b"\n")
     while (line := await process.stdout.readline()).endswith(b"\n"):
         if line == b"\n":
             return
-        batch.popleft().settle(json.loads(line))
+        if (cause := json.loads(line)) is False:
+            batch[0].outlasted_trial = True
+        else:
+            batch.popleft().settle(cause)
     if await process.wait() != -signal.SIGPROF:
         raise ChildProcessError
     batch.popleft().settle(TOO_SLOW)

@@ -32,6 +32,8 @@ BATCH_CHARS = 256 << 10
 MOST_PROCESSES = 8
 # Checks that may take longer than this leave some of them to the others.
 LONG_CHECK_S, MOST_LONG_CHECKS = 1.0, 6
+# Any other gets this much CPU on trial. If that is too little, it starts again as a long one.
+TRIAL_S = 0.05
 IDLE_S = 30.0
 
 
