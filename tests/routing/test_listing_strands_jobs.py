@@ -6,7 +6,6 @@ import time
 
 import pytest
 from support.model_servers import answer, chats, listing, model, provider
-from support.open_bugs import open_bug
 from support.site import Site
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -25,13 +24,11 @@ def catalogue(count):
     return listing(*[{"id": f"org/model-{n}", "description": "x" * 300} for n in range(count)])
 
 
-@open_bug("J85", "expected an answer; status, chats sent and error")
 def test_a_provider_with_a_catalogue_of_7_mb_runs_steps(tmp_path):
     got = job_on(tmp_path, catalogue(22_000))
     assert got[0] == "completed", f"expected an answer; status, chats sent and error: {got}"
 
 
-@open_bug("J85", "expected an answer; status, chats sent and error")
 def test_a_server_whose_list_takes_3_s_gets_a_test_step(tmp_path):
     got = job_on(tmp_path, [3.0, *catalogue(3)])
     assert got[0] == "completed", f"expected an answer; status, chats sent and error: {got}"

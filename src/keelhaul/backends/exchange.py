@@ -128,7 +128,10 @@ class FetchError(Exception):
 
 
 class _Fetch(Exchange):
-    def __init__(self, pool: ConnectionPool, route: Endpoint, body: bytes | None) -> None:
+    def __init__(
+        self, pool: ConnectionPool, route: Endpoint, body: bytes | None, *, takes_part: bool
+    ) -> None:
+        self._takes_part = takes_part
         self.outcome: asyncio.Future[tuple[int, bytes] | str] = pool.loop.create_future()
         super().__init__(pool, route.origin, route.request(body))
 
@@ -137,7 +140,10 @@ class _Fetch(Exchange):
 
     def on_body(self) -> None:
         if self.connection is not None and len(self.connection.body) > MAX_FETCH_BYTES:
-            self.settle(f"the reply passed {MAX_FETCH_BYTES >> 20} MiB")
+            part = self.connection.status, bytes(self.connection.body)
+            self.settle(
+                part if self._takes_part else f"the reply passed {MAX_FETCH_BYTES >> 20} MiB"
+            )
 
     def on_response(self, connection: Connection, cause: str | None) -> None:
         status = connection.status
@@ -152,10 +158,18 @@ class _Fetch(Exchange):
 
 
 async def fetch(
-    pool: ConnectionPool, route: Endpoint, body: bytes | None, timeout_s: float
+    pool: ConnectionPool,
+    route: Endpoint,
+    body: bytes | None,
+    timeout_s: float,
+    *,
+    takes_part: bool = False,
 ) -> tuple[int, bytes]:
-    """The status and the body of a small reply. Raises FetchError."""
-    exchange = _Fetch(pool, route, body)
+    """The status and the body of a small reply, or with `takes_part` the start of any.
+
+    Raises FetchError.
+    """
+    exchange = _Fetch(pool, route, body, takes_part=takes_part)
     timer = pool.loop.call_later(timeout_s, exchange.settle, f"no reply within {timeout_s:g} s")
     try:
         outcome = await exchange.outcome

@@ -165,7 +165,7 @@ class Listings:
         began_at = self._pool.loop.time()
         target = route("GET", model.address(url), "/models", model.api_key)
         try:
-            status, body = await fetch(self._pool, target, None, TIMEOUT_S)
+            status, body = await fetch(self._pool, target, None, TIMEOUT_S, takes_part=True)
             # Any refusal is a sign of life: a key may be good for chats and not for this list.
             failure = None if status == 200 or 400 <= status < 500 else f"HTTP {status}"
         except FetchError as error:

@@ -20,6 +20,12 @@ _PROBED_WHILE_CUT_OFF = 8
 _TAKES_NO_WORK = ("down", "failing", "degraded")
 
 
+class SurveyProbe(Probe):
+    """One that the router did not ask for."""
+
+    __slots__ = ()
+
+
 class SlotAssignment:
     def __init__(self, now: float, router: Router, random: Random) -> None:
         self.models: Sequence[Model] = ()
@@ -142,8 +148,8 @@ class SlotAssignment:
             return []
         known, self._reached = self._reached, None
         if known is not None and any(known.server in model.servers for model in self.models):
-            return [known]
-        every = [Probe(model.name, url) for model in self.models for url in model.servers]
+            return [SurveyProbe(known.model, known.server)]
+        every = [SurveyProbe(model.name, url) for model in self.models for url in model.servers]
         return self._random.sample(every, min(2, len(every)))
 
     def _usable_slots(self) -> Slots:
@@ -153,7 +159,7 @@ class SlotAssignment:
         }
 
     def _probes(self, urls: Collection[str]) -> list[Probe]:
-        return [Probe(m.name, url) for m in self.models for url in m.servers if url in urls]
+        return [SurveyProbe(m.name, url) for m in self.models for url in m.servers if url in urls]
 
     def _occupy(self) -> None:
         is_paused = self._is_paused or self._waking_ticks
