@@ -27,16 +27,16 @@ def for_tenant(job: Rendered) -> Rendered:
     if b',"server":"' not in job.json and not job.ended:
         return job
     members = _decode_members(job.json)
-    members["steps"] = msgspec.Raw(_number_servers(members["steps"], job.servers_left_out))
+    members["steps"] = msgspec.Raw(_number_servers(members["steps"], job.servers))
     if (error := msgspec.json.decode(members["error"], type=JobError | None)) is not None:
         error = replace(error, message=without_quotation(error.message))
         members["error"] = msgspec.Raw(msgspec.json.encode(error))
     return replace(job, json=msgspec.json.encode(members))
 
 
-def _number_servers(steps: msgspec.Raw, left_out: tuple[str, ...]) -> bytes:
+def _number_servers(steps: msgspec.Raw, met: tuple[str, ...]) -> bytes:
     """Name servers in the order in which the job met them, which says nothing of an address."""
-    numbers = {msgspec.json.encode(server): n for n, server in enumerate(left_out, 1)}
+    numbers = {msgspec.json.encode(server): n for n, server in enumerate(met, 1)}
 
     def numbered(found: re.Match[bytes]) -> bytes:
         return b',"server":"server-%d"' % numbers.setdefault(found[1], len(numbers) + 1)

@@ -23,7 +23,7 @@ from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, Ste
 from keelhaul.jobs.request import JobFields, JobRequest
 from keelhaul.jobs.result import SKIPPED
 from keelhaul.jobs.row import LOST, Row
-from keelhaul.jobs.shown_steps import add_item_texts, servers_in, shown_step, shown_steps
+from keelhaul.jobs.shown_steps import add_item_texts, shown_step, shown_steps
 from keelhaul.jobs.template import INPUT
 from keelhaul.jobs.view import (
     Job,
@@ -82,9 +82,9 @@ class JobState:
     # How many entries of its history it has taken in.
     entries: int = 1
     progress: JobProgress = field(init=False)
-    # For the steps that a reader has had left out so far: the first to show each server, and
-    # the CRC of all before each place.
-    _servers: dict[str, int] = field(default_factory=dict)
+    # In the order of the commits that first named them.
+    _servers: dict[str, None] = field(default_factory=dict)
+    # For the steps that a reader has had left out so far: the CRC of all before each place.
     _crcs: tuple[int, ...] = (0,)
 
     def __post_init__(self) -> None:
@@ -112,6 +112,8 @@ class JobState:
                 if result.finish_reason == SKIPPED and not result.output:
                     result = progress.skipped_result(record.step)
                 progress.commit(record.step, result)
+                for decision in result.routing:
+                    self._servers[decision.server] = None
                 self.truncated |= result.finish_reason == "length"
             elif isinstance(record, Failed):
                 self.error = JobError(record.code, record.message)
@@ -191,11 +193,10 @@ class JobState:
             job.request = {
                 name: fields[name] for name in JobFields.__struct_fields__ if name in fields
             }
-        servers: tuple[str, ...] = ()
+        servers = tuple(self._servers) if first or not progress.is_chain else ()
         if first:
             self._sum_up(first)
             job.from_step, job.earlier_crc = first, self._crcs[first]
-            servers = tuple([server for server, index in self._servers.items() if index < first])
         return Rendered(job.id, job.version, ended, _to_json(job), request.live, finished, servers)
 
     def _sum_up(self, steps: int) -> None:
@@ -203,5 +204,3 @@ class JobState:
             step = shown_step(self.progress, index)
             assert step.status != "pending"
             self._crcs += (crc_with(step, self._crcs[-1]),)
-            for server in servers_in(step):
-                self._servers.setdefault(server, index)

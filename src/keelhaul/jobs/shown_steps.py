@@ -37,12 +37,6 @@ def add_item_texts(progress: JobProgress, steps: list[Step], first: int) -> None
                 shown.item = text if len(text) <= _ITEM_CHARS else f"{text[:_ITEM_CHARS]}..."
 
 
-def servers_in(step: Step) -> list[str]:
-    """In the order of its JSON."""
-    parts = [step, *(step.items or ()), *(step.rounds or ())]
-    return [d.server for part in parts if isinstance(part, CompletedStep) for d in part.routing]
-
-
 def _shown(step: StepRequest, result: StepResult | None) -> Step:
     if result is None:
         return PendingStep(step.kind, step.name)

@@ -169,7 +169,7 @@ class Rendered(msgspec.Struct, frozen=True, array_like=True, gc=False):
     live: bool = False
     # How many steps come before the first pending one.
     finished_steps: int = 0
-    # The servers in the steps that were left out, in the order in which those would show them.
-    servers_left_out: tuple[str, ...] = ()
+    # Its servers in the order of their commits, unless `json` shows them all in that order.
+    servers: tuple[str, ...] = ()
     # In place of all that: an ended job as it is stored, for the process that asked to unpack.
     records: bytes = b""
