@@ -1,6 +1,6 @@
 # K46: a hang-up dies with its nodes, and the client sends `Decimal("NaN")` (open)
 
-**Found by** a reader of the journal's caveats (a model). No fix was tried for either.
+**Found by** a reader of the journal's caveats (a model). The decimal is fixed.
 
 ## The hang-up
 
@@ -16,4 +16,6 @@
 
 **Cause.** `encode_body` looks for such numbers after `msgspec.to_builtins`, which has made every decimal a string.
 
-**Test.** The cases with `Decimal` in `tests/client/test_decimal_that_is_no_number.py` are expected failures.
+**Fix.** Decimals are kept as they are until they have been judged.
+
+**Test.** `tests/client/test_decimal_that_is_no_number.py`.

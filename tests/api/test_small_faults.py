@@ -10,7 +10,6 @@ import socket
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 from keelhaul.client import Client, KeelhaulError, Step
 
@@ -45,7 +44,6 @@ def require_an_end(m, kind, connection):
 
 
 @pytest.mark.parametrize("kind", ["events", "response"])
-@open_bug("B128", "Expected the stream to end, but it is open 12 s after")
 def test_a_stream_ends_for_http_1_0_with_keep_alive(m, kind):
     require_an_end(m, kind, "keep-alive")
 
@@ -63,7 +61,6 @@ def require_the_clients_own_error(m, text):
     )
 
 
-@open_bug("B128", "Expected a KeelhaulError, not")
 def test_half_an_emoji_is_an_invalid_request(m):
     # A browser that cuts a text to a length sends this.
     require_the_clients_own_error(m, json.loads('"Thanks \\ud83d"'))

@@ -14,7 +14,7 @@ class ChatStream:
     __slots__ = ("_call", "_ends_by_closing", "_idle", "_opening", "_writing", "response")
 
     def __init__(self, call: Call, opening: bytes) -> None:
-        self.response = replies.event_stream()
+        self.response = replies.event_stream(call.http)
         self._call, self._opening = call, opening
         # HTTP/1.0 ends a reply by closing the connection, and so does a crash.
         self._ends_by_closing = call.http.version < HttpVersion11

@@ -81,7 +81,7 @@ async def stream(call: Call) -> web.StreamResponse:
     seen = _last_event_id(call)
     query = decode_query(call.http.query, EventsQuery)
     call.need_room_to_wait()
-    response = replies.event_stream()
+    response = replies.event_stream(call.http)
     try:
         with call.waiting():
             await _follow(call, response, seen, query)

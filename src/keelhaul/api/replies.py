@@ -6,7 +6,7 @@ from http import HTTPStatus
 
 import msgspec
 import xxhash
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from keelhaul.api.messages_reply import MessagesError
 from keelhaul.api.shapes import ProblemDetails
@@ -74,5 +74,8 @@ def forbid_keyless_retry(request: web.BaseRequest, response: web.Response) -> No
         response.headers["X-Should-Retry"] = "false"
 
 
-def event_stream() -> web.StreamResponse:
-    return web.StreamResponse(headers=_EVENTS)
+def event_stream(request: web.BaseRequest) -> web.StreamResponse:
+    response = web.StreamResponse(headers=_EVENTS)
+    if request.version < HttpVersion11:
+        response.force_close()  # Without chunks, nothing else can end it.
+    return response
