@@ -11,7 +11,6 @@ import os
 import pytest
 from PIL import Image
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Workflow
 from keelhaul.jobs.request import StepRequest
@@ -41,7 +40,6 @@ def require_none_sent(done, count):
     assert (done.returncode, count) == (1, 0), f"Expected no job, but {count} ran: {done.stdout}"
 
 
-@open_bug("B126", "Expected the job to run, but got")
 def test_a_workflows_job_may_have_output_from(m):
     done, count = submit(m, [FROM_A_STEP])
     assert (done.returncode, count) == (0, 1), f"Expected the job to run, but got: {done.stderr}"
@@ -53,12 +51,10 @@ def test_control_the_api_runs_that_job(m):
     assert (status, job["output"]) == (202, job["steps"][0]["output"])
 
 
-@open_bug("B126", "Expected no job, but")
 def test_nothing_is_sent_if_one_job_has_an_empty_tenant(m):
     require_none_sent(*submit(m, [PLAIN, PLAIN | {"tenant": ""}, PLAIN]))
 
 
-@open_bug("B126", "Expected no job, but")
 def test_nothing_is_sent_if_an_image_makes_one_job_too_large(m):
     Image.frombytes("RGB", (1400, 1400), os.urandom(3 * 1400 * 1400)).save(m.root / "photo.png")
     jobs = [PLAIN, PLAIN | {"input": "A long file. " * 60_000}, PLAIN]

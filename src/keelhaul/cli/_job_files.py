@@ -3,10 +3,12 @@
 import json
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, NoReturn
 
-from keelhaul.api.parsing import check_size, check_steps, decode_body
+from msgspec.structs import replace
+
+from keelhaul.api.parsing import check_size, check_steps, check_tenant, decode_body
 from keelhaul.client import InvalidRequest
 from keelhaul.client._transport import encode_body
 from keelhaul.jobs.bodies import ImagePartBody, JobBody
@@ -15,7 +17,7 @@ from keelhaul.jobs.problem import Problem
 _NOT_SPACE = re.compile(r"\S")
 
 
-def read_jobs(content: bytes) -> list[dict[str, Any]]:
+def read_jobs(content: bytes, images: Sequence[ImagePartBody] = ()) -> list[dict[str, Any]]:
     """Every job is checked before any is returned. A ValueError names the place and the cause."""
     try:
         text = content.decode("utf-8-sig")
@@ -25,15 +27,17 @@ def read_jobs(content: bytes) -> list[dict[str, Any]]:
     jobs = []
     for line, value in _values(text):
         if isinstance(value, list):
-            jobs += [_checked(job, f"job {n} of the list") for n, job in enumerate(value, 1)]
+            jobs += [
+                _checked(job, f"job {n} of the list", images) for n, job in enumerate(value, 1)
+            ]
         else:
-            jobs.append(_checked(value, f"the job on line {line}"))
+            jobs.append(_checked(value, f"the job on line {line}", images))
     if not jobs:
         raise ValueError("it holds no jobs")
     return jobs
 
 
-def with_images(job: dict[str, Any], images: list[ImagePartBody]) -> dict[str, Any]:
+def _with_images(job: dict[str, Any], images: Sequence[ImagePartBody]) -> dict[str, Any]:
     """They follow the input, or the content of the last user message."""
     messages = list(job.get("messages") or [{"role": "user", "content": job["input"]}])
     users = [index for index, message in enumerate(messages) if message["role"] == "user"]
@@ -77,20 +81,27 @@ def _no_constant(word: str) -> NoReturn:
     raise ValueError(f"{word} is not JSON")
 
 
-def _checked(job: Any, place: str) -> dict[str, Any]:
+def _checked(job: Any, place: str, images: Sequence[ImagePartBody]) -> dict[str, Any]:
     if not isinstance(job, dict):
         raise ValueError(f"{place} must be a JSON object")
-    try:
-        body = encode_body(job)
-        check_size(len(body))
-        check_steps(decode_body(body, JobBody))
-    except (Problem, InvalidRequest) as error:
-        raise ValueError(f"{place}: {error.detail}") from None
-    except UnicodeEncodeError:
-        raise ValueError(f"{place} holds half of a surrogate pair") from None
+    _check_body(job, place)
     if ("input" in job) == (job.get("messages") is not None):
         raise ValueError(f"{place}: `input` is required, or `messages` in its place, but not both.")
     # Only the cluster knows whether a workflow of that name can supply the steps.
     if "steps" not in job and not job.get("workflow"):
         raise ValueError(f"{place}: `steps` is required.")
+    if images:
+        _check_body(job := _with_images(job, images), f"{place}, with --image")
     return job
+
+
+def _check_body(job: dict[str, Any], place: str) -> None:
+    try:
+        body = encode_body(job)
+        check_size(len(body))
+        request = decode_body(body, JobBody)
+        check_tenant(request.tenant)
+        # A workflow's steps are known only to the cluster.
+        check_steps(request if "steps" in job else replace(request, output_from=None))
+    except (Problem, InvalidRequest) as error:
+        raise ValueError(f"{place}: {error.detail}") from None

@@ -9,7 +9,7 @@ import click
 from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 
-from keelhaul.cli._job_files import read_jobs, with_images
+from keelhaul.cli._job_files import read_jobs
 from keelhaul.cli._remote import headline, one_line, print_job, print_json, remote
 from keelhaul.client import (
     ApiError,
@@ -77,13 +77,12 @@ async def command(
     Prints one job's answer, or a line for each of many in the file's order. Exits 1 if a job
     fails or is refused.
     """
+    parts = [image(path) for path in images]
     try:
-        requests = read_jobs(file.read())
+        requests = read_jobs(file.read(), parts)
     except ValueError as error:
         raise ValueError(f"{getattr(file, 'name', '-')}: {error}") from None
 
-    if parts := [image(path) for path in images]:
-        requests = [with_images(request, parts) for request in requests]
     if idempotency_key is not None and not idempotency_key.strip():
         raise click.BadParameter("It must not be empty.", param_hint="--idempotency-key")
     if session is None and session_deadline is not None:
