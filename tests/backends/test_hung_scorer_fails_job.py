@@ -1,7 +1,6 @@
 """A failed judge or scorer costs only the score."""
 
 from support.model_servers import answer, model, provider
-from support.open_bugs import open_bug
 from support.scripted_server import HANG, reply
 from support.site import Site
 
@@ -19,7 +18,6 @@ def job_with_scorer(folder, script):
         return site.run_job(job={"steps": steps, "deadline_s": 8, "timeout_s": 10})
 
 
-@open_bug("J89", "expected outputs without scores, got")
 def test_a_job_completes_though_its_scorer_hangs(tmp_path):
     job = job_with_scorer(tmp_path, [HANG])
     assert job["status"] == "completed", f"expected outputs without scores, got {job['error']}"

@@ -3,7 +3,6 @@
 """
 
 from support.model_servers import chunk, model, provider
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, framed
 from support.site import Site
 
@@ -19,7 +18,6 @@ def job_with_logprobs(folder, logprobs):
         return site.run_job()
 
 
-@open_bug("J89", "expected the answer, got")
 def test_a_logprob_that_is_a_bare_number_does_not_cost_the_answer(tmp_path):
     job = job_with_logprobs(tmp_path, -0.1)
     assert job["output"] == "It is 4.", f"expected the answer, got {job['error']}"

@@ -8,7 +8,6 @@ import pytest
 from support.job_calls import LiveChat
 from support.machines import machines_in
 from support.model_servers import chunk
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, framed
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -36,7 +35,6 @@ def ending(folder, seconds):
 
 
 @pytest.mark.timeout(300)
-@open_bug("J93", "the chat did not end with its call")
 def test_a_call_that_takes_over_two_minutes(tmp_path):
     assert ending(tmp_path, 130) == ["save"], "the chat did not end with its call"
 

@@ -275,3 +275,24 @@ async def test_only_text_after_a_closed_call_shows_that_the_cut_spared_it(
 
 async def test_a_call_that_the_cut_spared_is_checked_like_any_other(harness):
     assert (await cut_after(harness, calling('{"path": 1}'), delta("Now I")))[0] is Fault.UNUSABLE
+
+
+@pytest.mark.parametrize("logprobs", [-0.1, [], "none", {"content": [-0.1]}, {"content": {}}])
+async def test_logprobs_of_any_shape_cost_only_the_score(harness, logprobs):
+    chunk = event({"choices": [{"delta": {"content": "Hi"}, "logprobs": logprobs}]})
+    outcome = await harness.play(streamed(chunk, finish(), DONE), quality="logprobs")
+    assert (outcome.text, outcome.quality_score) == ("Hi", None)
+
+
+@pytest.mark.parametrize(
+    ("message", "cut_tokens"),
+    [
+        ("max_tokens or model output limit was reached. Try again with higher max_tokens.", 100),
+        ("The output is incomplete. Increase `max_completion_tokens`.", 100),
+        ("max_tokens is above the limit of 50.", None),
+        ("Increase max_tokens, which must be above budget_tokens.", None),
+    ],
+)
+async def test_an_error_that_asks_for_more_tokens_is_a_cut(harness, message, cut_tokens):
+    await harness.play(reply(400, {"message": message}))
+    assert harness.failures[-1].cut_tokens == cut_tokens

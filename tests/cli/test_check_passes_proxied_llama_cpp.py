@@ -3,7 +3,6 @@
 """
 
 from support.model_servers import answer, listing, model, provider, said
-from support.open_bugs import open_bug
 from support.site import Site
 
 
@@ -20,7 +19,6 @@ def check_and_job(folder, owner):
         return site.check(), site.run_job("Some words. " * 60)
 
 
-@open_bug("B125", "check exited")
 def test_check_fails_a_server_whose_proxy_lists_the_models_itself(tmp_path):
     check, job = check_and_job(tmp_path, "llama-swap")
     is_true = check.returncode == (job["status"] != "completed")

@@ -3,7 +3,6 @@ overflow. The mock's counts are those of a real llama.cpp b9222 with a Qwen2-VL 
 """
 
 from support.model_servers import answer, listing, model, provider
-from support.open_bugs import open_bug
 from support.pictures import part, picture, text, url_of, user
 from support.scripted_server import reply
 from support.site import Site
@@ -48,7 +47,6 @@ def job_with_two_images(folder, size, image_tokens):
         return site.run_job([user(text(QUESTION), *[part(url_of(picture(size=size)))] * 2)])
 
 
-@open_bug("J86", "expected an answer to a short prompt, got")
 def test_two_small_images_do_not_pass_for_a_cut_prompt(tmp_path):
     job = job_with_two_images(tmp_path, (160, 40), image_tokens=14)
     assert job["status"] == "completed", f"expected an answer to a short prompt, got {job['error']}"

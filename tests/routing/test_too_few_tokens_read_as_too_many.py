@@ -3,7 +3,6 @@
 """
 
 from support.model_servers import answer, chats, limit_of, model, provider, refusal
-from support.open_bugs import open_bug
 from support.site import Site
 
 NEEDED_TOKENS = 10_000
@@ -24,7 +23,6 @@ def chat_that_needs_more(folder, cut):
         return status, reply.get("code"), [limit_of(each.body) for each in chats(server)]
 
 
-@open_bug("J86", "expected an answer; status, code and the limits sent")
 def test_a_400_that_asks_for_a_higher_limit_gets_one(tmp_path):
     message = (
         "The message is unfinished, as the max_tokens limit was reached. Use higher max_tokens."

@@ -57,6 +57,8 @@ class Answer:
         self.chars = 0  # reasoning included
         # The chunks with no text: those that show a token all the same, and the others.
         self.held_chunks = self.empty_chunks = 0
+        # How often the count of tokens rose with no text.
+        self.held_counts = 0
         self.chunk_count = 0
         # Whether `[DONE]` has come.
         self.done = False
@@ -90,6 +92,7 @@ class Answer:
         self._names_stops = False
         self._refused = False
         self._usage: object = None
+        self._running_tokens = self._chars_at_running_count = 0
         self._timings: object = None
         self._score: object = None
         self._chance_sum = 0.0
@@ -252,6 +255,8 @@ class Answer:
                             self._stop_token = matched
             if chunk.usage is not None:
                 self._usage, self._has_closing_usage = chunk.usage, not chunk.choices
+                if self._ending is None:
+                    self._add_running_count(chunk.usage, chars)
             if chunk.timings is not None:
                 self._timings = chunk.timings
             if chunk.quality_score is not None:
@@ -262,6 +267,13 @@ class Answer:
         self.chars = chars
         if chars > MAX_OUTPUT_BYTES:
             self._check_size(chars - self._reasoning_chars)
+
+    def _add_running_count(self, usage: object, chars: int) -> None:
+        """A count that rises while the text does not shows tokens that a parser holds back."""
+        tokens = Usage.of(usage).output or 0
+        if self._running_tokens < tokens <= self._prompt.max_tokens:
+            self.held_counts += chars == self._chars_at_running_count
+            self._running_tokens, self._chars_at_running_count = tokens, chars
 
     def _standard(self, finish_reason: str) -> str:
         is_vouched = "unknown_endings" in self._model.vouched_for

@@ -139,7 +139,9 @@ def _decode_each(events: bytearray) -> tuple[list[Chunk], bool]:
 def _decode_leniently(data: bytes) -> Chunk:
     """Unlike msgspec, `json` takes NaN, and half of a surrogate pair whose rest comes later."""
     try:
-        return msgspec.convert(json.loads(data, object_hook=_with_plain_content), NamedChunk)
+        chunk = json.loads(data, object_hook=_with_plain_content)
+        _drop_odd_logprobs(chunk)
+        return msgspec.convert(chunk, NamedChunk)
     except _MALFORMED:
         # An event that cannot be decoded fails the attempt, since skipping it could leave a hole in
         # the text.
@@ -156,6 +158,17 @@ def _with_plain_content(members: dict[str, Any]) -> dict[str, Any]:
         if reasoning := "".join(map(_text_of, thoughts)):
             delta["reasoning"] = reasoning
     return members
+
+
+def _drop_odd_logprobs(chunk: object) -> None:
+    """They only make a score, so another shape must not cost the answer."""
+    choices = chunk.get("choices") if isinstance(chunk, dict) else None
+    for choice in choices if isinstance(choices, list) else ():
+        if isinstance(choice, dict):
+            try:
+                msgspec.convert(choice.get("logprobs"), Logprobs)
+            except msgspec.ValidationError:
+                choice["logprobs"] = None
 
 
 def _text_of(parts: "str | list[str | _Part]") -> str:

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 from collections.abc import Callable, Iterable
 
 import msgspec
@@ -63,6 +64,10 @@ class ModelClient:
         self.may_send: Callable[[Attempt], bool] = lambda attempt: True
         # The same for its request to a scorer. A no costs only the score.
         self.may_score: Callable[[Attempt], bool] = lambda attempt: True
+        # The time that its job can spare for that.
+        self.spare_s: Callable[[Attempt], float] = lambda attempt: math.inf
+        # Gets a server, and the `system_fingerprint` of its reply.
+        self.on_fingerprint: Callable[[str, object], None] | None = None
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
         self._configured: Callable[[], Iterable[Model]] | None = None
         # Those that wait for their server's list of models, each with any watcher.
@@ -183,6 +188,8 @@ class ModelClient:
             if not self._resend(stream, outcome):
                 self._report(stream, outcome)
             return
+        if self.on_fingerprint is not None:
+            self.on_fingerprint(attempt.server, stream.fingerprint)
         if stream.dialect is not USUAL:
             self._remember_dialect(stream, outcome)
         step = stream.prompt.step
@@ -265,7 +272,7 @@ class ModelClient:
                 await self._require_format(stream, completion)
                 attempt.is_being_checked = False
                 if self.may_score(attempt):
-                    outcome = await self._scored(prompt, stream.model, completion)
+                    outcome = await self._scored(stream, completion)
         except AttemptError as error:
             outcome = error.with_traceback(None)
         del self._judging[attempt]
@@ -283,13 +290,17 @@ class ModelClient:
             if stream.has_unchecked_arguments:
                 await self._formats.require_members(whole, step.tools or (), tenant)
 
-    async def _scored(self, prompt: Prompt, model: Model, completion: Completion) -> Completion:
+    async def _scored(self, stream: Stream, completion: Completion) -> Completion:
         """A scorer that fails costs the score, never the answer."""
+        prompt, model = stream.prompt, stream.model
         if model.quality != "url" or model.quality_url is None or prompt.is_for_judge:
+            return completion
+        # Each step takes at most half, so that the later ones still have some.
+        if (timeout_s := min(model.quality_timeout_s, self.spare_s(stream.attempt) / 2)) <= 0:
             return completion
         try:
             body = scoring_body(prompt, model.name, completion)
-            score = await fetch_score(self._pool, model.quality_url, body, model.quality_timeout_s)
+            score = await fetch_score(self._pool, model.quality_url, body, timeout_s)
         except FetchError as error:
             now = self._pool.loop.time()
             if now >= self._next_scoring_warning_at:

@@ -6,7 +6,7 @@ import reprlib
 import time
 from email.utils import mktime_tz, parsedate_tz
 
-from keelhaul.backends.overflow import is_full_cache, read_overflow, says_too_long
+from keelhaul.backends.overflow import asks_for_more, is_full_cache, read_overflow, says_too_long
 from keelhaul.backends.redaction import MAX_MESSAGE_CHARS, brief, redacted
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Failure, Fault
@@ -63,6 +63,8 @@ class AttemptError(Exception):
         message, said = brief(message), self.own_wording
         if self.fault is Fault.BROKEN and is_full_cache(said):
             return Failure(Fault.CONTEXT, message, self.status, cache_was_full=True)
+        if self.fault is Fault.REJECTED and asks_for_more(said):
+            return Failure(Fault.CONTEXT, message, self.status, cut_tokens=max_tokens)
         may_be_overflow = self.fault is Fault.REJECTED or (
             self.fault is Fault.BROKEN and says_too_long(said)
         )

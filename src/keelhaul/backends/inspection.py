@@ -12,7 +12,7 @@ from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.listings import OtherModel, other_model
-from keelhaul.backends.llama_cpp import OwnApi
+from keelhaul.backends.llama_cpp import OwnApi, is_llama_cpp
 from keelhaul.backends.ollama import loaded_context
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
@@ -67,7 +67,9 @@ class _Inspector:
         self._pool = ConnectionPool()
         self._listed: dict[tuple[str, str], OtherModel | None] = {}
         self._samples: dict[Attempt, asyncio.Future[Completion | Failure]] = {}
+        self._fingerprints: dict[str, object] = {}
         self._client = ModelClient(self._settle, self._settle)
+        self._client.on_fingerprint = self._fingerprints.__setitem__
 
     async def aclose(self) -> None:
         self._pool.close()
@@ -91,7 +93,9 @@ class _Inspector:
         """What the server says of the model, or None if it shows no sign of life."""
         listing = route("GET", finding.url, "/models", model.api_key)
         try:
-            status, body = await fetch(self._pool, listing, None, LISTING_TIMEOUT_S)
+            status, body = await fetch(
+                self._pool, listing, None, LISTING_TIMEOUT_S, takes_part=True
+            )
         except FetchError as error:
             finding.errors.append(str(error))
             return None
@@ -119,7 +123,7 @@ class _Inspector:
             # An id with a tag suggests Ollama, which reports a model's context only once a request
             # has loaded it.
             window = await loaded_context(self._pool, finding.url, model)
-        if card.get("owned_by") == "llamacpp":
+        if card.get("owned_by") == "llamacpp" or is_llama_cpp(self._fingerprints.get(finding.url)):
             window = await self._check_llama_cpp(model, finding) or window
         if window is not None and window < model.context_tokens:
             finding.warnings.append(

@@ -21,6 +21,8 @@ from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Completion, Fault
 
 _FINGERPRINT = re.compile(r"b\d+-\w+")
+# This stands for an image. As text it may have more tokens than a small image does.
+_MEDIA_MARKER = re.compile(r"<__(media|image)(_[A-Za-z0-9]{1,64})?__>")
 # A cut leaves at least half of the context, and no chat model is run with under 256 tokens.
 _LEAST_CUT_TOKENS = 128
 # A cut takes out whole blocks of half the context, while two sound counts differ by a few.
@@ -48,13 +50,13 @@ class _Props(msgspec.Struct):
 _Reply = TypeVar("_Reply", _Rendered, _Tokenized, _Props)
 
 
+def is_llama_cpp(fingerprint: object) -> bool:
+    return isinstance(fingerprint, str) and _FINGERPRINT.fullmatch(fingerprint) is not None
+
+
 def may_be_cut(stream: Stream, completion: Completion) -> bool:
-    fingerprint = stream.fingerprint
-    return (
-        isinstance(fingerprint, str)
-        and _FINGERPRINT.fullmatch(fingerprint) is not None
-        and (completion.prompt_tokens or 0) + completion.output_tokens >= _LEAST_CUT_TOKENS
-    )
+    tokens = (completion.prompt_tokens or 0) + completion.output_tokens
+    return is_llama_cpp(stream.fingerprint) and tokens >= _LEAST_CUT_TOKENS
 
 
 async def require_whole_prompt(
@@ -83,9 +85,10 @@ class OwnApi:
         self._name = model.model or model.name
 
     async def count(self, chat: bytes) -> int:
-        """The tokens in a chat request's prompt."""
+        """The tokens in a chat request's prompt, without those of its images."""
         rendered = await self._ask(self._url, "/apply-template", chat, _Rendered)
-        request = msgspec.json.encode({"model": self._name, "content": rendered.prompt})
+        text = _MEDIA_MARKER.sub("", rendered.prompt)
+        request = msgspec.json.encode({"model": self._name, "content": text})
         return len((await self._ask(self._url, "/tokenize", request, _Tokenized)).tokens)
 
     async def context_tokens(self) -> int:

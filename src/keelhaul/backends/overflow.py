@@ -28,6 +28,10 @@ _TOO_LONG = re.compile(
     re.IGNORECASE,
 )
 _OUTPUT_LIMIT = re.compile(r"\bmax_(completion_|new_|output_)?tokens\b")
+_ASKS_FOR_MORE = re.compile(
+    r"\b(higher|larger|increas\w+|raise) (the )?\W?max_(completion_|new_|output_)?tokens\b",
+    re.IGNORECASE,
+)
 # These are compared with `max_tokens`, and it is they that are too large.
 _OTHER_OPTION = re.compile(r"\b(min|min_new|budget)_tokens\b")
 _TOO_LARGE = re.compile(
@@ -61,6 +65,12 @@ def is_full_cache(wording: str) -> bool:
 def says_too_long(wording: str) -> bool:
     """A server's own fault may well mention a context, so a 5xx must say this to be an overflow."""
     return bool(_TOO_LONG.search(wording))
+
+
+def asks_for_more(wording: str) -> bool:
+    """Some providers give an error in place of an output that reached its limit."""
+    is_about_others = _OTHER_OPTION.search(wording) or _CONTEXT_OVERFLOW.search(wording)
+    return bool(_ASKS_FOR_MORE.search(wording)) and not is_about_others
 
 
 def read_overflow(wording: str, status: int | None, max_tokens: int) -> Overflow | None:

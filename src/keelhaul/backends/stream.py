@@ -38,6 +38,7 @@ class Stream(Exchange):
         "_blanks",
         "_chars",
         "_gathers",
+        "_held_counts",
         "_intervals",
         "_listed",
         "_may_send",
@@ -68,7 +69,7 @@ class Stream(Exchange):
     ) -> None:
         """`listed` is the model that the server lists, if that is not the one asked for."""
         self._listed = listed
-        self._chars = 0
+        self._chars = self._held_counts = 0
         # The answer's counts of chunks with no text, and when they last rose.
         self._blanks = 0, 0, -math.inf
         self.attempt = attempt
@@ -251,6 +252,9 @@ class Stream(Exchange):
         Proxies send such chunks to keep a connection open, but seconds apart.
         """
         answer, (held, empty, empty_at) = self._answer, self._blanks
+        if answer.held_counts > self._held_counts:
+            self._held_counts = answer.held_counts
+            return True
         if (answer.held_chunks, answer.empty_chunks) == (held, empty):
             return False
         self._blanks = answer.held_chunks, answer.empty_chunks, connection.heard_at

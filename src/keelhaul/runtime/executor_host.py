@@ -48,6 +48,8 @@ _log = logging.getLogger(__name__)
 # A server gets this long to notice that a request is over, before its shared slot is used again.
 _TURN_S = 0.05
 _FIRST_PROBE_S = 0.3
+# No scorer is waited for past this part of a job's `timeout_s`.
+_SCORED_PART = 0.8
 
 
 class ExecutorHost:
@@ -84,6 +86,7 @@ class ExecutorHost:
         self._client.check_models(lambda: self.core.assignment.models)
         self._client.may_send, self._client.may_score = self._may_send, self.core.router.allows
         self._client.will_be_watched, self._client.load = will_be_watched, load
+        self._client.spare_s = self._spare_s
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._shared_slots = shared_slots
@@ -288,6 +291,10 @@ class ExecutorHost:
         self.core.probed(self._now(), probe, alive)
         self._follow_if_ready(self._now())
         self._pump()
+
+    def _spare_s(self, attempt: Attempt) -> float:
+        task = attempt.task
+        return task.accepted_at + _SCORED_PART * task.request.time_limits_s[0] - self._now()
 
     def _drafted(self, attempt: Attempt, offset: int, text: str) -> None:
         self.core.drafted(attempt, offset, text)
