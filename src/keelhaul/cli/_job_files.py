@@ -90,9 +90,11 @@ def _checked(job: Any, place: str, images: Sequence[ImagePartBody]) -> dict[str,
     # Only the cluster knows whether a workflow of that name can supply the steps.
     if "steps" not in job and not job.get("workflow"):
         raise ValueError(f"{place}: `steps` is required.")
-    if images:
-        _check_body(job := _with_images(job, images), f"{place}, with --image")
-    return job
+    if not images:
+        return job
+    illustrated = _with_images(job, images)
+    _check_body(illustrated, f"{place}, with --image")
+    return illustrated
 
 
 def _check_body(job: dict[str, Any], place: str) -> None:
