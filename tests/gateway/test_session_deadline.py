@@ -1,11 +1,12 @@
 """A session's deadline counts "from its first accepted call. The first value holds"."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 
 import pytest
 from support.job_calls import accept, ended
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 STEPS = [{"instruction": "Answer."}]
@@ -46,7 +47,6 @@ def test_hundreds_of_sessions_keep_their_deadlines_through_a_restart(tmp_path):
 
 
 @pytest.mark.heavy
-@open_bug("W141", "sessions began their deadline again")
 def test_hundreds_of_sessions_keep_their_deadlines_through_a_repartition(tmp_path):
     def call_each():
         sessions = [{"Keelhaul-Session": str(n), "Keelhaul-Deadline": "600"} for n in range(400)]
@@ -60,3 +60,16 @@ def test_hundreds_of_sessions_keep_their_deadlines_through_a_repartition(tmp_pat
         call_each()
         assert within(60, is_split)
         assert not (count := call_each().count(600)), f"{count} sessions began their deadline again"
+
+
+def test_calls_that_come_during_a_fail_over_keep_their_sessions_deadlines(tmp_path):
+    def call(number, deadline_s):
+        headers = {"Keelhaul-Session": str(number), "Keelhaul-Deadline": deadline_s}
+        return accept(m, STEPS, node=door, headers=headers)["deadline_s"]
+
+    with machines_in(tmp_path, 3) as m, ThreadPoolExecutor(8) as threads:
+        leader = m.leader()
+        door = next(node for node in m.founders if node != leader)
+        list(threads.map(call, range(120), repeat("600")))
+        m.kill(leader)
+        assert max(threads.map(call, range(120), repeat("9000"))) < 600

@@ -106,11 +106,11 @@ class NodeService(Generic[_Worker]):
     ) -> tuple[Rendered, bool]:
         if request.session is None:
             return await self._submit(request, key, follows, context)
-        layout, partitions = self._started().layout, self._started().generations.partitions
+        layout, generations = self._started().layout, self._started().generations
         name = hash_key(layout.key_id, request.tenant or DEFAULT_TENANT, request.session.id)
-        ask_home = partial(self._ask, partition_of(name, partitions), result=object)
+        homes = [partial(self._ask, home, result=object) for home in generations.homes(name)]
         submit = partial(self._submit, key=key, follows=follows, context=context)
-        return await submit_call(request, submit, ask_home, self.read, self._recall, context)
+        return await submit_call(request, submit, homes, self.read, self._recall, context)
 
     async def _latest_calls(self, tenant: str, session: str) -> list[Traced]:
         def read(job: JobSummary) -> Awaitable[list[Traced]]:

@@ -4,7 +4,7 @@ A call that gets no answer from the home is refused, since its deadline would be
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -23,23 +23,37 @@ from keelhaul.peers.requests import JoinSession, ReportCall
 _READ_S, _REPORT_S = 0.5, 0.5
 _GONE = Ended(0.0, ())
 
+Home = Callable[[JoinSession | ReportCall], Awaitable[Any]]
+
 
 async def submit_call(
     request: JobRequest,
     submit: Callable[[JobRequest], Awaitable[tuple[Rendered, bool]]],
-    ask_home: Callable[[JoinSession | ReportCall], Awaitable[Any]],
+    homes: Sequence[Home],
     read: Callable[[str, str], Awaitable[Rendered]],
     recall: SessionRecall,
     context: RequestContext,
 ) -> tuple[Rendered, bool]:
+    """`homes` are those that the session has had, ending with its present one."""
     assert request.session is not None
     tenant, name = request.tenant or DEFAULT_TENANT, request.session.id
     deadline_s = request.session.deadline_s
     ended: dict[str, Ended] = {}
 
-    async def join(idle_s: float | None) -> Standing:
-        asked = ask_home(JoinSession(tenant, name, deadline_s, idle_s))
-        return msgspec.convert(await asked, Standing)
+    async def join(home: Home, idle_s: float | None = None) -> Standing:
+        found = msgspec.convert(await home(JoinSession(tenant, name, deadline_s, idle_s)), Standing)
+        if found.serial:
+            return found
+        await hear_of(found.unread)
+        return await join(home, found.idle_s(ended))
+
+    async def inherit() -> Standing:
+        for home in reversed(homes[:-1]):
+            former = await join(home)
+            await home(ReportCall(tenant, name, CallReport.of(former.serial, request, {}, None)))
+            if former.has_begun:
+                return replace(former, serial=standing.serial, is_contended=standing.is_contended)
+        return await recall.restore(tenant, name, standing)
 
     async def hear_of(calls: tuple[Unread, ...]) -> None:
         ended.clear()
@@ -61,20 +75,19 @@ async def submit_call(
         patience_s = max(context.left_s, _REPORT_S) if news.counts else _REPORT_S
         with suppress(Problem, TimeoutError):
             async with asyncio.timeout(patience_s):
-                await ask_home(ReportCall(tenant, name, news))
+                await homes[-1](ReportCall(tenant, name, news))
 
     async with context:
-        if not (standing := await join(None)).serial:
-            await hear_of(standing.unread)
-            standing = await join(standing.idle_s(ended))
-        may_lack_a_call = standing.is_contended and not standing.has_begun
-        if standing.may_be_inherited:
-            standing, may_lack_a_call = await recall.restore(tenant, name, standing), True
-            if standing.has_begun:
-                deadline_s = standing.deadline_s
-        await hear_of(standing.unread)
-    request = standing.stamp(request, ended)
+        standing = await join(homes[-1])
+    may_lack_a_call = standing.is_contended and not standing.has_begun
     try:
+        async with context:
+            if standing.may_be_inherited:
+                standing, may_lack_a_call = await inherit(), True
+                if standing.has_begun:
+                    deadline_s = standing.deadline_s
+            await hear_of(standing.unread)
+        request = standing.stamp(request, ended)
         job, created = await submit(request)
     except Problem as problem:
         await report("" if problem.code == "outcome_unknown" else None)

@@ -1,6 +1,6 @@
 """Finds the deadline of a session that its home's log lacks, in its latest jobs.
 
-It may have begun before `finalize` or a `repartition`, or its first report may have been lost.
+It may have begun before `finalize`, or its first report may have been lost.
 """
 
 import asyncio
