@@ -4,6 +4,7 @@ import json
 import time
 
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_server import (
     DONE,
     ScriptedServer,
@@ -296,3 +297,10 @@ async def test_logprobs_of_any_shape_cost_only_the_score(harness, logprobs):
 async def test_an_error_that_asks_for_more_tokens_is_a_cut(harness, message, cut_tokens):
     await harness.play(reply(400, {"message": message}))
     assert harness.failures[-1].cut_tokens == cut_tokens
+
+
+@open_bug("W164", "expected an overflow")
+async def test_a_small_loss_is_seen_without_a_fingerprint(harness):
+    """Each word is a token, and the server keeps 2,000 of them."""
+    await harness.play(counted(prompt_tokens=2000, completion_tokens=1), task=task("word " * 2200))
+    assert [each.fault for each in harness.failures] == [Fault.CONTEXT], "expected an overflow"
