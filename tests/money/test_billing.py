@@ -73,6 +73,41 @@ async def test_a_request_that_is_closed_or_lost_on_a_kept_connection_counts_in_f
     assert [harness.client.bills[each] for each in (lost, closed)] == [None, None]
 
 
+READ, WRITTEN = "cache_read_input_tokens", "cache_creation_input_tokens"
+
+
+@pytest.mark.parametrize(
+    "counts",
+    [
+        {"prompt_tokens": 1000, READ: 400, WRITTEN: 500},
+        {"prompt_tokens": 1000, "prompt_tokens_details": {"cached_tokens": 1000}},
+        {"prompt_tokens": 100, READ: 400, WRITTEN: 500},
+        {"prompt_tokens": 100, READ: 50, WRITTEN: 850},
+        {"prompt_tokens": 500, READ: 400, WRITTEN: 500},
+        {"prompt_tokens": 900, READ: 100},
+        {"prompt_tokens": 0, READ: 1000},
+        {"prompt_tokens": 10, READ: 990, "total_tokens": 1007},
+        {"prompt_tokens": 10, READ: 990, "prompt_tokens_details": {"cached_tokens": 990}},
+        {"prompt_tokens": 950, "prompt_cache_hit_tokens": 50, "total_tokens": 1007},
+    ],
+)
+async def test_a_cached_prompt_counts_once_however_it_is_reported(harness, counts):
+    closing = event({"choices": [], "usage": counts | {"completion_tokens": 7}})
+    task = Task("job", JobRequest("the " * 1000, (StepRequest(),)), 0.0)
+    async with ScriptedServer(streamed(delta("Yes."), finish(), closing, DONE)) as server:
+        assert (await harness.outcome(attempt := harness.send(server.url, task, **PAID))).text
+    assert harness.client.bills[attempt] == attempt.used_tokens == (1000, 7)
+
+
+@pytest.mark.parametrize("words", [100, 1000])
+async def test_a_placeholder_is_priced_as_the_worst_case(harness, words):
+    task = Task("job", JobRequest("the " * words, (StepRequest(),)), 0.0)
+    async with ScriptedServer(ANSWER) as server:
+        attempt = harness.send(server.url, task, vouched_for=("low_prompt_counts",), **PAID)
+        await harness.outcome(attempt)
+    assert harness.client.bills[attempt].prompt > 4 * words and attempt.used_tokens == (words, 7)
+
+
 async def test_checking_a_paid_server_costs_nothing():
     async with ScriptedServer(reply(200, {"data": []})) as server:
         (finding,) = await inspect_servers((Model("paid", (server.url,), **PAID),), 30)

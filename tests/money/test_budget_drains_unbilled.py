@@ -7,7 +7,6 @@ import time
 
 import pytest
 from support.model_servers import PAID, answer, chunk, model, price, provider, refusal
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, event, framed
 from support.site import Site, endings
 
@@ -41,13 +40,11 @@ def four_at_once(too_many):
     return chat
 
 
-@open_bug("J91", "expected `spent` to be the bill of")
 def test_usage_in_the_last_chunk_is_what_counts_without_done(tmp_path):
     spent, bill = spent_and_billed(tmp_path, usage_with_the_finish(b""), 20, 4)
     assert 0 < spent <= 1.01 * bill, f"expected `spent` to be the bill of {bill:.4f}, got {spent}"
 
 
-@open_bug("J91", "expected `spent` to be the bill of")
 def test_a_429_in_the_stream_costs_nothing(tmp_path):
     too_many = [HEAD, framed(event({"error": {"message": "Too many requests", "code": 429}})), END]
     spent, bill = spent_and_billed(tmp_path, four_at_once(too_many), 48, 24)

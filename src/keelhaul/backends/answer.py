@@ -20,6 +20,7 @@ from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
 from keelhaul.backends.reasoning import USUAL_TAG
+from keelhaul.backends.reply_ids import ReplyIds
 from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.backends.usage import Usage, count
 from keelhaul.config.schema import Model
@@ -39,6 +40,8 @@ _MAX_NAME_CHARS = 256
 _CALL_ENDINGS = ("tool_calls", "tool_call", "function_call", "tool_use")
 # These say that the model ended its text, and no stop string did.
 _OWN_ENDINGS = ("eos_token", "end_turn")
+# Some servers write a missing finish_reason as text.
+_NO_ENDINGS = ("null", "none")
 # The text is searched for a loop each time it has grown by this factor, so the cost is linear.
 _LOOP_CHECK_GROWTH = 1.5
 # Enough for a stream's opening, its reasoning and its content. Some have no two events alike.
@@ -63,13 +66,16 @@ class Answer:
         # Whether `[DONE]` has come.
         self.done = False
         self._has_closing_usage = False
+        # How much text had come by the last usage, if a finish_reason had come by then too.
+        self._chars_at_usage = -1
+        self._has_body_ended = False
         # Whether its very first token came with a finish_reason.
         self._marks_every_chunk = False
         self.fingerprint: object = None
         self._prompt = prompt
         self._model = model
         self._dialect = dialect
-        self.model_id = ""
+        self._ids = ReplyIds(model)
         self._pieces: list[str] = []
         # How many more events had text than there are pieces of content and of reasoning.
         self._joined_events = 0
@@ -100,6 +106,10 @@ class Answer:
         self._has_logprobs = False
 
     @property
+    def model_id(self) -> str:
+        return self._ids.main
+
+    @property
     def has_ended(self) -> bool:
         """A finish_reason alone does not show it, since some servers put one on every chunk."""
         is_closed = self._has_closing_usage and self.chars == self._chars_at_first_finish
@@ -107,7 +117,8 @@ class Answer:
 
     @property
     def final_usage(self) -> object:
-        return self._usage if self.has_ended else None
+        is_last = self.chars == self._chars_at_usage == self._chars_at_first_finish
+        return self._usage if self.has_ended or (is_last and self._has_body_ended) else None
 
     @property
     def is_finished(self) -> bool:
@@ -160,7 +171,7 @@ class Answer:
         chunks, self.done = decode_events(events, Chunk if self.model_id else NamedChunk)
         self.chunk_count += len(chunks)
         if not self.model_id:
-            self._read_names(chunks)
+            self._read_fingerprint(chunks)
             if self.fingerprint == OLLAMA_FINGERPRINT and self._dialect.takes_developer:
                 self._refuse_developer()
         chars = self.chars
@@ -176,14 +187,12 @@ class Answer:
         if buffer and not self.done:
             buffer += b"\n\n"
             self.read(buffer)
+        self._has_body_ended = True
 
-    def _read_names(self, chunks: list[Chunk]) -> None:
+    def _read_fingerprint(self, chunks: list[Chunk]) -> None:
         for chunk in chunks:
             if isinstance(chunk, NamedChunk):
                 self.fingerprint = self.fingerprint or chunk.system_fingerprint
-                if chunk.model and isinstance(chunk.model, str):
-                    self.model_id = storable(chunk.model[:_MAX_NAME_CHARS])
-                    return
 
     def _refuse_developer(self) -> None:
         """Ollama takes the role, and most of its templates then leave the message out."""
@@ -215,8 +224,9 @@ class Answer:
         return chars
 
     def _add(self, chunks: list[Chunk]) -> None:
-        pieces, chars = self._pieces, self.chars
+        pieces, chars, ids = self._pieces, self.chars, self._ids
         for chunk in chunks:
+            chars_before_chunk = chars
             for choice in chunk.choices or ():
                 delta, before = choice.delta, chars
                 if delta is not None:
@@ -225,7 +235,7 @@ class Answer:
                         chars += len(delta.content)
                         if choice.logprobs is not None:
                             self._add_chances(choice.logprobs)
-                    elif delta.refusal:
+                    if delta.refusal:
                         self._refused = True
                     if delta.tool_calls:
                         chars += self._add_calls(delta.tool_calls)
@@ -239,7 +249,9 @@ class Answer:
                 elif chars == before:
                     self.held_chunks += bool(choice.token_ids)
                     self.empty_chunks += not choice.token_ids
-                if choice.finish_reason:
+                if choice.error:
+                    raise stream_error(choice.error, after_tokens=chars > 0)
+                if choice.finish_reason and self._is_ending(choice.finish_reason):
                     if len(pieces) == 1 and delta is not None and delta.content:
                         self._marks_every_chunk = True
                     self._add_finish(choice.finish_reason, chars)
@@ -253,7 +265,10 @@ class Answer:
                             self._stop_string = matched
                         elif type(matched) is int:
                             self._stop_token = matched
+            if chunk.model and chunk.model != ids.main:
+                ids.note(chunk.model, chars_before_chunk, chars)
             if chunk.usage is not None:
+                self._chars_at_usage = -1 if self._ending is None else chars
                 self._usage, self._has_closing_usage = chunk.usage, not chunk.choices
                 if self._ending is None:
                     self._add_running_count(chunk.usage, chars)
@@ -278,6 +293,10 @@ class Answer:
     def _standard(self, finish_reason: str) -> str:
         is_vouched = "unknown_endings" in self._model.vouched_for
         return checks.standard_ending(finish_reason[:_MAX_NAME_CHARS], trusts_unknown=is_vouched)
+
+    def _is_ending(self, finish_reason: str) -> bool:
+        is_vouched = "unknown_endings" in self._model.vouched_for
+        return is_vouched or finish_reason.lower() not in _NO_ENDINGS
 
     def _add_finish(self, finish_reason: str, chars: int) -> None:
         ending = self._standard(finish_reason)
@@ -349,6 +368,8 @@ class Answer:
             has_logprobs=self._has_logprobs,
             stop_sequence=None if is_cut else stop,
             cut_after_calls=cut_after_calls,
+            other_ids=self._ids.others,
+            whole_counts=usage.whole(self._prompt.max_tokens) if usage.unexplained else None,
         )
 
     def _has_text_after_calls(self) -> bool:

@@ -9,11 +9,13 @@ import msgspec
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.prompt import Prompt, chat_body, step_messages
+from keelhaul.backends.prompt_counts import is_too_low
 from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.backends.usage import Usage
 from keelhaul.config.schema import Model
 from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import ImagePart, Message
+from keelhaul.jobs.prompt_size import estimate_tokens
 from keelhaul.money.purse import Tokens
 from keelhaul.routing.interface import Fault
 
@@ -25,6 +27,8 @@ _IMAGE_TOKENS = 50_000
 # With these a server turns a request away, as with any 4xx. After another 5xx it may have run it.
 _TURNED_AWAY = (503, 529)
 _TIMED_OUT = 408
+# An error in a stream is one of these only if no text came before it.
+_REFUSALS = (Fault.OVERLOADED, Fault.DENIED, Fault.REJECTED)
 _MOST_BELIEVED_TOKENS = 10**8
 _ASCII = bytes(range(128))
 # No character from here on has another spelling.
@@ -64,13 +68,35 @@ def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
     """None if that is not known."""
     if isinstance(outcome, AttemptError) and outcome.fault is Fault.UNREACHABLE:
         return NOTHING
-    if (
-        300 <= stream.status < 500 and stream.status != _TIMED_OUT
-    ) or stream.status in _TURNED_AWAY:
+    status = stream.status
+    has_begun = stream.attempt.first_heard_at is not None or stream.final_usage is not None
+    if isinstance(outcome, AttemptError) and outcome.fault in _REFUSALS and not has_begun:
+        status = status or outcome.status or 0
+    if (300 <= status < 500 and status != _TIMED_OUT) or status in _TURNED_AWAY:
         return NOTHING
-    prompt, output, _, _, unexplained, _ = Usage.of(stream.final_usage)
-    if prompt is None or output is None or prompt + output + unexplained >= _MOST_BELIEVED_TOKENS:
+    usage = Usage.of(stream.final_usage)
+    if usage.prompt is None or usage.output is None:
         return None
-    # It is priced as reasoning as far as the limit had room for that.
-    thoughts = min(unexplained, max(stream.prompt.max_tokens - output, 0))
-    return Tokens(prompt + unexplained - thoughts, output + thoughts)
+    prompt, output = _counts(stream, usage)
+    tokens = Tokens(prompt or most_prompt_tokens(stream.prompt.inputs, stream.model), output)
+    return tokens if sum(tokens) < _MOST_BELIEVED_TOKENS else None
+
+
+def used(stream: Stream) -> Tokens | None:
+    """What counts toward a quota. None if the reply did not end with usage."""
+    usage = Usage.of(stream.final_usage)
+    if usage.prompt is None and usage.output is None:
+        return None
+    prompt, output = _counts(stream, usage)
+    return Tokens(prompt or estimate_tokens(stream.prompt.inputs.prompt_chars()), output)
+
+
+def _counts(stream: Stream, usage: Usage) -> tuple[int | None, int]:
+    """The prompt's is None if the server gave none, or only a placeholder."""
+    prompt, output = usage.whole(stream.prompt.max_tokens)
+    if usage.unplaced:
+        # They are added if that comes nearer to the prompt's size.
+        expected = estimate_tokens(stream.prompt.inputs.prompt_chars())
+        if expected > prompt + usage.unplaced / 2 or is_too_low(stream, prompt):
+            prompt += usage.unplaced
+    return prompt if prompt and not is_too_low(stream, prompt) else None, output

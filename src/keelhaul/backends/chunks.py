@@ -57,6 +57,7 @@ class Choice(msgspec.Struct, gc=False):
     # The stop string or token that ended the text, from vLLM and from SGLang. Others send neither.
     stop_reason: Any = msgspec.UNSET
     matched_stop: Any = msgspec.UNSET
+    error: Any = None
 
 
 class Chunk(msgspec.Struct, gc=False):
@@ -69,12 +70,12 @@ class Chunk(msgspec.Struct, gc=False):
     message: Any = None
     code: Any = None
     timings: Any = None
+    model: Any = None
 
 
 class NamedChunk(Chunk, gc=False):
-    """Every chunk repeats these, so only a stream's first ones are decoded with them."""
+    """Every chunk repeats this, so only a stream's first ones are decoded with it."""
 
-    model: Any = None
     system_fingerprint: Any = None
 
 

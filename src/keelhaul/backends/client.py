@@ -179,6 +179,7 @@ class ModelClient:
         del self._streams[attempt]
         self._sweeps.remove(stream)
         self._relays.discard(stream)
+        attempt.used_tokens = billing.used(stream)
         if model.cost is not None:
             self.bills[attempt] = billing.billed(stream, outcome)
         if isinstance(outcome, AttemptError):
@@ -237,9 +238,12 @@ class ModelClient:
 
     def _remember_dialect(self, stream: Stream, answer: Completion) -> None:
         key, dialect = _dialect_key(stream.attempt, stream.prompt), stream.dialect
-        if passes_limit(answer.output_tokens - answer.reasoning_tokens, stream.prompt):
-            # The server ignores the limit under this name.
-            dialect = msgspec.structs.replace(dialect, limit_name=USUAL.limit_name)
+        is_ignored = passes_limit(answer.output_tokens - answer.reasoning_tokens, stream.prompt)
+        # A short answer does not show that the name works, and a budget rests on that.
+        if is_ignored or (dialect.is_limit_name_guessed and stream.model.cost is not None):
+            dialect = msgspec.structs.replace(
+                dialect, limit_name=USUAL.limit_name, is_limit_name_guessed=False
+            )
         learned_for, known = self._dialects.get(key, (None, USUAL))
         if learned_for is stream.model and known == dialect:
             return

@@ -17,7 +17,8 @@ _UNSUPPORTED = re.compile(
     re.IGNORECASE,
 )
 _ABOUT_A_VALUE = re.compile(
-    r"(?<![\w.=-])[0-9]+\b|[<>]|too (large|high|big|many)|exceed|at most|less than|range|lower",
+    r"(?<![\w.=-])[0-9]+\b|[<>]|too (large|high|big|many)|exceed|at most|less than|range|lower"
+    r"|\bvalues?\b|max_tokens\W{0,3}=|too (small|low|few)|at least|minimum",
     re.IGNORECASE,
 )
 _LOGPROBS = re.compile(r"log[ _-]?prob", re.IGNORECASE)
@@ -38,6 +39,8 @@ _FROM_TEMPLATE = re.compile(
 
 class Dialect(msgspec.Struct, frozen=True, gc=False):
     limit_name: str = "max_tokens"
+    # The server did not ask for that name, so it may ignore it.
+    is_limit_name_guessed: bool = False
     takes_developer: bool = True
     takes_system: bool = True
     takes_stream_options: bool = True
@@ -58,7 +61,8 @@ class Dialect(msgspec.Struct, frozen=True, gc=False):
         wording, replace = error.own_wording, msgspec.structs.replace
         is_unsupported = _UNSUPPORTED.search(wording)
         if self.limit_name == "max_tokens" and _refuses_limits_name(wording):
-            return replace(self, limit_name="max_completion_tokens")
+            name = "max_completion_tokens"
+            return replace(self, limit_name=name, is_limit_name_guessed=name not in wording)
         if self.takes_stream_options and is_unsupported and "stream_options" in wording:
             return replace(self, takes_stream_options=False)
         # Only we ask for them, so any refusal that speaks of them is worth a try without.

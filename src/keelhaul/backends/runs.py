@@ -66,7 +66,8 @@ def _says_only(event: bytes, field: str, text: str) -> bool:
     # These two mean nothing without a finish_reason.
     sent = chunks[0].choices[0]
     plain = Choice(stop_reason=sent.stop_reason, matched_stop=sent.matched_stop)
-    return chunks == [Chunk([replace(plain, delta=replace(Delta(), **{field: text}))])]
+    choice = replace(plain, delta=replace(Delta(), **{field: text}))
+    return chunks == [Chunk([choice], model=chunks[0].model)]
 
 
 def _with_any_date(part: bytes) -> bytes:

@@ -8,6 +8,7 @@ _MOST_BELIEVED_TOKENS = 1 << 31
 class Usage(NamedTuple):
     """Each is None if the server gave no such count."""
 
+    # With what came from a cache.
     prompt: int | None = None
     # With the reasoning.
     output: int | None = None
@@ -17,6 +18,8 @@ class Usage(NamedTuple):
     unexplained: int = 0
     # Whether `completion_tokens` left the reasoning out.
     has_reasoning_apart: bool = False
+    # Cached tokens under Anthropic's names that `prompt` may or may not hold.
+    unplaced: int = 0
 
     @classmethod
     def of(cls, usage: object) -> "Usage":
@@ -24,20 +27,52 @@ class Usage(NamedTuple):
             return cls()
         prompt, output = count(usage.get("prompt_tokens")), count(usage.get("completion_tokens"))
         total = count(usage.get("total_tokens"))
-        unexplained = max(total - prompt - (output or 0), 0) if total and prompt else 0
         # SGLang gives this count beside the others, and not among their details.
         details = usage.get("completion_tokens_details")
         reasoning = count((details if isinstance(details, dict) else usage).get("reasoning_tokens"))
+        details = usage.get("prompt_tokens_details")
+        cached = count(details.get("cached_tokens")) if isinstance(details, dict) else None
+        if cached is None:
+            cached = count(usage.get("prompt_cache_hit_tokens"))
+        read = count(usage.get("cache_read_input_tokens")) or 0
+        written = count(usage.get("cache_creation_input_tokens")) or 0
+        cached, unplaced = read or cached, read + written
+        if prompt is not None and (cached or written):
+            excess = (total or 0) - prompt - (output or 0)
+            apart = _counted_apart(
+                prompt, cached or 0, written, 0 if excess == reasoning else excess
+            )
+            prompt, unplaced = prompt + apart, max(unplaced - apart, 0)
+        unexplained = max(total - prompt - (output or 0), 0) if total and prompt else 0
         # Some providers leave it out of `completion_tokens`.
         is_apart = False
         if reasoning and (reasoning == unexplained or reasoning > (output or 0)):
             is_apart = True
             output, unexplained = (output or 0) + reasoning, max(unexplained - reasoning, 0)
-        details = usage.get("prompt_tokens_details")
-        cached = details.get("cached_tokens") if isinstance(details, dict) else None
-        if cached is None:
-            cached = usage.get("prompt_cache_hit_tokens")
-        return cls(prompt or None, output or None, reasoning, count(cached), unexplained, is_apart)
+        prompt, output = prompt or None, output or None
+        return cls(prompt, output, reasoning, cached, unexplained, is_apart, unplaced)
+
+    def whole(self, max_tokens: int) -> tuple[int, int]:
+        """The tokens of the prompt and of the output, which add up to the total.
+
+        What only the total holds counts as reasoning, as far as the limit had room for that.
+        """
+        prompt, output = self.prompt or 0, self.output or 0
+        thoughts = min(self.unexplained, max(max_tokens - output, 0))
+        return prompt + self.unexplained - thoughts, output + thoughts
+
+
+def _counted_apart(prompt: int, read: int, written: int, excess: int) -> int:
+    """The tokens from and for a cache that `prompt_tokens` is known to leave out.
+
+    `excess` is what only the total holds.
+    """
+    if excess and excess in (read, written, read + written):
+        return excess
+    if read > prompt:
+        return read + written
+    # Some gateways count only what was read as part of the prompt.
+    return written if read + written > prompt else 0
 
 
 def count(value: object) -> int | None:

@@ -27,7 +27,7 @@ class Usage:
         """Call as a request ends. One with no token counts for nothing."""
         if attempt.graded is not None:
             add(self._counters.judge_requests, attempt.model)
-        if completion is None and not attempt.streamed_chars:
+        if completion is None and attempt.used_tokens is None and not attempt.streamed_chars:
             return
         counters, tenant = self._counters, cast(Branch, attempt.task).run.tenant
         key, pairs = usage_key(attempt.model, tenant), counters.output_tokens_used
@@ -51,8 +51,11 @@ class Usage:
 
 def _tokens(attempt: Attempt, completion: Completion | None) -> tuple[int, int]:
     """Those of the prompt and of the output. What the server did not count is estimated."""
-    if completion is None or (prompt_tokens := completion.prompt_tokens) is None:
-        prompt_tokens = estimate_tokens(attempt.prompt_chars)
     if completion is None:
-        return prompt_tokens, estimate_tokens(attempt.streamed_chars)
-    return prompt_tokens, completion.output_tokens
+        prompt_tokens, output_tokens = None, estimate_tokens(attempt.streamed_chars)
+    else:
+        prompt_tokens, output_tokens = completion.prompt_tokens, completion.output_tokens
+    if attempt.used_tokens is not None:
+        prompt_tokens, counted = attempt.used_tokens
+        output_tokens = counted or output_tokens
+    return prompt_tokens or estimate_tokens(attempt.prompt_chars), output_tokens

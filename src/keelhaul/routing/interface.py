@@ -122,6 +122,8 @@ class Attempt:
     config: Model | None = field(default=None, kw_only=True, repr=False)
     # What the server calls the model in its reply, from the first text on.
     model_id: str = field(default="", kw_only=True)
+    # Set by the driver if the reply ends with usage: the tokens of its prompt and of its output.
+    used_tokens: tuple[int, int] | None = field(default=None, kw_only=True)
     # For an adapter, the model that the server's list shows it to run on.
     base_id: str | None = field(default=None, kw_only=True)
     # Whether the driver may end it as `Fault.LOOPING`. False once that has happened to its step.
@@ -186,6 +188,11 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     has_logprobs: bool = False
     stop_sequence: str | None = None
     cut_after_calls: bool = False
+    # Any model ids beside `model_id`, from chunks that held no output.
+    other_ids: tuple[str, ...] = ()
+    # The tokens of the prompt and of the output, if the server's total is more than its two counts.
+    # Their split is a guess, so routers do not learn from it.
+    whole_counts: tuple[int, int] | None = None
 
 
 class Fault(enum.Enum):

@@ -102,6 +102,11 @@ class ModelIds:
             self._accepts_list(model, url, base_id if model.base is None else None, models)
         return is_its_own
 
+    def names_another(self, model: Model, ids: Collection[str], models: Collection[Model]) -> bool:
+        """For ids that may only be a gateway's aliases, and so are not noted."""
+        is_vouched = "changing_ids" in model.vouched_for
+        return not is_vouched and any(self._is_anothers(model, each, models) for each in ids)
+
     def change(self, model: Model, url: str) -> tuple[str, str] | None:
         """The id that the server gave at first and the one that it gives now, if they differ."""
         for source in _sources(url):

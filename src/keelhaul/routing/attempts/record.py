@@ -42,16 +42,18 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
     if now > (ended_at := max([draft.ended_at + draft.run.judged_s for draft in drafts])):
         routing[-1] = replace(routing[-1], held_s=_round(now - ended_at))
     completion = best.completion
+    counts = completion.prompt_tokens, completion.output_tokens
+    prompt_tokens, output_tokens = completion.whole_counts or counts
     return StepResult(
         completion.text,
         best.run.model,
         completion.quality_score,
-        completion.output_tokens,
+        output_tokens,
         completion.finish_reason,
         step.attempts,
         tuple(routing),
         completion.tool_calls,
-        completion.prompt_tokens,
+        prompt_tokens,
         completion.cached_tokens or 0,
         completion.reasoning_tokens,
         completion.reasoning,

@@ -13,7 +13,7 @@ ESTIMATED_SHARE = 0.2
 
 def check(run: Run, completion: Completion, state: RouterState) -> Failure | None:
     """Why the output is no answer, or None. Also records what it shows of its server."""
-    if completion.model_id is not None and not _accepts_id(run, completion.model_id, state):
+    if not _accepts_ids(run, completion, state):
         return Failure(Fault.WRONG_MODEL, "the reply is from another model")
     if run.graded is not None:
         return None
@@ -60,7 +60,10 @@ def _check_uncounted_cut(run: Run, completion: Completion) -> Failure | None:
     return Failure(Fault.UNUSABLE, message, is_blameless=True)
 
 
-def _accepts_id(run: Run, model_id: str, state: RouterState) -> bool:
+def _accepts_ids(run: Run, completion: Completion, state: RouterState) -> bool:
     """A server's first id is its name for the model. Another means that the model has changed."""
     config = run.config or run.choice.model.config
-    return state.model_ids.accepts(config, run.server, model_id, state.permits.models, run.base_id)
+    ids, model_id, models = state.model_ids, completion.model_id, state.permits.models
+    if completion.other_ids and ids.names_another(config, completion.other_ids, models):
+        return False
+    return model_id is None or ids.accepts(config, run.server, model_id, models, run.base_id)

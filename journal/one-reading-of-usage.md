@@ -1,0 +1,11 @@
+# One reading of a reply's usage
+
+**The problem.** Billing, quotas, a chat's `usage` and the check for a cut prompt each read a server's counts in their own way. S89, S150, S151 and S152 were each a form that one of them knew and another did not.
+
+**The choice.** `backends/usage.py` alone reads the fields. The driver puts the result on the attempt as the stream ends, before any check can discard the output.
+
+**What was weighed, and not built.**
+
+- *Always adding Anthropic's cache counts to `prompt_tokens`.* Some gateways have already added them, so their cached prompts would cost double.
+- *Adding them only when they exceed `prompt_tokens`.* That is certain, and is what clients are shown. But a prompt that is just under half cached would cost half. So bills and quotas take whichever sum is nearer to the prompt's size. That can err either way, by at most twice the error of four characters a token.
+- *Putting the split of `total_tokens` in the counts that routers learn from.* Reasoning past the limit counts as prompt, and would teach a router that a short prompt has thousands of tokens. So the split goes only to bills, quotas and the step's record.
