@@ -47,7 +47,7 @@ def _with_images(job: dict[str, Any], images: Sequence[ImagePartBody]) -> dict[s
     if isinstance(content, str):
         content = [{"type": "text", "text": content}] if content else []
     messages[users[-1]] = messages[users[-1]] | {"content": [*content, *images]}
-    return job | {"input": None, "messages": messages}
+    return {name: value for name, value in job.items() if name != "input"} | {"messages": messages}
 
 
 def _values(text: str) -> Iterator[tuple[int, Any]]:
