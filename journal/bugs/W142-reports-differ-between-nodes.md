@@ -7,11 +7,6 @@
 **Cause.** A node adds a job to its sums when it archives the row, and a deletion leaves the sums alone. Pages carry only kept rows, so a node that copies them never counts a deleted job.
 The difference is therefore not bounded by a few jobs. It lasts until those jobs leave the report's period.
 
-**Fix.** None yet. These options were only reasoned.
+**Fix.** A deletion carries the figures of its row, and [pages pass them on](../counting-deleted-jobs.md).
 
-- Pages could carry the sums of deleted jobs. Sums are stored for whole commits, which a page may split, so this changes both the protocol and what is stored.
-- Each deletion could subtract its job. That needs the job's row, which may be only in the bucket, and a caller that deletes each result once read would get empty reports.
-
-**Test.** `tests/storage/test_reports_agree.py`, an expected failure.
-
-**Cost.** None.
+**Tests.** `tests/storage/test_reports_agree.py`, `tests/storage/test_counting_deleted_jobs.py`, and one for stubs in `tests/bucket/test_stubs.py`.

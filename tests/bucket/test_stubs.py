@@ -12,7 +12,15 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 from support.archive_model import SHARDS, ArchiveModel, change, compare, ended_s, random_row
-from support.archive_rows import all_rows, deletion_row, job_row, segment_files, slot_of, text_in
+from support.archive_rows import (
+    all_rows,
+    deletion_of,
+    deletion_row,
+    job_row,
+    segment_files,
+    slot_of,
+    text_in,
+)
 from support.memory_bucket import FaultyStore
 
 from keelhaul.jobs.coverage import Coverage, RowRange
@@ -366,3 +374,14 @@ def test_a_stub_is_copied_between_folders_without_the_bucket(stubbed, far, tmp_p
         assert archive.likely_indexes([ROWS[0].key_hash, slot_of("")]) == {ROWS[0].key_hash: 20}
         with far.reading():
             assert all_rows(archive, 0) == ROWS and ended(archive) == 20
+
+
+@pytest.mark.parametrize("held", [0, 5, 12])
+def test_a_copied_stub_counts_a_job_that_was_deleted_from_the_bucket(tmp_path, stubbed, far, held):
+    stubbed.store([RowRange(0, [deletion_of(ROWS[8], 21)], 21, 20)])
+    with closing(Archive(tmp_path / "peer")) as peer:
+        peer.store([RowRange(0, ROWS[:held], held)])
+        copy_into(peer, stubbed)
+        peer.seal()
+        far.offload(peer)
+        assert ended(peer) == ended(stubbed) == 20

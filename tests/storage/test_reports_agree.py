@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.stored_jobs import files_holding, only_archived
 from support.waiting import within
 
@@ -31,7 +30,6 @@ def counts_after_a_new_disk(folder, deleted):
         return counts()
 
 
-@open_bug("W142", "expected one count")
 def test_nodes_count_deleted_jobs_alike(tmp_path):
     counts = counts_after_a_new_disk(tmp_path, deleted=5)
     assert len(set(counts)) == 1, f"expected one count, not {counts}"

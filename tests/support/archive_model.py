@@ -20,7 +20,7 @@ class ArchiveModel:
         self._expired_s = {}
 
     def store(self, runs):
-        for shard, rows, through, after, term, _ in runs:
+        for shard, rows, through, after, term, *_ in runs:
             held = self.archived.get(shard, Coverage())
             # Reports count a deleted job only if it came before its deletion.
             new = self._undeleted([(shard, row) for row in rows if not held.holds(row.index)])

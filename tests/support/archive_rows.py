@@ -28,6 +28,10 @@ def deletion_row(index, key):
     return Row(index=index, key_hash=slot_of(key), ended_s=index / 10)
 
 
+def deletion_of(row, index):
+    return Row(index, row.key_hash, index / 10, counted=row.as_counted())
+
+
 def all_rows(archive, shard, max_bytes=1 << 20):
     rows = []
     for after, through in archive.archived().get(shard, Coverage()).ranges():

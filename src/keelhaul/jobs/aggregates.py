@@ -7,7 +7,7 @@ from typing import Literal
 
 import msgspec
 
-from keelhaul.jobs.records import Facts, Verdict
+from keelhaul.jobs.records import Counted, Facts, Verdict
 from keelhaul.jobs.row import Row
 
 # Jobs are summed by the tick in which they ended, on their shard's clock.
@@ -36,7 +36,7 @@ class ReportRow(msgspec.Struct):
     tokens: dict[str, int]
 
 
-def aggregate(rows: Iterable[Row]) -> dict[Group, Sums]:
+def aggregate(rows: Iterable[Row | Counted]) -> dict[Group, Sums]:
     """Sums the rows by group. A verdict counts in the tick in which its job ended."""
     groups: dict[Group, Sums] = defaultdict(lambda: defaultdict(float))
     for row in rows:

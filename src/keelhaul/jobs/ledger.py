@@ -219,7 +219,7 @@ class Ledger:
             if ends_job(record):
                 self._end(index, record.key_hash)
         elif isinstance(record, Deleted):
-            self._add_row(Row(index, record.key_hash, entry.time_s))
+            self._add_row(Row(index, record.key_hash, entry.time_s, counted=record.counted))
             self.uploads.note_deletion(record.row)
         elif isinstance(record, Labelled):
             tenant, verdict = record.tenant, record.verdict

@@ -134,6 +134,8 @@ class Deleted(_Record, frozen=True, tag=5):
     key_hash: bytes
     # The index of the row that it deletes. 0 before format 4.
     row: int = 0
+    # None before peer protocol 5.
+    counted: "Counted | None" = None
 
 
 class Facts(_Record, frozen=True, tag=1):
@@ -164,6 +166,15 @@ class Verdict(_Record, frozen=True, tag=2):
     ended_s: float | None = None
     workflow: str = ""
     trial: str = ""
+
+
+class Counted(_Record, frozen=True):
+    """What reports go on counting of a deleted job's or verdict's row."""
+
+    index: int
+    ended_s: float
+    tenant: str
+    facts: Facts | Verdict | None
 
 
 class Labelled(_Record, frozen=True, tag=8):

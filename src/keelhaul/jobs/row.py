@@ -2,7 +2,7 @@
 
 import msgspec
 
-from keelhaul.jobs.records import Facts, Verdict
+from keelhaul.jobs.records import Counted, Facts, Verdict
 
 # In place of the records of a row that no node could read. The rest is what its index knew,
 # so its tags are their hashes, in hex.
@@ -28,6 +28,11 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     # For reports. Disk format 1 stored none; see `facts.with_facts`.
     facts: Facts | Verdict | None = None
     tags: tuple[str, ...] = ()
+    # Of the row that a deletion erases.
+    counted: Counted | None = None
+
+    def as_counted(self) -> Counted:
+        return Counted(self.index, self.ended_s, self.tenant, self.facts)
 
     @property
     def is_deletion(self) -> bool:

@@ -17,6 +17,7 @@ from keelhaul.jobs.aggregates import TICK_S
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.storage import files
 from keelhaul.storage.archive import frames, tally
+from keelhaul.storage.archive.deleted_counts import DeletedCounts
 from keelhaul.storage.archive.directory import NUMBER_MASK, Run
 from keelhaul.storage.archive.segment import Info, Segment, SegmentFolder, info_of
 from keelhaul.storage.archive.view import View
@@ -48,6 +49,7 @@ class Contents:
     def __init__(self, folder: Path) -> None:
         self.folder = SegmentFolder(folder / SEGMENTS_FOLDER)
         self.derived = folder / DERIVED_FOLDER
+        self.deleted = DeletedCounts(folder)
         self._path = folder / MANIFEST_FILE
         self.is_manifest_unread = False
         self._saved = self._read_manifest()

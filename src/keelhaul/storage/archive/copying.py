@@ -17,6 +17,7 @@ from keelhaul.storage.archive.contents import (
     SEGMENTS_FOLDER,
     removal_paused,
 )
+from keelhaul.storage.archive.deleted_counts import DELETED_FOLDER
 from keelhaul.storage.archive.index import SHARED_KEY_BYTES
 from keelhaul.storage.archive.remains import Paged
 from keelhaul.storage.archive.segment import info_of, remove_files
@@ -61,6 +62,11 @@ def copy(source: Path, target: Path, as_of: int | None) -> bool:
             if path not in open_sizes:
                 _copy_file(path.with_suffix(".index"), into)
             _copy_file(path, into, open_sizes.get(path))
+        if counts := list(source.glob(f"{DELETED_FOLDER}/*")):
+            files.make_private_folder(target / DELETED_FOLDER)
+            for path in counts:
+                _copy_file(path, target / DELETED_FOLDER)
+            files.sync(target / DELETED_FOLDER)
     for name in SEGMENTS_FOLDER, DERIVED_FOLDER:
         files.sync(target / name)
     # Opening it takes out the text that was due to go.

@@ -1,7 +1,7 @@
 """Works out the stub for a segment. This waits for the bucket, so it holds no lock."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from keelhaul.jobs.aggregates import aggregate
-from keelhaul.jobs.records import Upload
+from keelhaul.jobs.records import Counted, Upload
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import index, tally
 from keelhaul.storage.archive.index import Loss, MemoryIndex
@@ -48,8 +48,12 @@ def compared(view: View, segment: Segment, uploads: Sequence[Upload]) -> Replace
     return Replacement(info, stub, sorted(only_here))
 
 
-def completed(segment: Segment, page: Callable[[int], tuple[list[Row], int]]) -> Replacement:
-    """Reads all of a stub's rows. As in any backfill, new sums leave out the deleted jobs."""
+def completed(
+    segment: Segment,
+    page: Callable[[int], tuple[list[Row], int]],
+    deleted: Callable[[int, int], Iterable[Counted]],
+) -> Replacement:
+    """Reads all of a stub's rows. `deleted` gives what is counted of the others in a range."""
     info, memory, tallies = segment.info, MemoryIndex(), []
     after = info.after
     while after < info.through:
@@ -57,7 +61,9 @@ def completed(segment: Segment, page: Callable[[int], tuple[list[Row], int]]) ->
         rows = [row for row in rows if row.index <= info.through]
         columns = [each for row in rows for each in index.describe(row, 0, 0, b"", Loss.NONE)]
         memory.add(columns, b"")
-        tallies.append(tally.tally_of(aggregate(rows)))
+        counts = {each.index: each for each in deleted(after, min(through, info.through))}
+        counts |= {row.index: row.as_counted() for row in rows}
+        tallies.append(tally.tally_of(aggregate(counts.values())))
         # Only a segment that has been given up leaves a page empty, and nothing replaces that.
         after = through if through > after else info.through
     stub = segment.as_stub(info.uploads, pack_terms(memory.terms()))

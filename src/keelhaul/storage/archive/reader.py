@@ -4,7 +4,7 @@ import math
 import random
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from itertools import takewhile
+from itertools import islice, takewhile
 from pathlib import Path
 from typing import TypeVar
 
@@ -31,6 +31,7 @@ MOST_STAND_INS = 256
 _FEED_BYTES = 4 << 20
 _DELETIONS_A_CALL = 256
 _SEGMENTS_A_CALL = 32
+_COUNTS_A_PAGE = 16_384
 # Of uploads. Each costs a request.
 _PARTS_A_CALL = 8
 
@@ -221,7 +222,7 @@ class Reader:
             wanted = Wanted(index.ROWS_AFTER, most, max_bytes, ends_at_a_stub=True)
             return RowRange(shard, *self._page(shard, after, wanted, stand_ins), after)
 
-        return despite_removals(read)
+        return self._with_counts(despite_removals(read))
 
     def page(
         self, shard: int, after: int, max_bytes: int, stand_ins: StandIns = NO_STAND_INS
@@ -381,6 +382,16 @@ class Reader:
         if kept := {row.index for row in listed} - self._contents.view.deleted_among(segment, keys):
             message = f"{segment.path('rows')} has a blank in place of row {min(kept)}"
             raise DamagedRow(message, segment.info.shard, min(kept))
+
+    def _with_counts(self, run: RowRange) -> RowRange:
+        """They are read after the rows, since each is written before its row goes."""
+        start = max(run.after, self.expired(run.shard))
+        found = self._contents.deleted.between(run.shard, start, run.through)
+        if not (counts := list(found if run.stub else islice(found, _COUNTS_A_PAGE))):
+            return run
+        through = counts[-1].index if next(found, None) else run.through
+        rows = [row for row in run.rows if row.index <= through]
+        return run._replace(rows=rows, through=through, counted=counts)
 
     def _copy_stub(self, segment: Segment, after: int) -> RowRange:
         info, start = segment.info, max(after, self.expired(segment.info.shard))

@@ -21,7 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from keelhaul.jobs.coverage import RowRange
-from keelhaul.jobs.records import Upload
+from keelhaul.jobs.records import Counted, Upload
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import frames, index, tally, text
@@ -309,6 +309,8 @@ class Segment:
         last = frames.pack(mark, end, msgspec.msgpack.encode(ending), frames.Kind.END)
         parts[-1:] = [b"".join([*parts[-1:], last])]
         entry = self._entry(run.rows, ending, end + len(last), columns)
+        if run.counted:
+            entry.info = _spanning(entry.info, run.counted)
         noted = frames.pack(mark, self._journal_bytes, msgspec.msgpack.encode(entry))
         try:
             if not start:
@@ -506,6 +508,16 @@ def _of_stub(info: Info, ending: Ending) -> tuple[Info, bytes]:
         uploads=stub.uploads,
         lacks_sums=sums is None,
     ), sums or b""
+
+
+def _spanning(info: Info, deleted: Sequence[Counted]) -> Info:
+    """Its sums must last until those rows would have expired."""
+    return replace(
+        info,
+        last_index=max(info.last_index, deleted[-1].index),
+        first_ended_s=min(info.first_ended_s, deleted[0].ended_s),
+        last_ended_s=max(info.last_ended_s, deleted[-1].ended_s),
+    )
 
 
 def _with_image(info: Info, image: Image) -> Info:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import astuple
 
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
@@ -36,7 +37,7 @@ _DELETED = b"\x01"
 # A frame's offset and length.
 Extent = tuple[int, int]
 
-encode_row = msgspec.msgpack.Encoder().encode
+_encode = msgspec.msgpack.Encoder().encode
 decode_row = msgspec.msgpack.Decoder(Row).decode
 
 
@@ -64,6 +65,11 @@ class Batch(NamedTuple):
     has_blanks: bool = False
     # Whether a read error may be all that is wrong with it.
     is_unread: bool = False
+
+
+def encode_row(row: Row) -> bytes:
+    """A repair knows a row by its bytes, so only one that needs the last field has it."""
+    return _encode(row if row.counted else astuple(row)[:-1])
 
 
 def batches(path: Path, mark: int, start: int = 0) -> Iterator[Batch]:

@@ -59,7 +59,7 @@ def read_rows(folder: Path, addresses: Iterable[Address]) -> list[Row]:
 
 def is_at(address: Address, deletion: Row) -> bool:
     """Whether that is what was stored there, in any disk format."""
-    encodings = deletion, astuple(deletion), astuple(deletion)[:_FIELDS_IN_FORMAT_1]
+    encodings = deletion, astuple(deletion)[:-1], astuple(deletion)[:_FIELDS_IN_FORMAT_1]
     return address[3] in [checksum(msgspec.msgpack.encode(each)) for each in encodings]
 
 
