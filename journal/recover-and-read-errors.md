@@ -26,6 +26,7 @@ The second phase now gathers again, so it reads the recovered archive a second t
 | A `--from` folder that is converting gives a false gap for each deleted job | Read, and left. Closing a gap keeps every row that any folder shows, so the report is only too gloomy. |
 | A refused run has already saved the identity as format 4 | Read, and left. Gathering converts the archive, which an earlier release must not open. |
 | A repeat as root leaves root's files | Read, and left. The node cannot open them until their owner is changed, and nothing is lost. |
+| A power loss just after root's run may undo its changes of owner | Read, and left, for the same reason. |
 | Only identities say how many partitions there are | [L103](bugs/L103-recover-misses-partitions.md). |
 | A `--from` backup is not checked against its `backup` file | [L107](bugs/L107-cut-backup-passes-for-whole.md). |
 | A learner whose change was called off has an emptied identity | By reading, it can now be given with `--from`, as in [L74](bugs/L74-recover-needs-the-identity.md). |

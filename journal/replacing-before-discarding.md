@@ -60,9 +60,9 @@ A tester then found six flaws in the fixes within minutes (L90, L92, and C130 to
 | K8: an old-format backup has an uncommitted tail | No fix is possible, since those backups record no term for their rows. |
 | K8: `backup` passes a node that is apart or recovering | Read. The copy is true to that disk and says how new it is. Refusing would stop the backup that one wants just before a recovery. Left. |
 
-The tester of the fixes left these, all from reading. None was tried.
+The tester of the fixes left these, all from reading. Only the second could lose a job, and only that was tried.
 
 - An erasure that waits for its journal is reported nowhere, and on a disk with no room to seal it waits until there is some.
-- Erasing in a stray can tear, which voids that batch for filling gaps.
+- Erasing in a stray can tear, which voids that batch for filling gaps. With a torn blank in a segment that had lost its index, `recover` kept all five other jobs (`tests/recover/test_made_folders.py`).
 - A set-aside folder that must stay keeps its deleted text, as does a stray while the bucket cannot be read back.
 - Rows that are mended into a stub can take it past the size of one page.

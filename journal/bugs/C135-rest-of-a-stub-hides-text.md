@@ -6,6 +6,8 @@
 
 **Cause.** The stub stays for the rest of its range with the terms of all its keys, so each look-up asks the bucket for a later row.
 
-**Open.** Two fixes were thought through, and not built. Taking the restored keys' terms out could deny another job with the same short hash. Serving the local row when the upload is lost could miss a later job of a key whose first had expired. Either would trade a 503 for a wrong answer.
+**Fix.** A key gets another row only once its last is deleted or has expired, and deletions stay on the disk. So a look-up passes over a stub if the disk has a row of that key from the stub's own time, which is neither. The rest of a stub that can hold no row is no longer stored as one.
 
-**Test.** `tests/bucket/test_rest_of_a_stub_hides_text.py`.
+Taking the restored keys' terms out could have denied another job with the same short hash. Serving the local row whenever the upload is lost could have missed a later job of an expired key.
+
+**Tests.** `tests/bucket/test_rest_of_a_stub_hides_text.py`, and `test_the_rest_of_a_stub_hides_no_text_and_no_later_job_of_its_key` in `tests/bucket/test_stubs.py`.

@@ -1,16 +1,21 @@
 # S92: a deleted job's text stays in the log of a full follower
 
-**Still open.**
-
 **Found by** the independent tester of known issues (a model), from what C70 had admitted.
 
 **How it showed.** One follower's disk was too small for the unfinished jobs. A job that it held as unfinished was still in its log 160 s after its deletion.
 
 **Cause.** The node takes no more entries, so each of its checkpoints has the job as live.
 
-**What was considered.** Nothing was built. The node already learns of such deletions from its peers, and could leave the job out of its next checkpoint.
-But its ledger would then differ from the others' at the same index. Without the job, it would take a later rival acceptance of the key, which the others ignore.
-With the job's text blanked, it would archive a false row, which a peer or a recovery could copy before the deletion arrives.
-A safe fix needs a mark for such a job in checkpoints, gated on the protocol, and the simulator's check first.
+**Fix.** The node already learned of such deletions from its peers. Its next checkpoint now has a blank in place of each of that job's bodies, and a job with a blank ends with no row. It also leaves out a deleted job's row that the archive had no room for. `recover` drops a blank job.
 
-**Test.** `tests/disk/test_text_stays_on_a_full_follower.py`, an expected failure.
+The deletion names the row's index, which tells that job from a later one with its key. Only deletions since `finalize` do, so release 0.6.0 never meets a blank.
+
+| rejected | why |
+| --- | --- |
+| Leave the job out | The node would take a later rival acceptance of its key, which the others ignore. |
+| Blank it, and let it end as usual | Its false row could be copied. |
+| Discard the log, and recover as from an empty disk | A node that is recovering cannot help a peer to, so one restart would stop the cluster. |
+
+A disk with no room even for a checkpoint still keeps the text, like any that cannot be written. The rule changes no vote or commit, and is in neither Spin nor the simulator's schedules.
+
+**Tests.** `tests/disk/test_text_stays_on_a_full_follower.py`, and `tests/consensus/test_blank_checkpoints.py`, which falls behind at every index of random histories.

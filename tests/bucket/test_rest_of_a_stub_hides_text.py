@@ -10,7 +10,6 @@ from collections import Counter
 import pytest
 from support.faulty_bucket import NEEDS_WEED, ids_of, objects, only_in_the_bucket
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.recovering import back_up, restore
 from support.stored_jobs import files_holding, place_of
 
@@ -49,12 +48,10 @@ def story(tmp_path, later_jobs, restored, *others):
             assert found == {200: 5}, f"{here} are on this disk, and they answer {dict(found)}"
 
 
-@open_bug("C135", "are on this disk, and they answer", always=False)
 def test_text_that_was_taken_from_the_older_backup_is_served(tmp_path):
     story(tmp_path, 2, "newer", "older")
 
 
-@open_bug("C135", "are on this disk, and they answer", always=False)
 def test_it_is_served_if_the_older_backup_has_every_job(tmp_path):
     story(tmp_path, 0, "newer", "older")
 

@@ -385,3 +385,28 @@ def test_a_copied_stub_counts_a_job_that_was_deleted_from_the_bucket(tmp_path, s
         peer.seal()
         far.offload(peer)
         assert ended(peer) == ended(stubbed) == 20
+
+
+@pytest.mark.parametrize("first_is", ["kept", "deleted", "expired", "expired in the archive"])
+def test_the_rest_of_a_stub_hides_no_text_and_no_later_job_of_its_key(tmp_path, far, first_is):
+    first, second = job_row(0, 1, key="k"), job_row(0, 9, key="k")
+    later = [deletion_row(8, "k")] * (first_is == "deleted") + [second] * (first_is != "kept")
+    rows = [first, *later, other := job_row(0, 10)]
+    with closing(Archive(tmp_path / "a")) as source, closing(Archive(tmp_path / "b")) as merged:
+        source.store([RowRange(0, rows, 10)])
+        source.seal()
+        far.add(0, rows)
+        assert far.offload(source) == [True]
+        merged.store([RowRange(0, [first], 5)])
+        copy_into(merged, source)
+        if first_is == "kept":
+            far.bucket.delete(list(far.bucket.names("")))
+            upload.forget_index(far.bucket, far.uploads[0].kept[0])
+            with far.reading(), pytest.raises(BucketError):
+                merged.find(other.key_hash)
+        elif first_is == "expired":
+            far.expired_s[0] = first.ended_s
+        elif first_is == "expired in the archive":
+            merged.expire(0, first.ended_s)
+        with far.reading():
+            assert merged.find(first.key_hash) == (first if first_is == "kept" else second)

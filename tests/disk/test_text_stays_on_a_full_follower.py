@@ -8,7 +8,6 @@ from contextlib import suppress
 
 import pytest
 from disk.test_small_disk import small_disk
-from support.open_bugs import open_bug
 from support.waiting import within
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -40,7 +39,6 @@ def check(folder, disk_mib):
         assert is_gone, f"the text is on n1's disk 160 s after its deletion; {m.warnings('n2')}"
 
 
-@open_bug("S92", "the text is on n1's disk 160 s after its deletion")
 def test_deleted_text_leaves_a_full_follower(tmp_path):
     check(tmp_path, 60)
 

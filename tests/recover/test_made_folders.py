@@ -13,14 +13,17 @@ from support.memory_bucket import FaultyStore
 
 from keelhaul.cli import main
 from keelhaul.disk.dating import in_utc
-from keelhaul.jobs.records import Deleted
+from keelhaul.jobs.blanking import BLANK
+from keelhaul.jobs.outlasting import Outlasting
+from keelhaul.jobs.records import Deleted, Entry
 from keelhaul.jobs.uploads import Uploads
 from keelhaul.local.ports import free_ports
 from keelhaul.membership.identity import read_identity
 from keelhaul.recover.recovery import recover
 from keelhaul.recover.survivors import read_log
 from keelhaul.storage import files
-from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive import Archive, frames
+from keelhaul.storage.archive.segment import info_of
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket.client import Bucket
 from keelhaul.storage.bucket.upload import Draft
@@ -155,3 +158,57 @@ def test_no_time_is_promised_if_a_partition_has_lost_its_log(tmp_path):
     flip_bit(min(data.glob("worker-1/log/*.segment")), 30)
     printed = printed_by_recover(data)
     assert "last entry is of" not in printed and "log is damaged" in printed
+
+
+def test_a_job_that_a_full_node_knew_to_be_deleted_does_not_run(tmp_path):
+    data = make_folder(tmp_path / "a", [accepted(1), replace(accepted(2), body=BLANK)])
+    recover(data)
+    assert served_jobs(data) == ["job_1"]
+
+
+# Job 1 ends and expires after the log's end. Job 2 never ends.
+OUTLASTED = [accepted(1), accepted(2), *ended(1, 3), *ended(4, 5, 6), *ended(7)]
+
+
+def expire_first_segment(data, index=14):
+    with closing(Archive(data / "worker-0" / "archive")) as archive:
+        archive.expire(0, 6.0)
+        archive.note_outlasting(0, Outlasting.of(6.0, index, [[Entry(TERM, 2.0, accepted(2))]], []))
+        archive.seal()
+    return data
+
+
+@pytest.mark.parametrize("is_own", [True, False])
+def test_an_old_log_revives_no_expired_job_and_loses_no_unfinished_one(tmp_path, is_own):
+    newer = expire_first_segment(make_folder(tmp_path / "a", OUTLASTED, logged=2))
+    data = newer if is_own else make_folder(tmp_path / "b", OUTLASTED[:2])
+    recover(data, [newer])
+    assert served_jobs(data) == [f"job_{n}" for n in (2, 4, 5, 6, 7)]
+
+
+def test_a_job_that_may_have_ended_in_a_gap_runs_again(tmp_path):
+    data = expire_first_segment(make_folder(tmp_path / "a", OUTLASTED, logged=2))
+    first = min(data.glob("worker-0/archive/segments/*"))
+    for path in first.parent.glob(f"{first.stem}.*"):
+        path.unlink()
+    recover(data)
+    assert served_jobs(data) == ["job_1", "job_2", "job_7"]
+
+
+def test_what_an_archive_noted_says_nothing_of_a_later_log(tmp_path):
+    """A recovered cluster's clock may begin before the time of that note."""
+    data = make_folder(tmp_path / "a", [*OUTLASTED, accepted(8)])
+    with closing(Archive(data / "worker-0" / "archive")) as archive:
+        archive.note_outlasting(0, Outlasting(99.0, 14, frozenset()))
+    recover(data)
+    assert {"job_2", "job_8"} <= set(served_jobs(data))
+
+
+def test_a_torn_erasure_in_a_damaged_segment_costs_no_other_job(tmp_path):
+    data = make_folder(tmp_path / "a", [*RECORDS, Deleted(key_hash(1), 4)])
+    path = min(data.glob("worker-0/archive/segments/*.rows"))
+    found = frames.scan(path, info_of(path.stem).mark)
+    flip_bit(path, next(each.end - 1 for each in found if each.kind == frames.Kind.ERASED))
+    path.with_suffix(".index").unlink()
+    recover(data)
+    assert served_jobs(data) == [each for each in IDS if each != "job_1"]

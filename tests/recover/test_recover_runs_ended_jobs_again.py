@@ -8,7 +8,6 @@ import time
 import pytest
 from support.disk_faults import flip_bit
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.recovering import back_up, recover
 
 from keelhaul.config.schema import Cluster
@@ -33,7 +32,6 @@ def story(tmp_path, retention_s):
         assert status == 404, f"It is {shown['status']}, and of {shown['created_at']}.\n{printed}"
 
 
-@open_bug("S106", "They are unfinished again")
 def test_a_deleted_job_stays_deleted_when_the_backup_is_older_than_retention(tmp_path):
     story(tmp_path, 8)
 

@@ -14,11 +14,13 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.jobs.outlasting import Outlasting
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.any_format import remains_of
 from keelhaul.storage.archive import Archive
-from keelhaul.storage.archive.remains import Remains, UnreadManifest, best_of
+from keelhaul.storage.archive.reader import Reader
+from keelhaul.storage.archive.remains import PagedRemains, Remains, UnreadManifest, best_of
 from keelhaul.storage.errors import Damaged
 
 _ROUND_S = 1.0
@@ -50,6 +52,15 @@ class Sources(ExitStack):
         found = [remains.held(shard.number) for remains in self._remains]
         through = max([0, *(min(held.through, _end_of(held, shard)) for held in found)])
         return Coverage(through, term=max([0, *(held.term for held in found)]))
+
+    def outlasting(self, shard: Shard) -> Iterator[Outlasting]:
+        """What each archive knows of the shard's history past the end of its log."""
+        others = [each.source for each in self._remains if isinstance(each, PagedRemains)]
+        for each in self._archive, *others:
+            if isinstance(each, Reader) and (found := each.outlasting(shard.number)):
+                held = each.archived().get(shard.number, Coverage())
+                if shard.log.last_index < found.index <= min(held.through, _end_of(held, shard)):
+                    yield found
 
     def whole_runs(self, shard: Shard, end: int) -> Iterator[RowRange]:
         """What they have for sure of the archive's gaps through `end`. Store each in turn."""

@@ -1,4 +1,4 @@
-"""Erases deleted jobs from the archive of a node that has no room to follow the log.
+"""Erases deleted jobs from the archive and the log of a node that has no room to follow.
 
 Deletions come in the order of the log, so they would wait behind the kept jobs that do not fit.
 """
@@ -50,6 +50,9 @@ class MissedDeletions:
             self._archiver.hear_of_expiry(shard.number, news.expired_through_s)
             if news.through <= after:
                 break
+            # Only those since peer protocol 5 name their rows, so no older release meets a blank.
+            if deleted := {row.key_hash: row.counted.index for row in news.rows if row.counted}:
+                shard.hear_of_deletions(deleted)
             if news.rows and not await self._archiver.erase_ahead(shard.number, news.rows):
                 break
             after = news.through

@@ -2,13 +2,14 @@
 
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from operator import attrgetter
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.jobs.blanking import BLANK, blanked, is_blank
 from keelhaul.jobs.facts import facts_of, timed, with_facts, workflow_of
 from keelhaul.jobs.growth_order import GrowthOrder
 from keelhaul.jobs.lateness import due_from_s
@@ -74,6 +75,7 @@ class History(list[Entry]):
         "_workflow",
         "appends",
         "is_background",
+        "is_blank",
         "next_step",
         "nonce",
         "size",
@@ -84,6 +86,7 @@ class History(list[Entry]):
         self.append(first)
         self.nonce, self.size = job.nonce, ENTRY_OVERHEAD_BYTES + len(job.body)
         self.is_background, self.was_open = job.is_background, job.open_steps > 0
+        self.is_blank = job.body == BLANK
         self.appends: tuple[Appended, ...] = ()
         # Most jobs commit their steps in order. Once one does not, it has a set, and this is -1.
         self.next_step = 0
@@ -102,6 +105,7 @@ class History(list[Entry]):
     def add(self, entry: Entry) -> None:
         self.append(entry)
         self.size += entry.size
+        self.is_blank |= is_blank(entry)
         if isinstance(record := entry.record, Appended):
             self.appends += (record,)
         elif not isinstance(record, StepDone):
@@ -127,7 +131,7 @@ class LiveSnapshot:
     A history only grows, so its length says what it held. Copying each would stall the loop.
     """
 
-    def __init__(self, live: dict[bytes, History]) -> None:
+    def __init__(self, live: Mapping[bytes, list[Entry]]) -> None:
         self._histories = list(live.values())
         self._lengths = list(map(len, self._histories))
 
@@ -181,6 +185,7 @@ class Ledger:
                 and (history := live.get(record.key_hash)) is not None
                 and record.step == history.next_step
                 and record.nonce == history.nonce
+                and record.body != BLANK
                 and not (history.is_background or history.was_open)
             ):
                 history.append(entry)
@@ -271,12 +276,16 @@ class Ledger:
                 del newest[row.key_hash]
         del self._rows[:count]
 
-    def image(self, archived: int, *, is_lazy: bool = False) -> LedgerImage:
+    def image(
+        self, archived: int, *, is_lazy: bool = False, to_blank: Collection[bytes] = ()
+    ) -> LedgerImage:
         """The whole state, for a reader whose archive is complete through `archived`.
 
-        One that `is_lazy` is quick to take, and is good only for encoding in pieces.
+        One that `is_lazy` is quick to take, and is good only for encoding in pieces. It has no
+        text of the live jobs whose key hashes are in `to_blank`.
         """
-        live: Any = LiveSnapshot(self.live)
+        blanks = {key: list(map(blanked, self.live[key])) for key in to_blank if key in self.live}
+        live: Any = LiveSnapshot(self.live | blanks if blanks else self.live)
         if not is_lazy:
             live = dict(live.items())
         rows, after = self.rows_since(archived), max(archived, self.rows_after)
@@ -292,6 +301,8 @@ class Ledger:
             self._count_background(history, history, -1)
         if history.was_open:
             self.growth_order.remove(key_hash)
+        if history.is_blank:
+            return
         failed = isinstance(end.record, Failed)
         # Another entry may have come between the leader's repacking and this one's commit.
         is_foreseen = end.repacked_entries == len(history) - 1

@@ -4,21 +4,31 @@ A backup copies the log before the archive, and a damaged log ends early, so the
 further. New entries must not reuse the indexes of those rows, and their jobs must not run again.
 """
 
+from collections.abc import Container
+
 from keelhaul.consensus.lineage import Lineage
 from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.messages import Transfer
 from keelhaul.consensus.shard import Shard
+from keelhaul.jobs.blanking import is_blank
 from keelhaul.jobs.coverage import Coverage
-from keelhaul.jobs.ledger import Ledger, LedgerImage
+from keelhaul.jobs.ledger import Ledger, LedgerImage, acceptance
 from keelhaul.jobs.records import Accepted, Deleted, Entry, Labelled, Upload, ends_job
 from keelhaul.jobs.uploads import Uploads
 from keelhaul.storage.archive import Archive
 
 
-def first_checkpoint(shard: Shard, archive: Archive, term: int, alone: Membership) -> Transfer:
+def first_checkpoint(
+    shard: Shard, archive: Archive, term: int, alone: Membership, ended_jobs: Container[str] = ()
+) -> Transfer:
     """The archive must be whole through the shard's commit index."""
     held = archive.archived().get(shard.number, Coverage())
     image, ended_s = _reconciled(shard, archive, held), archive.last_ended_s(shard.number)
+    image.live = {
+        key_hash: history
+        for key_hash, history in image.live.items()
+        if not (acceptance(history).job_id in ended_jobs or any(map(is_blank, history)))
+    }
     image.last_ended_s = max(image.last_ended_s, ended_s)
     _add_uploads(image.uploads, archive.uploads(shard.number))
     index, time_s = max(held.through, shard.log.last_index), max(shard.log.last.time_s, ended_s)

@@ -130,13 +130,15 @@ def _restart(
     """
     data, checkpoints = survivors[0].folder, []
     with salvaged(survivors, partition, force=force) as salvage:
-        note.partitions[partition] = _settled(note.partitions[partition], salvage.findings)
+        found = note.partitions[partition] = _settled(note.partitions[partition], salvage.findings)
         _save_note(data, note)
         salvage.give_up_gaps()
         with noting_read_errors() as errors:
             for shard, ended in zip(salvage.shards, salvage.findings.ended, strict=True):
                 term = next_term(max(shard.log.last.term, ended.term), alone.number, Random())
-                checkpoints.append(first_checkpoint(shard, salvage.archive, term, alone.founding))
+                checkpoints.append(
+                    first_checkpoint(shard, salvage.archive, term, alone.founding, found.ended_jobs)
+                )
             reused = later_keys(data, alone, partition)
             checkpoints = without_jobs_of(reused, checkpoints, salvage.archive)
         if errors and not force:

@@ -10,8 +10,8 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.disk.dating import earliest, last_entry_at
 from keelhaul.disk.gaps import Sources, set_aside_beside
 from keelhaul.disk.opening import open_archive
+from keelhaul.jobs.blanking import is_blank
 from keelhaul.jobs.coverage import Coverage
-from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.records import Accepted
 from keelhaul.membership.identity import worker_folder
 from keelhaul.peers.protocol import OLDEST
@@ -41,6 +41,8 @@ class Findings(msgspec.Struct):
     protocol: int = OLDEST
     # Whether the folder may since have been changed for good, so that it no longer shows all this.
     is_settled: bool = True
+    # Unfinished in the log, but known to have ended, though their rows may have expired.
+    ended_jobs: set[str] = set()
 
 
 class Salvage:
@@ -70,6 +72,8 @@ class Salvage:
         merger, copies = Merger(archive, sources), [[c.shard for c in each] for each in by_shard]
         self.shards: list[Shard] = [each[0] for each in copies]
         self._ended = list(map(merger.fill, copies))
+        pairs = zip(self.shards, self._ended, strict=True)
+        ended_jobs = {job_id for pair in pairs for job_id in _ended_jobs(*pair, sources)}
         self.findings = Findings(
             sorted({str(each[0].folder) for each in by_shard if each[0].shard.log.last_index}),
             earliest([last_entry_at(shard, folder) for shard in self.shards]),
@@ -77,9 +81,10 @@ class Salvage:
             [job_id for each in copies for job_id in merger.mend(each)],
             self._unread_logs,
             [str(each) for each in logs if log.ends_at_damage(each)],
-            [job_id for shard in self.shards for job_id in _doubtful_jobs(shard, archive)],
+            [each for shard in self.shards for each in _doubtful_jobs(shard, archive, ended_jobs)],
             max(shard.membership.protocol for shard in self.shards),
             is_settled=False,
+            ended_jobs=ended_jobs,
         )
         self.require_nothing_hidden()
 
@@ -138,11 +143,28 @@ def hidden_jobs(place: str) -> StorageError:
     )
 
 
-def _doubtful_jobs(shard: Shard, archive: Archive) -> list[str]:
+def _unfinished(shard: Shard) -> Iterator[tuple[Accepted, float]]:
+    """The jobs that may be so at the end of the log, and when each was accepted."""
+    firsts = [history[0] for history in shard.ledger.live.values()]
+    for entry in firsts + shard.log.after(shard.commit):
+        if isinstance(entry.record, Accepted) and not is_blank(entry):
+            yield entry.record, entry.time_s
+
+
+def _ended_jobs(shard: Shard, ended: Coverage, sources: Sources) -> list[str]:
+    """A job that ended in a gap would be lost, so beside one they all run again."""
+    known = [each for each in sources.outlasting(shard) if each.index <= ended.whole_through]
+    return [
+        job.job_id
+        for job, accepted_s in _unfinished(shard)
+        if any(each.has_ended(job.key_hash, accepted_s) for each in known)
+    ]
+
+
+def _doubtful_jobs(shard: Shard, archive: Archive, known: set[str]) -> list[str]:
     if archive.expired(shard.number) <= shard.log.last_index:
         return []
-    jobs = list(map(acceptance, shard.ledger.live.values()))
-    jobs += [e.record for e in shard.log.after(shard.commit) if isinstance(e.record, Accepted)]
+    jobs = [job for job, _ in _unfinished(shard) if job.job_id not in known]
     ended = archive.likely_indexes({job.key_hash for job in jobs})
     return [job.job_id for job in jobs if job.key_hash not in ended]
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.aggregates import TICK_S
 from keelhaul.jobs.coverage import Coverage
+from keelhaul.jobs.outlasting import Outlasting
 from keelhaul.storage import files
 from keelhaul.storage.archive import frames, tally
 from keelhaul.storage.archive.deleted_counts import DeletedCounts
@@ -41,6 +42,8 @@ class _Manifest(msgspec.Struct):
     # By shard: the last row of those segments, and their sums for its tick. Reports count whole
     # ticks, and a later segment may hold a verdict on one of those jobs.
     gone_sums: dict[int, tuple[int, bytes]] = {}
+    # By shard, as of its last expiry.
+    outlasting: dict[int, Outlasting] = {}
 
 
 class Contents:
@@ -55,7 +58,7 @@ class Contents:
         self._saved = self._read_manifest()
         manifest = msgspec.msgpack.decode(self._saved or b"\x80", type=_Manifest)
         self.gone, self.expired = manifest.gone, manifest.expired
-        self.gone_sums = manifest.gone_sums
+        self.gone_sums, self.outlasting = manifest.gone_sums, manifest.outlasting
         # Rises just before deleted rows are hidden.
         self.hidings = 0
         self.is_closed = False
@@ -132,8 +135,18 @@ class Contents:
     def save(self) -> None:
         sealed = [each.info for each in self.view.segments if each.memory is None]
         runs = [run.file.path.name for run in self.view.runs]
+        # Another history may use the indexes of segments that were lost.
+        self.outlasting = {
+            n: each for n, each in self.outlasting.items() if each.index <= self.held(n).through
+        }
         manifest = _Manifest(
-            sealed, runs, self.gone, self.expired, self._last_number, self.gone_sums
+            sealed,
+            runs,
+            self.gone,
+            self.expired,
+            self._last_number,
+            self.gone_sums,
+            self.outlasting,
         )
         if (content := msgspec.msgpack.encode(manifest)) != self._saved:
             self.folder.give_way()

@@ -12,11 +12,12 @@ import msgspec
 
 from keelhaul.jobs.aggregates import TICK_S, Dimension, Sums
 from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.jobs.outlasting import Outlasting
 from keelhaul.jobs.records import Upload
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import index, rollups, tally, text
 from keelhaul.storage.archive.contents import Contents
-from keelhaul.storage.archive.index import Address
+from keelhaul.storage.archive.index import Address, RowKind
 from keelhaul.storage.archive.listing import Filters, Listing, Search
 from keelhaul.storage.archive.remains import Stray
 from keelhaul.storage.archive.segment import Segment
@@ -72,6 +73,9 @@ class Reader:
     def expired(self, shard: int) -> int:
         """The index through which the shard's rows have expired."""
         return self._contents.expired.get(shard, 0)
+
+    def outlasting(self, shard: int) -> Outlasting | None:
+        return self._contents.outlasting.get(shard)
 
     def leave_out_damaged(self) -> None:
         """Makes a stray of each segment whose index is damaged."""
@@ -325,8 +329,25 @@ class Reader:
         if stubs and not may_wait():
             raise InBucket({key: s.info.last_index for s, own in stubs.items() for key in own})
         for segment, wanted in stubs.items():
-            versions += versions_in(segment, wanted, segment.uploaded().query)
+            uploaded = segment.uploaded()
+            known = {
+                k for k in wanted if self._is_last_in(segment, newest.get(k), uploaded.expired_s)
+            }
+            if unknown := set(wanted) - known:
+                versions += versions_in(segment, unknown, uploaded.query)
         return _by_key(versions) if stubs else newest
+
+    def _is_last_in(self, stub: Segment, here: Version | None, expired_s: float) -> bool:
+        """Whether a row on this disk accounts for its key's term in what is left of a stub.
+
+        A key gets another row only once the last is deleted or has expired. Deletions stay on disk.
+        """
+        if here is None or here.kind == RowKind.DELETION:
+            return False
+        if here.address.row <= self.expired(stub.info.shard):
+            return False
+        found = here.segment.describe(here.address.row)
+        return found is not None and expired_s < found[2].ended_s >= stub.info.first_ended_s
 
     def _read(self, segment: Segment, addresses: list[Address], stand_ins: StandIns) -> list[Row]:
         if not segment.info.uploads or not (

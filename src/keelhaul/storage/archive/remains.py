@@ -48,7 +48,7 @@ class PagedRemains:
         self, source: Paged, is_unwanted: IsUnwanted | None = None, *, is_trusted: bool = True
     ) -> None:
         """Unless it `is_trusted`, it may lack any row without a sign."""
-        self._source = source
+        self.source = source
         self._is_unwanted = is_unwanted
         self._archived = source.archived()
         self._is_trusted = is_trusted
@@ -100,12 +100,12 @@ class PagedRemains:
 
     def _page(self, shard: int, after: int, size: int) -> RowRange:
         try:
-            return self._source.copy_page(shard, after, size)
+            return self.source.copy_page(shard, after, size)
         except DamagedRow as damage:
             if size:
                 raise
             # A catalog still lists the jobs whose text was erased during its conversion.
-            known = self._source.stand_in(shard, damage.index)
+            known = self.source.stand_in(shard, damage.index)
             if known and self._is_unwanted and self._is_unwanted(shard, known):
                 return RowRange(shard, [], damage.index, after)
             if damage.index == after + 1:
@@ -118,7 +118,7 @@ class PagedRemains:
         except DamagedRow as damage:
             if size:
                 raise
-            lost = self._source.stand_in(shard, damage.index)
+            lost = self.source.stand_in(shard, damage.index)
             return RowRange(shard, [lost] if lost else [], damage.index, after)
 
 

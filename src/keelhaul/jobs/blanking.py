@@ -1,0 +1,24 @@
+"""Takes the text of deleted jobs out of the checkpoint of a node that cannot follow the log.
+
+Each job keeps its records, so that later ones have the same effect as on any other node, but it
+ends with no row. No client sees that, since its deletion was committed before: a read waits for
+that, and no node that lacks it can be elected.
+"""
+
+from msgspec.structs import replace
+
+from keelhaul.jobs.records import Accepted, Appended, Entry, StepDone
+
+# No packed body begins like this.
+BLANK = b"\0blank"
+_WITH_TEXT = Accepted, StepDone, Appended
+
+
+def blanked(entry: Entry) -> Entry:
+    if not isinstance(entry.record, _WITH_TEXT):
+        return entry
+    return replace(entry, record=replace(entry.record, body=BLANK))
+
+
+def is_blank(entry: Entry) -> bool:
+    return getattr(entry.record, "body", None) == BLANK
