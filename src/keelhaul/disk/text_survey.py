@@ -10,8 +10,8 @@ from contextlib import suppress
 
 import msgspec
 
-from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.disk.archiver import Archiver
 from keelhaul.disk.missed_deletions import AskPeers
 from keelhaul.jobs.problem import Problem
@@ -34,7 +34,7 @@ _decode = msgspec.msgpack.Decoder(TextFound).decode
 
 
 class TextSurvey:
-    def __init__(self, replica: Replica, archiver: Archiver, ask_peers: AskPeers) -> None:
+    def __init__(self, replica: ReplicaStatus, archiver: Archiver, ask_peers: AskPeers) -> None:
         self._replica, self._archiver, self._ask_peers = replica, archiver, ask_peers
         self._all_dropped_through = {shard.number: 0 for shard in replica.shards}
 
