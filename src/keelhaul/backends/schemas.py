@@ -158,10 +158,10 @@ class _Check:
             self._library = _ALL_KEYWORDS | self._library
         self._doubts = 0
         self._is_strict = is_strict
-        self._has_conditions = False
-        # By the ids of a subschema and a value. Without this a recursive union, such as an
-        # expression tree, takes time exponential in the value's depth.
-        self._verdicts: dict[tuple[int, int], _Verdict] = {}
+        self._has_conditions = self._has_dynamic_anchors = False
+        # By the ids of a subschema and a value, and what else the verdict depends on. Without this
+        # a recursive union, such as an expression tree, takes time exponential in the depth.
+        self._verdicts: dict[tuple[object, ...], _Verdict] = {}
         self._enums: dict[int, set[str]] = {}
 
     @property
@@ -174,6 +174,7 @@ class _Check:
     def begin(self, schema: dict[str, Any]) -> None:
         self.forget_doubts()
         self._verdicts, self._enums, self._has_conditions = {}, {}, False
+        self._has_dynamic_anchors = False
         self._prepare(schema)
 
     def _prepare(self, part: object) -> None:
@@ -182,6 +183,7 @@ class _Check:
                 self._prepare(item)
         elif isinstance(part, dict):
             self._has_conditions |= "if" in part
+            self._has_dynamic_anchors |= "$dynamicAnchor" in part or "$recursiveAnchor" in part
             if isinstance(part.get("$schema"), str):
                 del part["$schema"]  # It would switch to the library's own keywords.
             for name, member in part.items():
@@ -232,10 +234,17 @@ class _Check:
 
     def _judge(self, validator: Any, value: object, schema: object) -> _Verdict:
         """Whether doubt in it counts is for the caller to say."""
-        return self._remembered(schema, value, lambda: validator.descend(value, schema))
+        key = id(schema), id(value), self._scope(validator)
+        return self._remembered(key, lambda: validator.descend(value, schema))
 
-    def _remembered(self, schema: object, value: object, find: Callable[[], Errors]) -> _Verdict:
-        key = id(schema), id(value)
+    def _scope(self, validator: Any) -> tuple[str, ...]:
+        """The resources on the way here, outermost first, by which dynamic references resolve."""
+        if not self._has_dynamic_anchors:
+            return ()
+        innermost_first = [uri for uri, _ in validator._resolver.dynamic_scope()]
+        return tuple(dict.fromkeys(reversed(innermost_first)))
+
+    def _remembered(self, key: tuple[object, ...], find: Callable[[], Errors]) -> _Verdict:
         if (verdict := self._verdicts.get(key)) is None:
             # A schema that comes back to itself for the same value says nothing of it.
             self._verdicts[key] = _Verdict(is_in_doubt=True)
@@ -286,8 +295,9 @@ class _Check:
     def _ref(self, name: str, validator: Any, ref: str, value: object, schema: object) -> Errors:
         # The registry is empty and fetches nothing, so a reference to the outside raises an error.
         follow = functools.partial(self._library[name], validator, ref, value, schema)
-        # Keyed by the reference, since the schema that holds it may have a verdict of its own.
-        return self._passed_on(self._remembered(ref, value, follow))
+        # With the keyword, since the schema that holds it may have a verdict of its own.
+        key = id(schema), id(value), self._scope(validator), name
+        return self._passed_on(self._remembered(key, follow))
 
     def _additional_properties(
         self, validator: Any, wanted: Any, value: Any, schema: Any
