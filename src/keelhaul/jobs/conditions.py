@@ -17,7 +17,7 @@ def holds(test: SkipIf | Until, output: str, parsed: JsonOutputs) -> bool:
     if test.starts_with is not None:
         return output.lstrip().startswith(test.starts_with.lstrip())
     if test.contains is not None:
-        return test.contains in output
+        return parsed.contains(output, test.contains)
     member, wanted = parsed.member(output, test.field or ""), msgspec.json.encode(test.equals)
     # Many steps may test one large member, so one that plainly differs is not parsed.
     if member is None or _plainly_differs(member, wanted):

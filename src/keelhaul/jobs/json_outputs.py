@@ -23,13 +23,21 @@ _LEAST_KEPT_BYTES = 16 << 10
 class JsonOutputs:
     """One job's. Hundreds of steps may read one large output, so each is parsed only once."""
 
-    __slots__ = ("_members", "_values")
+    __slots__ = ("_found", "_members", "_values")
 
     def __init__(self) -> None:
         # By output: its members, each between separators. A dict could take 20 times the room.
         self._members: dict[str, bytes] = {}
         # By output and field.
         self._values: dict[tuple[str, str], object] = {}
+        # By output and the text that was sought in it.
+        self._found: dict[tuple[str, str], bool] = {}
+
+    def contains(self, output: str, text: str) -> bool:
+        """The array of a step's items may be many megabytes, and be tested in every round."""
+        if (output, text) not in self._found:
+            self._found[output, text] = text in output
+        return self._found[output, text]
 
     def member(self, output: str, field: str) -> bytes | None:
         """The JSON of a top-level member, if the output is an object that has it."""

@@ -10,6 +10,8 @@ from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
 
 _WITH_OUTPUT = ("name", "kind", "needs", "skip_if", "output", "tool_call_id")
 _BARE = StepRequest()
+# A step's items come to 20 MiB, and every reader of the job may search them for each text at once.
+MAX_SEARCHES_OF_ITEMS = 32
 
 
 class Objection(NamedTuple):
@@ -44,7 +46,7 @@ def first_objection(
     for index, step in enumerate(steps):
         if objection := _to_names(step, len(earlier) + index, graph):
             return index, objection
-    return None
+    return _first_costly_search(whole, len(earlier), graph)
 
 
 def first_repeating(steps: Sequence[StepRequest], input_text: str) -> tuple[int, Objection] | None:
@@ -76,6 +78,22 @@ def stand_ins(steps: Sequence[StepRequest], index: int) -> Iterator[int]:
     while (test := steps[index].skip_if) and (index := places.get(test.use, index)) not in met:
         met.add(index)
         yield index
+
+
+def _first_costly_search(
+    steps: Sequence[StepRequest], first_new: int, graph: Graph
+) -> tuple[int, Objection] | None:
+    sought: set[str] = set()
+    for index, step in enumerate(steps):
+        if (test := step.skip_if) is None or test.contains is None or test.contains in sought:
+            continue
+        tested = graph.places[test.step]
+        if any(steps[place].for_each for place in (tested, *stand_ins(steps, tested))):
+            sought.add(test.contains)
+            if len(sought) > MAX_SEARCHES_OF_ITEMS and index >= first_new:
+                cause = f"passes the limit of {MAX_SEARCHES_OF_ITEMS} texts sought in steps' items"
+                return index - first_new, Objection("skip_if.contains", cause)
+    return None
 
 
 def _is_plain(step: StepRequest) -> bool:
