@@ -277,6 +277,35 @@ def test_servers_do_not_join_a_model_whose_steps_ruled_them_out(limit):
     assert_is_taken(applied(last), last, file(at("a", "a"), at("bcd", "c"), **flows))
 
 
+@pytest.mark.parametrize("order", ["abc", "cab", "bca", "ab"])
+def test_a_recovery_leaves_a_step_what_both_its_log_and_its_file_permit(order):
+    limits = [{}, {"max_model": "a"}, {"min_model": "b"}, {"models": ("b", "a")}]
+    for logged, filed in product(limits, repeat=2):
+        log, own = applied(bounded("abc", logged)), bounded(order, filed)
+        after = changes.recovered(log, b"new", own)
+        both = seen_by(log) & seen_by(applied(own))
+        assert seen_by(after) == both if both else not after.entries.workflows
+        assert changes.recovered(log, b"new", bounded("abc", logged)).entries == log.entries
+
+
+def test_a_recovery_drops_a_workflow_that_its_file_lacks_and_drains_as_that_says():
+    log, own = (
+        file(at("ab"), workflows=bounded("", {}).workflows),
+        at("ab", draining=at("a").servers),
+    )
+    assert not changes.differences(
+        changes.recovered(applied(log), b"", file(own)).entries, file(own)
+    )
+
+
+def test_a_drain_that_was_left_out_is_made_once_there_is_another_server():
+    drain = {"draining": at("a").servers}
+    first = reload(applied(file(at("ab")), file(at("a"))), file(at("a")), file(at("ab")))
+    second = reload(first.settings, first.read, file(at("ab", **drain)))
+    assert second.settings is first.settings and "drain" in str(second.left_out)
+    assert_is_taken(second.settings, second.read, file(at("ac", **drain)))
+
+
 def trying(names, share=0.5):
     closed = (at(name, name, listed_only=True) for name in "uv")
     return file(at("a"), *closed, trials=(TrialBody("try", share, dict.fromkeys(names, 1.0)),))

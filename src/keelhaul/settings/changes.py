@@ -1,7 +1,7 @@
 """Every way in which the settings change. Each returns the very same object if nothing does."""
 
 import hashlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -14,10 +14,11 @@ from keelhaul.settings.ambiguity import check_is_plain
 from keelhaul.settings.former_servers import with_removed_servers
 from keelhaul.settings.issuing import with_suspension
 from keelhaul.settings.keys import locks_out, sorted_keys
-from keelhaul.settings.limits import Allowed, with_limits_of, with_model_limits_of, within_limits
+from keelhaul.settings.limits import Allowed, within_limits
 from keelhaul.settings.merging import by_name, comparable, merged
 from keelhaul.settings.model_identity import earlier_names, former_models, with_ids
-from keelhaul.settings.queries import have_other_queries, with_fingerprints_from
+from keelhaul.settings.queries import have_other_queries, still_listed, with_fingerprints_from
+from keelhaul.settings.recovery import with_all_limits_of
 from keelhaul.settings.release_0_6 import (
     former_amounts,
     removed_servers,
@@ -113,7 +114,8 @@ def reloaded(settings: Settings, last: Entries, read: Entries, check: Check) -> 
         allowed = Allowed(allowed.entries, left_out)
     keys = _handled_keys(last.keys, read.keys, allowed.entries.keys, settings)
     changed = _changed(committed, allowed.entries, last.models)
-    return Reload(changed, replace(taken, keys=keys), allowed.left_out)
+    models = tuple(_handled_drains(last.models, taken.models, allowed))
+    return Reload(changed, replace(taken, keys=keys, models=models), allowed.left_out)
 
 
 def recovered(settings: Settings, cluster: bytes, file: Entries) -> Settings:
@@ -121,7 +123,7 @@ def recovered(settings: Settings, cluster: bytes, file: Entries) -> Settings:
 
     So those are taken from the file, as far as they loosen nothing.
     """
-    wanted = with_limits_of(file, with_model_limits_of(file, settings), settings)
+    wanted = with_all_limits_of(file, settings)
     wanted = replace(wanted, keys=file.keys, retention_s=file.retention_s)
     entries = within_limits(settings, wanted, file).entries
     entries = replace(entries, keys=sorted_keys(set(entries.keys).intersection(file.keys)))
@@ -197,6 +199,18 @@ def _handled_keys(
     still_valid = set(last).difference(read).intersection(now)
     keys = {key.digest: key for key in (*(set(read) - waiting), *still_valid)}
     return sorted_keys(keys.values())
+
+
+def _handled_drains(last: Sequence[Model], read: Sequence[Model], now: Allowed) -> Iterator[Model]:
+    """As `_handled_keys`, for drains that would have left a model with no server."""
+    earlier, present = by_name(last), by_name(now.entries.models)
+    for entry in read:
+        old, model = earlier.get(entry.name, entry), present.get(entry.name, entry)
+        new = set(entry.draining).difference(still_listed(old.draining, old, entry))
+        working = [url for url in model.servers if url not in model.draining]
+        if waiting := new.intersection(still_listed(working, model, entry) if new else ()):
+            now.left_out.append(f"a drain of the last servers that {entry.name} has in the cluster")
+        yield replace(entry, draining=tuple(url for url in entry.draining if url not in waiting))
 
 
 def _with_edited_models(taken: Entries, read: Entries) -> Entries:

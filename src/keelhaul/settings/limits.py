@@ -18,7 +18,7 @@ from keelhaul.settings.keys import has_operator, locks_out, sorted_keys
 from keelhaul.settings.merging import SERVER_FIELDS, by_name, with_references
 from keelhaul.settings.model_identity import ids_of_entries, locations, returning_models, with_ids
 from keelhaul.settings.queries import base_of, renamed, still_listed
-from keelhaul.settings.schema import Entries, HashedKey, Settings, is_same
+from keelhaul.settings.schema import Entries, HashedKey, Settings
 from keelhaul.settings.workflow_limits import (
     ModelNames,
     is_wider,
@@ -52,9 +52,7 @@ def within_limits(settings: Settings, wanted: Entries, file: Entries) -> Allowed
 
 def with_limits_of(file: Entries, entries: Entries, settings: Settings) -> Entries:
     """`entries`, in which no tenant may do more than the file lets it."""
-    ids = ids_of_entries(file.models, entries.models, settings.former_models)
-    names = {model.id: model.name for model in entries.models}
-    new_names = {name: names[its_id] for name, its_id in ids.items() if its_id in names}
+    new_names = names_in(entries, file, settings)
     tenants = by_name(entries.tenants)
     for limit in file.tenants:
         held = tenants.get(limit.name, Tenant(limit.name))
@@ -63,37 +61,11 @@ def with_limits_of(file: Entries, entries: Entries, settings: Settings) -> Entri
     return replace(entries, tenants=tuple(tenants.values()))
 
 
-def with_model_limits_of(file: Entries, settings: Settings) -> Entries:
-    """The settings' entries, in which no model sees or costs more than the file lets it.
-
-    One that the file lacks may have been removed, so it gets only the steps that name it. A server
-    that the file does not list for a model gets none.
-    """
-    entries = settings.entries
+def names_in(entries: Entries, file: Entries, settings: Settings) -> dict[str, str]:
+    """What `entries` call each of the file's models that they have."""
     ids = ids_of_entries(file.models, entries.models, settings.former_models)
-    filed = {ids[model.name]: model for model in file.models if model.name in ids}
-    models = []
-    for model in entries.models:
-        limit = filed.get(model.id, Model(model.name, listed_only=True))
-        if model.base is not None:
-            models.append(model)
-            continue
-        draining = tuple(
-            url
-            for url in model.servers
-            if url in model.draining or not still_listed([url], model, limit)
-        )
-        limited = replace(_limited(model, [limit], []), draining=draining)
-        if model.quality_url not in (None, limit.quality_url):
-            limited = replace(limited, quality="none", quality_url=None)
-        models.append(limited)
-    closed = {model.name for model in models if not model.is_ordered}
-    trials = [
-        trial
-        for trial in entries.trials
-        if closed.isdisjoint(trial.split) or any(is_same(trial, own) for own in file.trials)
-    ]
-    return replace(entries, models=tuple(models), trials=tuple(trials))
+    names = {model.id: model.name for model in entries.models}
+    return {name: names[its_id] for name, its_id in ids.items() if its_id in names}
 
 
 def _needs_apply(change: str) -> str:
@@ -139,9 +111,9 @@ def _models(settings: Settings, wanted: Sequence[Model], left_out: list[str]) ->
         elif model.base in returning - names:
             left_out.append(_needs_apply(f"the adapter {model.name} of a removed model"))
         elif model.id not in present:
-            taken.append(_limited(model, [*replaced, *givers[model.id]], left_out))
+            taken.append(with_limits_of_models(model, [*replaced, *givers[model.id]], left_out))
         else:
-            limited = _limited(model, [present[model.id]], left_out)
+            limited = with_limits_of_models(model, [present[model.id]], left_out)
             if model.id in unmoved:
                 limited = _with_servers_of(present[model.id], limited)
             taken.append(limited)
@@ -214,7 +186,7 @@ def _lists_of_models(entries: Entries) -> Iterator[Collection[str]]:
             yield set(step.models or ranks) - out_of_bounds(step, ranks)
 
 
-def _limited(model: Model, limits: Sequence[Model], left_out: list[str]) -> Model:
+def with_limits_of_models(model: Model, limits: Sequence[Model], left_out: list[str]) -> Model:
     for limit in limits:
         if model.is_ordered and not limit.is_ordered:
             left_out.append(_needs_apply(f"the end of {limit.name}'s listed_only"))

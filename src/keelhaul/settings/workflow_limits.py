@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from keelhaul.config.schema import Model, Workflow
 from keelhaul.jobs.bodies import StepBody
 
@@ -36,6 +38,23 @@ def is_wider(held: Workflow, wanted: Workflow, models: ModelNames) -> bool:
             if permitted.difference(*(_permitted_before(each, models) for each in earlier)):
                 return True
     return False
+
+
+def narrowed(workflow: Workflow, limit: Workflow, models: ModelNames) -> Workflow | None:
+    """Gives no step a model that it lacks in `limit`. None if that would leave one with none."""
+    steps = []
+    for place, step in enumerate(workflow.steps):
+        earlier = _earlier_versions(step, place, limit, workflow)
+        allowed = {name for each in earlier for name in _permitted_before(each, models)}
+        permitted = _candidates(step, models) - out_of_bounds(step, models.after)
+        kept = tuple(name for name in step.models or models.after if name in permitted & allowed)
+        if step.output is not None or permitted <= allowed:
+            steps.append(step)
+        elif kept:
+            steps.append(replace(step, models=kept))
+        else:
+            return None
+    return replace(workflow, steps=tuple(steps))
 
 
 def let_in_by(ranks: Ranks, workflows: Iterable[Workflow], meant: Ranks) -> set[str]:
