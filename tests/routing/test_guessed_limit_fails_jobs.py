@@ -3,10 +3,13 @@ a limit of the router's own has cut is run again with more. So a job completes i
 servers can answer it.
 """
 
+import pytest
 from support.model_servers import answer, limit_of, model, provider, refusal
-from support.open_bugs import open_bug
 from support.pictures import part, picture, text, url_of, user
+from support.scripted_pool import ScriptedPool, models
 from support.site import Site, endings
+
+from keelhaul.routing.interface import Fault
 
 NEEDED_TOKENS = 1500
 
@@ -27,7 +30,6 @@ def photo_jobs(folder, other_four):
     return endings(jobs), next((job["error"] for job in jobs if job["error"]), None)
 
 
-@open_bug("J86", "expected 30 answers, got", always=False)
 def test_servers_that_refuse_an_image_do_not_limit_the_one_that_reads_it(tmp_path):
     # Whether it shows depends on the order in which the first jobs meet the servers.
     for name in "abc":
@@ -38,3 +40,21 @@ def test_servers_that_refuse_an_image_do_not_limit_the_one_that_reads_it(tmp_pat
 
 def test_control_all_five_servers_read_the_image(tmp_path):
     assert photo_jobs(tmp_path, reads_webp)[0] == {"1500 tokens": 30}
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(
+    ("needed", "is_refused"),
+    [(1500, lambda sent: sent.server != "only-0"), (700, lambda sent: sent.max_tokens > 1000)],
+    ids=["the guess is wrong", "the guess is right"],
+)
+def test_jobs_complete_whether_or_not_refusals_were_about_the_limit(seed, needed, is_refused):
+    pool = ScriptedPool(models(5, names=("only",)), seed)
+    pool.length = lambda _: needed
+    pool.fault = lambda sent: Fault.REJECTED if is_refused(sent) else None
+    for server in pool.servers.values():
+        server.tokens_per_s = 20_000
+    for number in range(10):
+        pool.submit(text="x y " * (10 + number))
+        pool.run(8)
+    assert len(pool.completed) == 10, pool.messages

@@ -72,8 +72,10 @@ class Retries:
             self._dispatcher.end_live_step(now, step, code, said)
             return
         if fault is Fault.CONTEXT:
+            # If the guess proves right, the search for the limit needs all its attempts.
+            is_free = fitting.was_cut_by_untested_guess(run, failure.cut_tokens)
             fitting.note_overflow(now, run, failure, self._state.models)
-            if self._spend(now, step, TOO_LONG[0], f"{TOO_LONG[1]} {said}"):
+            if is_free or self._spend(now, step, TOO_LONG[0], f"{TOO_LONG[1]} {said}"):
                 self._dispatcher.retry(now, step)
             return
         gave_up = f"Gave up after {step.history.spent + 1} failed attempts. {said}"

@@ -255,7 +255,9 @@ def note_accepted(run: Run, completion: Completion) -> None:
     if fit.is_guessed:
         # The rejections were our fault, and one model's servers are usually set up alike.
         run.step.history.rejections.clear()
-        for url in model.config.servers:
+        # A limit that has just cut an output is held only against those that refused more.
+        refusers = [server.url for server in run.step.history.avoided if server.model is model]
+        for url in refusers if completion.finish_reason == "length" else model.config.servers:
             model.profiles[url].most_output_tokens = run.max_tokens
 
 
@@ -274,6 +276,14 @@ def was_cut_by_default(run: Run, failure: Failure) -> bool:
     ) + run.max_tokens
     is_short = LEAST_GROWTH * used_tokens < run.choice.model.config.context_tokens
     return failure.cut_tokens == run.max_tokens == run.step.history.default_tokens and is_short
+
+
+def was_cut_by_untested_guess(run: Run, cut_tokens: int | None) -> bool:
+    """The others may have refused something else, so this server is asked once for all the room."""
+    history = run.step.history
+    fit = history.fits.get(run.choice.model)
+    is_first_cut = fit is not None and fit.is_guessed and not fit.cut_tokens
+    return is_first_cut and cut_tokens == run.max_tokens and run.host not in history.avoided
 
 
 def guess_at_limit(run: Run) -> bool:
@@ -297,9 +307,9 @@ def guess_at_limit(run: Run) -> bool:
         del step.history.fits[model]
         return False
     fit.refusals += 1
-    fit.refused_tokens = run.max_tokens
+    fit.refused_tokens = min(fit.refused_tokens, run.max_tokens)
     if fit.cut_tokens:
-        fit.room = (fit.cut_tokens + run.max_tokens) // 2
+        fit.room = int(fit.cut_tokens + fit.refused_tokens) // 2
     else:
         fit.room = run.max_tokens // (2 if fit.refusals == 1 else 4)
     if fit.room <= LEAST_GROWTH * fit.cut_tokens:
@@ -403,6 +413,7 @@ def _ask_for_less(run: Run, failure: Failure, fit: Fit) -> None:
 def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit) -> None:
     step, model = run.step, run.choice.model
     step.reason, step.tokens = "more_room", max(step.tokens, cut_tokens)
+    tests_guess = was_cut_by_untested_guess(run, cut_tokens)
     fit.cut_tokens = max(fit.cut_tokens, cut_tokens)
     if step.request.max_tokens is None and LEAST_GROWTH * cut_tokens >= step.history.default_tokens:
         step.history.default_tokens = min(
@@ -413,7 +424,9 @@ def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit
         return
     least_prompt_tokens = prompt_tokens or _least_prompt_tokens(step)
     fit.room = model.config.context_tokens - least_prompt_tokens
-    if fit.room >= fit.refused_tokens:
+    if fit.is_guessed and cut_tokens >= fit.refused_tokens:
+        fit.refused_tokens, fit.refusals = math.inf, 0
+    if fit.room >= fit.refused_tokens and not tests_guess:
         fit.room = int(fit.cut_tokens + fit.refused_tokens) // 2
 
 
