@@ -35,3 +35,5 @@ class Fit:
     is_guessed: bool = False
     # How often the search began again because a server had less room than the settings say.
     restarts: int = 0
+    # The URL of a server that took a guessed limit, and so can show whether the guess was right.
+    taker: str | None = None

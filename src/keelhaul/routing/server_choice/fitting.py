@@ -413,7 +413,8 @@ def _ask_for_less(run: Run, failure: Failure, fit: Fit) -> None:
 def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit) -> None:
     step, model = run.step, run.choice.model
     step.reason, step.tokens = "more_room", max(step.tokens, cut_tokens)
-    tests_guess = was_cut_by_untested_guess(run, cut_tokens)
+    if tests_guess := was_cut_by_untested_guess(run, cut_tokens):
+        fit.taker = run.server
     fit.cut_tokens = max(fit.cut_tokens, cut_tokens)
     if step.request.max_tokens is None and LEAST_GROWTH * cut_tokens >= step.history.default_tokens:
         step.history.default_tokens = min(

@@ -145,4 +145,7 @@ def _open_for_retry(now: float, step: Step, choice: Choice) -> list[Server]:
         counts = {s: len(s.suspects_beside(now, step)) for s in servers if s.may_host(now, step)}
         fewest = min(counts.values(), default=0)
         servers = [server for server, count in counts.items() if count == fewest]
+    if (fit := step.history.fits.get(choice.model)) is not None and fit.taker is not None:
+        takers = [s for s in servers if s.url == fit.taker and s not in step.history.avoided]
+        servers = takers or servers
     return servers
