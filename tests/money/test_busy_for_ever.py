@@ -4,7 +4,6 @@
 
 from support.job_calls import ended, send
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, delta, finish, streamed, usage
 from support.waiting import within
 
@@ -27,12 +26,10 @@ def apart(count):
     return [{"instruction": "Answer.", "max_tokens": 10, "needs": []} for _ in range(count)]
 
 
-@open_bug("J90", "nothing is spent, yet")
 def test_a_job_that_no_wait_can_help_is_not_told_to_wait(tmp_path):
     check(tmp_path, [{"instruction": "Answer.", "max_tokens": 100_000}], 1.0)
 
 
-@open_bug("J90", "nothing is spent, yet")
 def test_steps_are_not_charged_for_outputs_that_they_do_not_see(tmp_path):
     """The worst cases of all 32 steps come to about 0.04."""
     check(tmp_path, apart(32), 0.09)

@@ -16,7 +16,6 @@ from contextlib import contextmanager
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, delta, finish, streamed, usage
 from support.waiting import within
 
@@ -53,7 +52,6 @@ def paid_jobs(tmp_path, whole):
         return dict(states() + refused)
 
 
-@open_bug("J81", "expected 30 completed jobs after 30 s, got", always=False)
 def test_jobs_of_a_paid_model_run_beside_a_half_cut_node(tmp_path):
     outcomes = paid_jobs(tmp_path, whole=False)
     assert outcomes == {"completed": 30}, f"expected 30 completed jobs after 30 s, got {outcomes}"
@@ -74,7 +72,6 @@ def past_the_quota(tmp_path, whole):
         return Counter(m.post(node)[0] for _ in range(40))
 
 
-@open_bug("J81", "10 s after using 4 times the quota, expected 429, got", always=False)
 def test_a_quota_holds_beside_a_half_cut_node(tmp_path):
     statuses = past_the_quota(tmp_path, whole=False)
     assert statuses == {429: 40}, (

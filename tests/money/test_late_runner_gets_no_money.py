@@ -10,7 +10,6 @@ from collections import Counter
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cost
@@ -37,7 +36,6 @@ def paid_jobs(tmp_path, late_s):
         return dict(states())
 
 
-@open_bug("J81", "expected 10 completed jobs after 40 s, got", always=False)
 def test_jobs_of_a_paid_model_run_beside_a_late_runner(tmp_path):
     outcomes = paid_jobs(tmp_path, 3.0)
     assert outcomes == {"completed": 10}, f"expected 10 completed jobs after 40 s, got {outcomes}"

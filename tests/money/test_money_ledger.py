@@ -8,21 +8,24 @@ import pytest
 from msgspec.structs import replace
 from support.open_bugs import open_bug
 
-from keelhaul.config.schema import Cost, Model
+from keelhaul.config.schema import Cost, Model, Tenant
 from keelhaul.money.amounts import UNITS, cost_of
 from keelhaul.money.ledger import DAY_S, Ledger
 from keelhaul.money.purse import Purse, Tokens
+from keelhaul.runtime.treasury import users_of_budgets
+from keelhaul.settings.schema import Entries, HashedKey, IssuedKey, Settings
 
 # A thousand output tokens cost 1.
 PAID = Model("paid", cost=Cost(0.0, 1000.0), budget_per_day=10.0, id=1)
 
 
 class Books:
-    def __init__(self):
+    def __init__(self, users=None):
+        self.users = users and {PAID.id: users}
         self.body, self.clock_s, self.models = b"", 0.0, [PAID]
 
     def take(self, report):
-        ledger = Ledger(self.body, self.clock_s, self.models)
+        ledger = Ledger(self.body, self.clock_s, self.models, users=self.users)
         grants, self.body = ledger.take(report), ledger.pack()
         return grants
 
@@ -36,7 +39,9 @@ class Books:
         purse.hear(self.take(purse.report()))
 
     def balance(self, name="paid", in_touch=()):
-        return Ledger(self.body, self.clock_s, self.models).balances(in_touch)[name]
+        return Ledger(self.body, self.clock_s, self.models, users=self.users).balances(in_touch)[
+            name
+        ]
 
 
 def most_billed_in_a_day(seed, books):
@@ -139,7 +144,7 @@ def test_spending_under_an_earlier_id_follows_a_later_rename():
         books.models = [replace(PAID, id=2, name=name)]
         books.take(Purse(2).report())
     assert not books.grants(Purse(3), 2000) and books.grants(Purse(4), 1000)
-    books.clock_s = 2 * DAY_S
+    books.clock_s = 2 * DAY_S + 1200
     books.take(Purse(5).report())
     assert not books.body
 
@@ -152,10 +157,69 @@ def test_a_report_with_no_news_needs_no_commit():
     assert not books.grants(purse, 20_000) and books.body == before
 
 
-@open_bug("K42", "the budget is granted again")
 def test_a_lost_machines_request_counts_for_a_day_from_a_late_bill():
     books = Books()
     assert books.grants(Purse(1), 10_000)
     billed_at_s = 3 * 3600
     books.clock_s = billed_at_s + DAY_S - 60
     assert not books.grants(Purse(2), 10_000), "the budget is granted again"
+
+
+@open_bug("K42", "the budget is granted again")
+def test_a_lost_machines_request_counts_from_a_bill_that_is_days_late():
+    books = Books()
+    assert books.grants(Purse(1), 10_000)
+    books.clock_s = 2 * DAY_S + DAY_S - 60
+    assert not books.grants(Purse(2), 10_000), "the budget is granted again"
+
+
+def take_all(books, purse, tenant, *, ends=True, tokens=100):
+    """How many requests the tenant is granted, if it asks for seven at a time."""
+    total = 0
+    while True:
+        for request in (requests := [object() for _ in range(7)]):
+            purse.ask(request, PAID, Tokens(0, tokens), tenant)
+        granted = list(filter(purse.covers, purse.hear(books.take(purse.report()))))
+        for request in requests if ends else ():
+            purse.end(request, Tokens(0, tokens))
+        # This answer is lost, which must not count anything twice.
+        books.take(purse.report())
+        purse.hear(None)
+        total += len(granted)
+        if len(granted) < 7:
+            return total
+
+
+@pytest.mark.parametrize("ends", [True, False])
+def test_a_tenant_leaves_a_tenth_of_the_budget_to_the_others(ends):
+    books = Books({"a", "b", "c"})
+    assert take_all(books, Purse(1), "a", ends=ends) == 90
+    assert take_all(books, Purse(2), "a") == 0
+    assert books.balance(in_touch=[1]).for_tenant("a").free == 0
+    assert [take_all(books, Purse(3 + n), tenant) for n, tenant in enumerate("bc")] == [9, 1]
+    books.clock_s = 3 * DAY_S
+    assert take_all(books, Purse(5), "a") == 90
+
+
+def test_the_only_tenant_that_may_use_a_model_gets_its_whole_budget():
+    assert take_all(Books({"a"}), Purse(1), "a") == 100
+
+
+def test_many_tenants_neither_swell_the_ledger_nor_hide_a_large_spender():
+    books, purse = Books({"a", "b"}), Purse(1)
+    for tenant in range(100):
+        purse.ask(tenant, PAID, Tokens(0, 20), f"tenant {tenant}")
+        purse.hear(books.take(purse.report()))
+        purse.end(tenant, Tokens(0, 20))
+    assert 700 < take_all(books, purse, "a", tokens=10) <= 720
+    assert len(books.body) < 500
+
+
+def test_a_budget_is_shared_by_the_known_tenants_that_may_use_it_once_0_6_0_is_gone():
+    models = PAID, Model("tuned", base="paid", id=2), Model("free", id=3)
+    tenants = Tenant("a", models=("free",)), Tenant("b", models=("tuned",))
+    keys = HashedKey("1"), HashedKey("2", "a"), HashedKey("3", "c")
+    entries = Entries(models, 1.0, keys, tenants=tenants)
+    settings = Settings(1, b"", b"", entries, issued_keys=(IssuedKey("id", "4", "d"),))
+    assert users_of_budgets(settings) == {}
+    assert users_of_budgets(replace(settings, is_past_0_6=True)) == {PAID.id: {"b", "c", "d"}}

@@ -3,7 +3,6 @@
 import time
 
 from support.model_servers import PAID
-from support.open_bugs import open_bug
 from support.site import ACME, ZETA, Site
 
 # A job costs 0.0018, so this pays for about ten.
@@ -22,8 +21,6 @@ def ask(site, key):
         time.sleep(0.2)
 
 
-# Not strict, since money that was still reserved may come back between the two tenants' jobs.
-@open_bug("K24", SPENT, always=False)
 def test_a_tenant_that_has_spent_nothing_can_use_a_paid_model(tmp_path):
     with Site(tmp_path, models=MODELS) as site:
         site.form(["n1"])

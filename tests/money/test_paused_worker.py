@@ -92,7 +92,6 @@ def paid_jobs(tmp_path, whole_node):
         return dict(states() + refused)
 
 
-@open_bug("J81", "expected 30 completed jobs after 30 s, got", always=False)
 def test_jobs_of_a_paid_model_run_while_one_worker_is_paused(tmp_path):
     outcomes = paid_jobs(tmp_path, whole_node=False)
     assert outcomes == {"completed": 30}, f"expected 30 completed jobs after 30 s, got {outcomes}"
@@ -113,7 +112,6 @@ def accepted_past_the_quota(tmp_path, whole_node):
         return Counter(m.post(ok[0])[0] for _ in range(60))
 
 
-@open_bug("J81", "8 s after the first 429, expected only 429, got", always=False)
 def test_a_quota_holds_while_one_worker_is_paused(tmp_path):
     statuses = accepted_past_the_quota(tmp_path, whole_node=False)
     assert statuses == {429: 60}, f"8 s after the first 429, expected only 429, got {statuses}"

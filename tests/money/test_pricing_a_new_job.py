@@ -15,3 +15,12 @@ def test_max_tokens_past_the_context_are_not_priced():
     for spent, is_refused in (0.0, False), (0.95, True):
         funds.balances = {"paid": Balance(UNITS, int(spent * UNITS))}
         assert (budget_refusal(request, Config((), (paid,)), funds) is not None) == is_refused
+
+
+def test_only_a_step_that_the_whole_budget_cannot_cover_is_refused_for_good():
+    paid = Model("paid", context_tokens=200_000, cost=Cost(3.0, 15.0), budget_per_day=1.0)
+    request = JobRequest(input="Why?", steps=(StepRequest(max_tokens=100_000),))
+    funds = Funds(most_prompt_tokens)
+    for budget, spent, is_final in (1, 0, True), (2, 1, False), (0, 0, False):
+        funds.balances = {"paid": Balance(budget * UNITS, spent * UNITS)}
+        assert budget_refusal(request, Config((), (paid,)), funds).is_final == is_final

@@ -3,7 +3,6 @@ go on as usual" (docs/paid-models.md, When it runs out).
 """
 
 from support.model_servers import PAID, answer, model, provider
-from support.open_bugs import open_bug
 from support.pictures import part, picture, text, url_of, user
 from support.site import Site
 
@@ -22,7 +21,6 @@ def job_with_ten_photos(folder, *, has_paid_model):
         return site.run_job([user(text("Mark these pages."), *photos)], job={"timeout_s": 15})
 
 
-@open_bug("J90", "expected the free model's answer, got")
 def test_a_job_that_the_free_model_can_run_goes_on_without_money(tmp_path):
     job = job_with_ten_photos(tmp_path, has_paid_model=True)
     assert job["status"] == "completed", f"expected the free model's answer, got {job['error']}"

@@ -6,7 +6,6 @@ import pytest
 from support.job_calls import accept, ended
 from support.machines import machines_in
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.scripted_server import answering, reply
 from support.waiting import within
 
@@ -40,7 +39,6 @@ def check(folder, *, restarts):
         assert job["status"] == "completed", f"the removal was undone in time, yet {job['error']}"
 
 
-@open_bug("J92", "the removal was undone in time, yet")
 def test_a_long_step_outlasts_a_brief_removal_and_a_restart(tmp_path):
     check(tmp_path, restarts=True)
 

@@ -8,3 +8,5 @@ class Refusal:
     cause: str
     retry_after_s: float
     over_share: bool = False
+    # No wait can help.
+    is_final: bool = False

@@ -17,7 +17,7 @@ from keelhaul.admission.door import Door
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.admission.load import AIM_S
 from keelhaul.admission.refusal import Refusal
-from keelhaul.jobs.problem import Problem, busy
+from keelhaul.jobs.problem import Problem, busy, invalid
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 
 _T = TypeVar("_T")
@@ -163,6 +163,8 @@ class Intake:
 
 
 def _busy(refusal: Refusal) -> Problem:
+    if refusal.is_final:
+        return invalid(refusal.cause)
     return busy(
         refusal.cause,
         refusal.retry_after_s,

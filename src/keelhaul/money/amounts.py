@@ -3,6 +3,7 @@
 import math
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.config.schema import Cost
 
@@ -32,6 +33,12 @@ class Balance(msgspec.Struct, frozen=True, array_like=True):
     pressure: float = 1.0
     # That of the ledger.
     revision: int = 0
+    # By tenant: what it must leave to the others, for what it has spent and for what it holds.
+    kept_from: dict[str, tuple[int, int]] = {}
+
+    def for_tenant(self, tenant: str) -> "Balance":
+        spent, held = self.kept_from.get(tenant, (0, 0))
+        return replace(self, spent=self.spent + spent, held=self.held + held)
 
     @property
     def unspent(self) -> int:

@@ -3,23 +3,35 @@
 A request counts at its worst case from before it is sent until its process reports its end, and at
 its real cost for a day from then. So it counts for a day from whenever its server billed it.
 Times are on the first partition's clock, which may lose time but never gains any.
+
+Where several tenants may use a model, each must leave a part of its own spending free for the
+others. So the last of a budget goes to those that have had least. See journal/sharing-a-budget.md.
 """
 
 import math
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from functools import partial
+from itertools import compress, repeat
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.config.schema import Cost, Model
 from keelhaul.money.amounts import UNITS, Balance
 
+UNKNOWN_TENANT = ""
 DAY_S = 86_400
 _PERIOD_S = 600
 _PERIODS_A_DAY = DAY_S // _PERIOD_S
 # The extra period is for a server that goes on with a request that was closed.
 _SPENDING_COUNTS = _PERIODS_A_DAY + 1
-# The requests of a process that has died may run on for an hour.
-_LOAN_COUNTS = _SPENDING_COUNTS + 3600 // _PERIOD_S
+# Nobody closes the requests of a process that has died, so they may be billed up to a day later.
+_LOAN_COUNTS = _SPENDING_COUNTS + _PERIODS_A_DAY
+# A tenant leaves one part free for each nine that it has taken, so alone it gets nine tenths.
+_TAKEN_FOR_ONE_LEFT = 9
+# Each commit writes the whole ledger, so tenants' spending is kept coarsely, and for the largest.
+_TENANT_PERIODS, _MOST_TENANTS = 12, 16
 # The pace leaves the rest to the steps that can run nowhere else.
 _PACED_SHARE = 0.95
 
@@ -36,6 +48,14 @@ class Statement(msgspec.Struct, frozen=True, array_like=True):
     # The worst case of its open requests, and of each that it would like to send.
     held: int
     wanted: list[int]
+    # Release 0.6.0 neither sends nor reads these. By tenant: the spending that is not `recorded`,
+    # and `held`. Then the tenant of each that is `wanted`.
+    unrecorded_by: dict[str, int] = {}
+    held_by: dict[str, int] = {}
+    wanted_by: list[str] = []
+
+    def requests(self) -> Iterator[tuple[int, str]]:
+        return zip(self.wanted, self.wanted_by or repeat(UNKNOWN_TENANT), strict=False)
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True):
@@ -56,6 +76,7 @@ class _Loan(msgspec.Struct, frozen=True, array_like=True):
     held: int
     # When its holder last reported.
     period: int
+    held_by: dict[str, int] = {}
 
 
 class _Account(msgspec.Struct, array_like=True):
@@ -64,6 +85,16 @@ class _Account(msgspec.Struct, array_like=True):
     spent: dict[int, int] = {}
     # By holder.
     loans: dict[int, _Loan] = {}
+    # By tenant, and by the last of each `_TENANT_PERIODS` periods.
+    spent_by: dict[str, dict[int, int]] = {}
+
+    def charge(self, tenant: str, period: int, amount: int) -> None:
+        known = self.spent_by
+        if tenant not in known and len(known) >= _MOST_TENANTS:
+            # As in the Space-Saving algorithm, so that many small amounts still add up.
+            known[tenant] = known.pop(min(known, key=lambda each: sum(known[each].values())))
+        own, until = known.setdefault(tenant, {}), period + -period % _TENANT_PERIODS
+        own[until] = own.get(until, 0) + amount
 
 
 def paced_share(periods: int = 1) -> float:
@@ -78,16 +109,28 @@ class Ledger:
     """One revision in the making. Its grants count only once `pack()` is committed."""
 
     def __init__(
-        self, body: bytes, clock_s: float, models: Sequence[Model], *, is_suspended: bool = False
+        self,
+        body: bytes,
+        clock_s: float,
+        models: Sequence[Model],
+        *,
+        is_suspended: bool = False,
+        users: Mapping[int, Collection[str]] | None = None,
     ) -> None:
+        """`users` has the tenants that share a budget, by the model's id."""
+        self._users = users or {}
         self._accounts = msgspec.msgpack.decode(body, type=dict[int, _Account]) if body else {}
         self._period = int(clock_s // _PERIOD_S)
         self._paid = {model.id: model for model in models if model.cost is not None}
         self._is_suspended = is_suspended
         self._follow_renames()
         for number, account in list(self._accounts.items()):
-            spent, loans, now = account.spent.items(), account.loans.items(), self._period
-            account.spent = {then: each for then, each in spent if now - then <= _SPENDING_COUNTS}
+            loans, now = account.loans.items(), self._period
+            account.spent = self._recent(account.spent)
+            by_tenant = account.spent_by.items()
+            account.spent_by = {
+                name: own for name, each in by_tenant if (own := self._recent(each))
+            }
             account.loans = {key: each for key, each in loans if now - each.period <= _LOAN_COUNTS}
             if not (account.spent or account.loans):
                 del self._accounts[number]
@@ -109,6 +152,10 @@ class Ledger:
         """By name. `in_touch` has the holders that have reported lately."""
         return {model.name: self._balance(model, in_touch) for model in self._paid.values()}
 
+    def _recent(self, spent: Mapping[int, int]) -> dict[int, int]:
+        since = self._period - _SPENDING_COUNTS
+        return {period: amount for period, amount in spent.items() if period >= since}
+
     def _follow_renames(self) -> None:
         """What a model has spent under an earlier id is found by name, so that is renamed too."""
         accounts, paid = self._accounts.items(), self._paid
@@ -124,36 +171,74 @@ class Ledger:
             return [False] * len(statement.wanted)
         if (added := statement.spent - last.spent) > 0:
             account.spent[self._period] = account.spent.get(self._period, 0) + added
-        free, held, grants = -1, statement.held, []
-        if statement.wanted and (model := self._paid.get(number)) and model.cost == statement.cost:
-            free = self._balance(model, ()).free + last.held - held
-        for amount in statement.wanted:
-            grants.append(amount <= free)
-            if grants[-1]:
-                free, held = free - amount, held + amount
+            # After a lost answer, a part of these is recorded already.
+            for tenant, amount in statement.unrecorded_by.items() if number in self._users else ():
+                share = amount * added // (statement.spent - statement.recorded)
+                account.charge(tenant, self._period, share)
+        grants = self._grants(number, statement, last)
+        held, held_by = statement.held, Counter(statement.held_by)
+        for amount, tenant in compress(statement.requests(), grants):
+            held += amount
+            held_by[tenant] += amount
+        by_tenant = dict(held_by) if number in self._users else {}
+        loan = _Loan(last.sequence, statement.spent, held, self._period, by_tenant)
         # A report that changes nothing needs no commit. One that is granted anything must outrank
         # all earlier ones, which know nothing of those requests.
-        if any(grants) or _Loan(last.sequence, statement.spent, held, self._period) != last:
-            loan = _Loan(report.sequence, statement.spent, held, self._period)
-            account.loans[report.holder] = loan
+        if any(grants) or loan != last:
+            account.loans[report.holder] = replace(loan, sequence=report.sequence)
         return grants
+
+    def _grants(self, number: int, statement: Statement, last: _Loan) -> list[bool]:
+        model = self._paid.get(number)
+        if not statement.wanted or model is None or model.cost != statement.cost:
+            return [False] * len(statement.wanted)
+        free, grants = self._balance(model, ()).free + last.held - statement.held, []
+        taken, _ = self._taken(model, ())
+        taken.subtract(last.held_by)
+        taken.update(statement.held_by)
+        for amount, tenant in statement.requests():
+            grants.append(amount + self._to_leave(model, tenant, taken[tenant]) <= free)
+            if grants[-1]:
+                free -= amount
+                taken[tenant] += amount
+        return grants
+
+    def _to_leave(self, model: Model, tenant: str, taken: int) -> int:
+        has_others = any(each != tenant for each in self._users.get(model.id, ()))
+        return -(-taken // _TAKEN_FOR_ONE_LEFT) if has_others and tenant != UNKNOWN_TENANT else 0
+
+    def _taken(self, model: Model, in_touch: Collection[int]) -> tuple[Counter[str], Counter[str]]:
+        """By tenant: what a `Balance` calls spent, and what it calls held."""
+        spent, held = Counter[str](), Counter[str]()
+        for account in self._accounts_of(model):
+            spent.update({name: sum(own.values()) for name, own in account.spent_by.items()})
+            for holder, loan in account.loans.items():
+                (held if holder in in_touch else spent).update(loan.held_by)
+        return spent, held
+
+    def _accounts_of(self, model: Model) -> Iterator[_Account]:
+        """A change that leaves a model's identity in doubt gives it a new id, but no new money."""
+        for number, account in self._accounts.items():
+            if number == model.id or (account.name == model.name and number not in self._paid):
+                yield account
 
     def _balance(self, model: Model, in_touch: Collection[int]) -> Balance:
         budget = 0 if self._is_suspended else int((model.budget_per_day or 0) * UNITS)
         by_age, held = [0] * (_LOAN_COUNTS + 1), 0
-        for number, account in self._accounts.items():
-            # A change that leaves a model's identity in doubt gives it a new id, but no new money.
-            if number == model.id or (account.name == model.name and number not in self._paid):
-                for period, amount in account.spent.items():
-                    by_age[max(self._period - period, 0)] += amount
-                for holder, loan in account.loans.items():
-                    if holder in in_touch:
-                        held += loan.held
-                    else:
-                        by_age[max(self._period - loan.period, 0)] += loan.held
+        for account in self._accounts_of(model):
+            for period, amount in account.spent.items():
+                by_age[max(self._period - period, 0)] += amount
+            for holder, loan in account.loans.items():
+                if holder in in_touch:
+                    held += loan.held
+                else:
+                    by_age[max(self._period - loan.period, 0)] += loan.held
+        spent_by, held_by = self._taken(model, in_touch)
+        leave = partial(self._to_leave, model)
+        kept = {t: (leave(t, spent_by[t]), leave(t, held_by[t])) for t in spent_by + held_by}
         spent, pressure = 0, 0.0
         for age, amount in enumerate(by_age):
             if amount:
                 spent += amount
                 pressure = max(pressure, spent / paced_share(max(age, 1)))
-        return Balance(budget, spent, held, pressure / budget if budget else 1.0)
+        return Balance(budget, spent, held, pressure / budget if budget else 1.0, kept_from=kept)

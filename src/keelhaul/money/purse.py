@@ -1,11 +1,12 @@
 """One process's paid requests: those that wait for money, those that are open, and their cost."""
 
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
 from typing import Generic, NamedTuple, TypeVar
 
 from keelhaul.config.schema import Model
 from keelhaul.money.amounts import cost_of
-from keelhaul.money.ledger import Grants, Report, Statement
+from keelhaul.money.ledger import UNKNOWN_TENANT, Grants, Report, Statement
 
 _Request = TypeVar("_Request")
 
@@ -18,14 +19,21 @@ class Tokens(NamedTuple):
 class _Claim(NamedTuple):
     model: Model
     worst_case: int
+    tenant: str
 
 
 @dataclass(slots=True)
 class _Tab:
     model: Model
-    spent: int = 0
     recorded: int = 0
-    held: int = 0
+    # By tenant.
+    unrecorded: Counter[str] = field(default_factory=Counter)
+    held: Counter[str] = field(default_factory=Counter)
+
+    def statement(self) -> Statement:
+        amounts = self.recorded + self.unrecorded.total(), self.recorded, self.held.total()
+        by_tenant = dict(self.unrecorded), dict(self.held)
+        return Statement(self.model.name, self.model.cost, *amounts, [], *by_tenant)
 
 
 class Purse(Generic[_Request]):
@@ -43,30 +51,32 @@ class Purse(Generic[_Request]):
     def covers(self, request: _Request) -> bool:
         return request in self._open
 
-    def ask(self, request: _Request, model: Model, most: Tokens) -> None:
+    def ask(
+        self, request: _Request, model: Model, most: Tokens, tenant: str = UNKNOWN_TENANT
+    ) -> None:
         """For an adapter's request, `model` is its base."""
         assert model.cost is not None
         self._tabs.setdefault(model.id, _Tab(model)).model = model
-        self._waiting[request], self.has_news = _Claim(model, cost_of(model.cost, *most)), True
+        self._waiting[request] = _Claim(model, cost_of(model.cost, *most), tenant)
+        self.has_news = True
 
     def end(self, request: _Request, billed: Tokens | None) -> None:
         """With no `billed`, one that was granted counts in full."""
         self._waiting.pop(request, None)
         if (claim := self._open.pop(request, None)) is not None:
             tab, cost = self._tabs[claim.model.id], claim.model.cost
-            tab.held -= claim.worst_case
-            tab.spent += cost_of(cost, *billed) if cost and billed else claim.worst_case
+            spent = cost_of(cost, *billed) if cost and billed else claim.worst_case
+            tab.held -= Counter({claim.tenant: claim.worst_case})
+            tab.unrecorded += Counter({claim.tenant: spent})
             self.has_news = True
 
     def report(self) -> Report:
         self._asked, self.has_news = list(self._waiting.items()), False
-        statements = {
-            number: Statement(tab.model.name, tab.model.cost, tab.spent, tab.recorded, tab.held, [])
-            for number, tab in self._tabs.items()
-        }
-        for _, (model, worst_case) in self._asked:
+        statements = {number: tab.statement() for number, tab in self._tabs.items()}
+        for _, (model, worst_case, tenant) in self._asked:
             if model.cost == statements[model.id].cost:
                 statements[model.id].wanted.append(worst_case)
+                statements[model.id].wanted_by.append(tenant)
         self._last = Report(self._last.holder, self._last.sequence + 1, statements)
         return self._last
 
@@ -80,6 +90,7 @@ class Purse(Generic[_Request]):
             return decided
         for number, statement in statements.items():
             self._tabs[number].recorded = statement.spent
+            self._tabs[number].unrecorded -= Counter(statement.unrecorded_by)
         verdicts = {number: iter(each) for number, each in grants.items()}
         for request, claim in asked:
             number = claim.model.id
@@ -90,5 +101,5 @@ class Purse(Generic[_Request]):
             decided.append(request)
             if is_granted:
                 self._open[request] = claim
-                self._tabs[number].held += claim.worst_case
+                self._tabs[number].held[claim.tenant] += claim.worst_case
         return decided

@@ -8,6 +8,7 @@ from contextlib import suppress
 from keelhaul.backends.billing import most_prompt_tokens
 from keelhaul.config.schema import Config, Model
 from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.request import DEFAULT_TENANT
 from keelhaul.money.funds import Funds
 from keelhaul.money.purse import Purse, Tokens
 from keelhaul.peers.requests import ReportSpending
@@ -17,6 +18,8 @@ from keelhaul.runtime.treasury import Receipt
 _REPORT_S, _AGAIN_S = 0.5, 0.1
 # Longer than an election. Requests that have waited so long are given back to their routers.
 _PATIENCE_S = 2.5
+# An executor keeps its slots while it is up to 5 s late, so it must get money that late too.
+_MOST_PATIENCE_S = 8.0
 
 
 class Spending:
@@ -37,7 +40,7 @@ class Spending:
     def ask(self, attempt: Attempt, base: Model, on_verdict: Callable[[Attempt], None]) -> None:
         """By the time of the verdict, `covers` says whether the request may be sent."""
         most = Tokens(most_prompt_tokens(attempt.inputs, base), attempt.max_tokens)
-        self._purse.ask(attempt, base, most)
+        self._purse.ask(attempt, base, most, attempt.inputs.request.tenant or DEFAULT_TENANT)
         self._on_verdict[attempt] = on_verdict
         self._is_due.set()
 
@@ -59,13 +62,15 @@ class Spending:
                         is_new = False
 
     async def run(self, ask_leader: Callable[[ReportSpending], Awaitable[Receipt]]) -> None:
-        loop = asyncio.get_running_loop()
+        loop, patience_s = asyncio.get_running_loop(), _PATIENCE_S
         while await self._is_due.wait():
             self._is_due.clear()
             self._is_telling_news, receipt = self._purse.has_news, None
+            asked_at = loop.time()
             with suppress(Problem, TimeoutError):
-                async with asyncio.timeout(_PATIENCE_S):
+                async with asyncio.timeout(patience_s):
                     receipt = await ask_leader(ReportSpending(self._purse.report()))
+            patience_s = min(max(2 * (loop.time() - asked_at), _PATIENCE_S), _MOST_PATIENCE_S)
             self._hear(receipt)
             if receipt is None:
                 await asyncio.sleep(_AGAIN_S)

@@ -11,6 +11,7 @@ from keelhaul.money.amounts import Balance
 from keelhaul.money.ledger import Grants, Ledger, Report
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import DocumentLog
+from keelhaul.settings.schema import Settings
 
 _DOCUMENT = "money"
 # After this long, a process's open requests are shown as spent, until it reports again.
@@ -33,6 +34,7 @@ class Treasury:
         self._calls: dict[_Call, None] = {}
         self._turn = asyncio.Lock()
         self._heard_at: dict[int, float] = {}
+        self._users: tuple[Settings | None, dict[int, set[str]]] = None, {}
 
     async def take(self, report: Report) -> Receipt:
         self._heard_at[report.holder] = time.monotonic()
@@ -52,7 +54,10 @@ class Treasury:
             raise unavailable(self._settings.trouble())
         last, clock_s = self._documents.read(_DOCUMENT)
         models, is_suspended = settings.entries.models, settings.is_spending_suspended
-        ledger = Ledger(last.body if last else b"", clock_s, models, is_suspended=is_suspended)
+        if self._users[0] is not settings:
+            self._users = settings, users_of_budgets(settings)
+        body = last.body if last else b""
+        ledger = Ledger(body, clock_s, models, is_suspended=is_suspended, users=self._users[1])
         grants = [ledger.take(call.report) for call in calls]
         revision = await self._documents.revise(_DOCUMENT, last, ledger.pack())
         since = time.monotonic() - _SILENT_S
@@ -61,3 +66,18 @@ class Treasury:
         balances = {name: replace(balance, revision=revision) for name, balance in found}
         for call, own in zip(calls, grants, strict=True):
             call.receipt = Receipt(own, balances)
+
+
+def users_of_budgets(settings: Settings) -> dict[int, set[str]]:
+    """By a paid model's id: the tenants with a key or an entry that may use it or its adapters."""
+    entries, users = settings.entries, {}
+    if not settings.is_past_0_6:
+        return {}
+    lists = {tenant.name: tenant.models for tenant in entries.tenants}
+    known = {key.tenant for key in entries.keys if key.tenant is not None}
+    known.update(lists, (key.tenant for key in settings.issued_keys))
+    for paid in [model for model in entries.models if model.cost is not None]:
+        names = {model.name for model in entries.models if paid.name in (model.name, model.base)}
+        barred = {name for name, own in lists.items() if own is not None and names.isdisjoint(own)}
+        users[paid.id] = known - barred
+    return users

@@ -75,6 +75,8 @@ class Uplink:
         # What each other node in reach last said of the leader, and the last that its own named.
         self._leads: dict[str, Lead] = {}
         self._own_leader = ""
+        # Whether its own node cannot name the leader, having no majority or a silent worker.
+        self.is_adrift = False
         others, own = partial(self._links, is_own=False), partial(self._links, is_own=True)
         self.to_others = Caller(self._calls, others, self._link_to, "No node answers.")
         # A node answers its clients itself, so its workers ask only one another and its leader.
@@ -128,6 +130,7 @@ class Uplink:
             self._hear_members(node, news)
         elif node == self._machine:
             self._own_leader = news.leader or self._own_leader
+            self.is_adrift = news.trouble is not None
             self.to_own_node.follow(news)
         else:
             self._leads[node] = news
@@ -222,6 +225,7 @@ class Uplink:
             self._told.pop(name, None)
             self._leads.pop(name, None)
         else:
+            self.is_adrift = True
             self.to_own_node.follow(Lead())
         self._trusted.discard(name)
         self._held.pop(name, None)

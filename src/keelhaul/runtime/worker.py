@@ -112,7 +112,7 @@ class Worker:
         self._added = asyncio.Queue[int]()
         self._add_partitions()
         self.uplinks[0].on_generations = self._recount
-        self.uplinks[0].needs_others = settings.needs_others
+        self.uplinks[0].needs_others = lambda: self.uplinks[0].is_adrift or settings.needs_others()
 
     def configure(self) -> None:
         # An executor has them before it gets its first slot.
@@ -136,9 +136,9 @@ class Worker:
             tasks.create_task(self._settings.follow(self.layout.id, self))
             tasks.create_task(self._server_ids.run())
             tasks.create_task(self._record_vitals())
-            ask_leader = partial(self.ask, 0, result=UsageNews)
+            ask_leader = partial(self._tell_first_leader, result=UsageNews)
             tasks.create_task(self._metering.run(self._tokens_used, ask_leader))
-            tasks.create_task(self._spending.run(partial(self.ask, 0, result=Receipt)))
+            tasks.create_task(self._spending.run(partial(self._tell_first_leader, result=Receipt)))
             if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             while True:
@@ -236,6 +236,12 @@ class Worker:
         if isinstance(request, Read):
             request = replace(request, wait_s=wait_s)
         return await _pass_on(uplink.to_others, request, result, wait_s)
+
+    async def _tell_first_leader(self, request: ForLeader, result: type[_T]) -> _T:
+        """For this process's own work, which goes on while its node can serve no client."""
+        if (uplink := self.uplinks[0]).is_adrift:
+            return await _pass_on(uplink.to_others, request, result, 0.0)
+        return await self.ask(0, request, result)
 
     async def _ask_as_usual(
         self, number: int, request: Request, result: type[_T], wait_s: float

@@ -211,6 +211,10 @@ class Dispatcher:
                 task.accepted_at <= state.removed_at and roomiest < state.removed_context_tokens
             )
             since = state.removed_at if has_lost_room else -math.inf
+            if history.first_without_model_at < math.inf:
+                since = max(since, history.first_without_model_at)
+            elif now - since < REMOVED_MODEL_S:
+                self._record_lack_of_model(now, step, since)
         elif state.permits.for_any_tenant(task.request, step.index):
             code, cause, since = "rejected", NOT_THE_TENANTS, -math.inf
         else:

@@ -8,6 +8,7 @@ spending nears the day's pace. So the money goes to the steps that gain most for
 import math
 from collections.abc import Sequence
 
+from keelhaul.jobs.request import DEFAULT_TENANT
 from keelhaul.money.amounts import cost_of, output_tokens_for
 from keelhaul.money.funds import LEAST_OUTPUT_TOKENS, lack_of_money
 from keelhaul.money.ledger import paced_share
@@ -74,6 +75,9 @@ class PaidModels:
             kept = self._affordable(step, others, is_paced=False)
         if not (kept or is_paced):
             task.obstacle = lack_of_money([model.config for model in paid])
+            if not free and self._state.funds.is_in_reach:
+                # Only an estimate says that it fits no free model, so their servers decide.
+                free = _uncounted(now, step, [m for m in models if not m.is_paid])
         elif task.is_live and (working or any(model.slots for model in kept)):
             # It would test a failing server with a copy of itself.
             kept = {model: limit for model, limit in kept.items() if model.slots}
@@ -151,7 +155,8 @@ class PaidModels:
             if (prompt_tokens := bounds.get(model)) is None:
                 prompt_tokens = funds.most_prompt_tokens(step.job.task.inputs, model.config)
                 bounds[model] = prompt_tokens
-            cost, balance = model.config.cost, funds.of(model.config)
+            tenant = step.job.task.request.tenant or DEFAULT_TENANT
+            cost, balance = model.config.cost, funds.of(model.config).for_tenant(tenant)
             assert cost is not None
             if step.request.max_tokens is None:
                 most = output_tokens_for(cost, prompt_tokens, balance.unspent)
@@ -194,3 +199,10 @@ def _default_limit(step: Step, model: ModelState, affordable: float) -> int:
 def _likely_to_fit(now: float, step: Step, models: Sequence[ModelState]) -> MaxTokens:
     usual, wanted = min(step.tokens, step.wanted_tokens), eligible.wanted(now, step, models)
     return {m: limit for m, limit in wanted.items() if fitting.usual_room(step, m) >= usual}
+
+
+def _uncounted(now: float, step: Step, models: Sequence[ModelState]) -> MaxTokens:
+    """Those that may count its images as far fewer tokens than estimated."""
+    if not step.job.task.request.sends_images(step.request):
+        return {}
+    return eligible.wanted(now, step, [m for m in models if m not in step.history.fits])
