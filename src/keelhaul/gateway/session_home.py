@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
-from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.records import SessionSaved
 from keelhaul.leader.sessions import SessionBook, Standing
@@ -16,7 +16,7 @@ _VERDICT_S, _LOOK_S = 6.0, 0.02
 
 
 class SessionHome:
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: ReplicaStatus) -> None:
         self._replica = replica
         self._book = SessionBook()
         self._now = asyncio.get_running_loop().time
@@ -34,14 +34,12 @@ class SessionHome:
         return self._book.join(self._now(), *session, request.deadline_s, request.idle_s)
 
     def report(self, request: ReportCall) -> SessionSaved | None:
-        """Returns any record that it has proposed."""
+        """Returns any record that must be committed before the call is answered."""
         now, session = self._now(), (request.tenant, request.session)
         self._book_with(*session).report(now, *session, request.report)
         if not request.report.counts or self._replica.shards[0].committed_protocol < AFTER_0_6:
             return None
-        if (record := self._book.record(now, *session, time.time())) is not None:
-            self._replica.propose(now, 0, record)
-        return record
+        return self._book.record(now, *session, time.time())
 
     def _book_with(self, tenant: str, name: str) -> SessionBook:
         now, shard = self._now(), self._replica.shards[0]
