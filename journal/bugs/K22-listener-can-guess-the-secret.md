@@ -6,6 +6,8 @@
 
 **Cause.** The dialler proves itself first. The proof's key comes from the secret and from the key agreement, which the listener shares. A guess costs one HKDF and one AES-GCM tag.
 
-**Why it is open.** No fix was tried. Whichever end goes first gives this away, so it needs a password-authenticated key exchange, and with that a new peer format.
+**What was done.** With peers beyond loopback and no TLS, no cluster forms with a secret that `zxcvbn` puts under 10^20 guesses, and no reload adds one. A hundred random secrets of 32 hex digits all scored over 10^29. A secret in use is not refused, since that would stop a rolling upgrade.
 
-**Test.** `tests/peers/test_proof_confirms_a_guess.py` is an expected failure.
+**Why it is open.** Whichever end goes first gives this away, so it needs a password-authenticated key exchange. `spake2` took 8.4 ms of CPU for each end. But a runner or an empty folder cannot know that its cluster is past 0.6.0. It must give the old proof to any listener that claims to be that release, so a new exchange protects nothing until the old one is dropped.
+
+**Tests.** `tests/peers/test_proof_confirms_a_guess.py` is an expected failure. `test_guessable_secrets.py` has the refusals.

@@ -4,10 +4,12 @@
 
 **How it would show.** A machine dies with a paid request open, and the provider bills that request over an hour later. The 24 hours from that bill can then hold more than the budget.
 
-**Cause.** The ledger counts such a request for 25 hours from its process's last report. Nothing tells it when the provider really bills.
+**Cause.** The ledger counted such a request for 25 hours from its process's last report. Nothing tells it when the provider really bills.
 
-**Why it is open.** Any longer term has the same gap. With no term, each crash would take its open requests' worst case from the budget for good. No code was tried.
+**What was done.** It now counts for 48 hours, which covers a bill up to a day late. A crash therefore holds its open requests' worst case for a day longer.
+
+**Why it is open.** That narrows the gap, and any term leaves one. With no term, each crash would take money from the budget for good: 32 open requests of 8,192 tokens at 15 a million are about 4 of a budget of 50.
 
 A model that is removed and added again keeps its spending if it has the same name, or the same `model` and servers. With neither, it has the separate budget that the manual describes.
 
-**Test.** `test_a_lost_machines_request_counts_for_a_day_from_a_late_bill` is an expected failure.
+**Tests.** `test_a_lost_machines_request_counts_for_a_day_from_a_late_bill` passes. `test_a_lost_machines_request_counts_from_a_bill_that_is_days_late` is an expected failure.

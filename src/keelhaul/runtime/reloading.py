@@ -5,6 +5,7 @@ import logging
 from msgspec.structs import replace
 
 from keelhaul.config.error import ConfigError
+from keelhaul.config.guessing import GUESSABLE, guessable_secrets
 from keelhaul.config.rules import is_loopback
 from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.config.tls import renew_certificates
@@ -28,6 +29,10 @@ def take_reloadable(running: Config, read: Config, own: Node) -> Config:
         )
     if read.cluster.secret is None and not is_loopback(split_address(own.peer)[0]):
         raise ConfigError(f"cluster.secret: is required while this node listens on {own.peer}")
+    # A secret in use stays valid, so that a cluster can be upgraded and then rotate it.
+    added = set(read.cluster.secrets).difference(running.cluster.secrets)
+    if added and added & guessable_secrets(read):
+        raise ConfigError(GUESSABLE)
     changed = {
         "tls": _tls_mode(read) != _tls_mode(running),
         "api": wanted.api != own.api,
