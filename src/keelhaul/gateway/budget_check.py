@@ -55,7 +55,7 @@ def budget_refusal(request: JobRequest, config: Config, funds: Funds) -> Refusal
 def _price(request: JobRequest, index: int, steps_seen: int, model: Model, funds: Funds) -> int:
     assert model.cost is not None
     step = request.steps[index]
-    unwritten = dict.fromkeys(template.measure(step.prompt or "")[1], "")
+    unwritten = dict.fromkeys(request.template(step.prompt or "").quotes, "")
     tokens = funds.most_prompt_tokens(Inputs(request, index, step, (), (), unwritten), model)
     unwritten.pop(template.INPUT, None)
     # The router asks for no more than the context holds.

@@ -53,8 +53,3 @@ class Template:
             pieces += [text[done:start], texts[name] if name else "{{"]
             done = end
         return "".join([*pieces, text[done:]])
-
-
-def measure(template: str) -> tuple[int, Counter[str]]:
-    scanned = Template(template)
-    return scanned.own_chars, scanned.quotes
