@@ -6,7 +6,6 @@ from functools import partial
 import pytest
 from support.job_calls import accept, ended
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.scripted_server import RESET, ScriptedServer, answering, reply
 
 from keelhaul.config.schema import Model
@@ -47,12 +46,10 @@ def check(folder, steps):
 
 
 @pytest.mark.parametrize("items", [4, 16])
-@open_bug("S105", "it cost")
 def test_a_step_with_items_costs_about_four_servers(tmp_path, items):
     check(tmp_path, [{"instruction": "Review.", "for_each": {"items": list(range(items))}}])
 
 
-@open_bug("S105", "it cost")
 def test_parallel_steps_cost_about_four_servers(tmp_path):
     check(tmp_path, [{"instruction": f"Review {n}.", "needs": []} for n in range(4)])
 

@@ -10,7 +10,6 @@ from collections import Counter
 from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said
-from support.open_bugs import open_bug
 from support.scripted_server import answering
 
 STEP = {"instruction": "Grade it in JSON.", "response_format": {"type": "json_object"}}
@@ -36,7 +35,6 @@ def run(folder, runners):
         )
 
 
-@open_bug("J79", "With 12 idle servers, each step should get its fourth", always=False)
 def test_a_step_gets_a_fourth_attempt_on_runners(tmp_path):
     run(tmp_path, runners=4)
 

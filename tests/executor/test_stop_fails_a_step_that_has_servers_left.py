@@ -12,7 +12,6 @@ from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said, taking
 from support.monitoring import busiest
-from support.open_bugs import open_bug
 from support.scripted_server import answering
 from support.waiting import within
 
@@ -56,7 +55,6 @@ def run(folder, steps, jobs, *, stops):
 
 
 @CASES
-@open_bug("J79", "Four of six servers were untried, and a third attempt", always=False)
 def test_a_step_gets_its_third_attempt_despite_a_stop(tmp_path, steps, jobs):
     run(tmp_path, steps, jobs, stops=True)
 

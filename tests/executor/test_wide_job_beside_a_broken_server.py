@@ -9,7 +9,6 @@ import pytest
 from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import taking
-from support.open_bugs import open_bug
 from support.scripted_server import reply
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -49,7 +48,6 @@ def wide_job():
     return {"input": "A change.", "deadline_s": 600, "steps": [step]}
 
 
-@open_bug("J78", "Three of four servers answered every request, so every", always=False)
 def test_a_job_with_many_items_completes_beside_one_broken_server(tmp_path):
     with machines_in(tmp_path, 3, pool=pool(broken)) as machines:
         run(machines, [wide_job()])

@@ -4,7 +4,6 @@ import time
 
 import pytest
 from support.model_servers import PAID, answer, model, provider, refusal, said
-from support.open_bugs import open_bug
 from support.pictures import part, picture, text, url_of, user
 from support.site import ACME, ZETA, Site, bearer, endings
 
@@ -33,7 +32,6 @@ def other_tenants_jobs(folder, **fields):
     return endings(jobs), jobs[0]["error"]
 
 
-@open_bug("S100", "expected three answers, got", always=False)
 def test_three_damaged_photos_leave_a_paid_model_to_other_tenants(tmp_path):
     ended, error = other_tenants_jobs(tmp_path, **PAID)
     assert ended == {"Fine.": 3}, f"expected three answers, got {ended}: {error}"

@@ -8,7 +8,6 @@ import asyncio
 from support.job_calls import LiveChat
 from support.machines import machines_in
 from support.model_servers import answer
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, event, framed
 
 
@@ -37,7 +36,6 @@ def servers_killed(folder, code):
         return len(dead)
 
 
-@open_bug("S101", "one job killed over four servers", always=False)
 def test_a_death_that_is_reported_as_400(tmp_path):
     assert servers_killed(tmp_path, 400) <= 4, "one job killed over four servers"
 

@@ -6,7 +6,6 @@ import pytest
 from support.job_calls import accept, ended
 from support.machines import Machines
 from support.model_servers import many_servers
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, delta, finish, reply, streamed, usage
 
 from keelhaul.config.schema import Cost, Model
@@ -38,7 +37,6 @@ def check(folder, **price):
         assert len(dead) <= 5, f"one job should cost about 4 of 10 servers, and cost {len(dead)}"
 
 
-@open_bug("S101", "one job should cost about 4 of 10 servers, and cost", always=False)
 def test_one_job_costs_a_paid_model_about_four_servers(tmp_path):
     check(tmp_path, cost=Cost(1.0, 1.0), budget_per_day=1000.0)
 

@@ -10,7 +10,6 @@ import pytest
 from support.job_calls import accept, ended
 from support.machines import Machines
 from support.model_servers import many_servers
-from support.open_bugs import open_bug
 from support.scripted_server import answering, reply
 
 from keelhaul.config.schema import Model
@@ -45,7 +44,6 @@ def check(folder, broken_count):
         assert not errors, f"{len(errors)} of 200 jobs failed beside working servers: {errors[0]}"
 
 
-@open_bug("J80", "of 200 jobs failed beside working servers", always=False)
 def test_a_lone_job_finds_the_two_working_servers_of_twelve(tmp_path):
     check(tmp_path, 10)
 

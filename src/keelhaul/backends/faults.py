@@ -80,7 +80,12 @@ class AttemptError(Exception):
             cut_text=self.cut_text,
             is_blameless=self.is_blameless,
             misses_demand=isinstance(self, DemandError),
+            is_in_stream=isinstance(self, StreamError),
         )
+
+
+class StreamError(AttemptError):
+    """The server answered 200, and then sent an error."""
 
 
 class DemandError(AttemptError):
@@ -109,7 +114,7 @@ def stream_error(error: object, *, after_tokens: bool) -> AttemptError:
     status = _code(error) or _TGI_STATUSES.get(wording.partition(":")[0])
     # Once tokens have come the request was accepted, whatever the code says.
     fault = Fault.BROKEN if after_tokens or status is None else _fault_of(status, wording)
-    return AttemptError(fault, "error in the stream", wording, status=status)
+    return StreamError(fault, "error in the stream", wording, status=status)
 
 
 def _fault_of(status: int, wording: str = "") -> Fault:

@@ -233,6 +233,8 @@ class Failure(msgspec.Struct, frozen=True, gc=False):
     misses_demand: bool = False
     # The server dropped part of the prompt, as it would with any `max_tokens`.
     cut_prompt: bool = False
+    # The server had answered 200, and sent the error in the stream.
+    is_in_stream: bool = False
 
 
 @dataclass(slots=True)

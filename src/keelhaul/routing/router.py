@@ -32,6 +32,7 @@ from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.crashes import Loss
+from keelhaul.routing.pool.footprint import Footprint
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
 from keelhaul.routing.pool.speed import Speed
@@ -180,6 +181,8 @@ class PolicyRouter:
             self._sessions.calls_left.observe(now, request)
             self._conversations.observe(now, job)
         if not task.progress.is_chain:
+            key = task.id, task.accepted_at
+            job.footprint = self.state.footprints.setdefault(key, Footprint())
             if is_first:
                 # It may have stood for the whole job until now.
                 job.most_remaining_tokens = 0.0
@@ -220,7 +223,7 @@ class PolicyRouter:
         if not isinstance(attempt, Run) or not attempt.live:
             return
         if attempt.is_control:
-            self._end_control(now, attempt, has_worked=True)
+            self._end_control(now, attempt, None)
             return
         if attempt.task.streaming not in (None, attempt) and attempt.step.original is None:
             # It was sent while the other was silent, and that one's text has gone out since.
@@ -266,8 +269,7 @@ class PolicyRouter:
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
         if isinstance(attempt, Run) and attempt.live:
             if attempt.is_control:
-                # One token is seldom an answer, as when it begins a model's reasoning.
-                self._end_control(now, attempt, has_worked=failure.fault is Fault.UNUSABLE)
+                self._end_control(now, attempt, failure)
                 return
             is_crowded_out = failure.cache_was_full or failure.fault is Fault.OVERLOADED
             if is_crowded_out and not attempt.task.is_background:
@@ -285,11 +287,10 @@ class PolicyRouter:
             self._retries.failed(now, attempt, failure)
             self._dispatcher.fill(now, attempt.choice.model)
 
-    def _end_control(self, now: float, run: Run, *, has_worked: bool) -> None:
+    def _end_control(self, now: float, run: Run, failure: Failure | None) -> None:
         requests.release(self.state, now, run)
         self._dispatcher.sides.note_end(run)
-        if has_worked:
-            run.host.controlled_at = now
+        blame.note_control(now, run.host, failure)
         self._dispatcher.refill(now, run.choice.model)
 
     def probed(self, now: float, server: str, alive: bool) -> None:

@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Mapping, Sequence
 from random import Random
+from weakref import WeakValueDictionary
 
 from keelhaul.config.schema import Model
 from keelhaul.money.funds import NO_FUNDS
@@ -13,6 +14,7 @@ from keelhaul.routing.interface import Action, Task
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.background_steps import BackgroundSteps
+from keelhaul.routing.pool.footprint import Footprint
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.permits import Permits
 from keelhaul.routing.pool.server import Server
@@ -53,6 +55,8 @@ class RouterState:
         self.background_steps = BackgroundSteps()
         # Steps that no healthy server may run.
         self.stranded: dict[Step, None] = {}
+        # By a job's id and time of acceptance, for as long as any of its steps is known here.
+        self.footprints = WeakValueDictionary[tuple[str, float], Footprint]()
         self.slow_checks = SlowChecks(self.models)
         self.closing: deque[tuple[float, Server]] = deque()
         self.actions: list[Action] = []
@@ -97,7 +101,7 @@ class RouterState:
                     continue
                 server = old_servers.pop(url, None)
                 if server is None:
-                    server = Server(url, model, now)
+                    server = Server(url, model, now, joined_at=now)
                     self.rests.resume(now, server)
                 elif server.model is not model:
                     # It moves with its requests, which still take up its slots.

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from keelhaul.backends.billing import most_prompt_tokens
+from keelhaul.backends.prompt import Prompt
 from keelhaul.config.schema import Config, Model
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import DEFAULT_TENANT
@@ -39,7 +40,8 @@ class Spending:
 
     def ask(self, attempt: Attempt, base: Model, on_verdict: Callable[[Attempt], None]) -> None:
         """By the time of the verdict, `covers` says whether the request may be sent."""
-        most = Tokens(most_prompt_tokens(attempt.inputs, base), attempt.max_tokens)
+        inputs = Prompt.of(attempt).as_control().inputs if attempt.is_control else attempt.inputs
+        most = Tokens(most_prompt_tokens(inputs, base), attempt.max_tokens)
         self._purse.ask(attempt, base, most, attempt.inputs.request.tenant or DEFAULT_TENANT)
         self._on_verdict[attempt] = on_verdict
         self._is_due.set()

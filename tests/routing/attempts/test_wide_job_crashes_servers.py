@@ -1,7 +1,6 @@
 """A job whose input crashes servers should cost few, though it has parallel steps."""
 
 import pytest
-from support.open_bugs import open_bug
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.jobs.request import ForEach, StepRequest
@@ -31,11 +30,9 @@ def crash_servers(job, *, after_text):
 
 
 @pytest.mark.parametrize("job", JOBS)
-@open_bug("S105", "it crashed")
 def test_a_job_that_crashes_servers_costs_five_at_most(job):
     crash_servers(job, after_text=False)
 
 
-@open_bug("S105", "it crashed")
 def test_so_does_one_that_crashes_them_after_its_first_text():
     crash_servers("items", after_text=True)

@@ -11,70 +11,122 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from keelhaul.routing.attempts.side_requests import SideRequests
-from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, MAX_CRASHES
+from keelhaul.routing.pool.breaker import WITNESSES
+from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, MAX_CRASHES, REJECTION_WINDOW_S, Loss
 from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.step_history import MAX_FAILURES
 from keelhaul.routing.pool.work import SILENCE_S, Run, Step
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.state import RouterState
 
-# How many of the servers that the step has not been to are asked.
+# How many of the servers that the step has not been to are asked. All of them are asked once, when
+# it has only this many attempts left and none is known to work.
 UNTRIED_ASKED = 4
+LAST_ATTEMPTS = 2
 
 
 @dataclass(slots=True)
 class _Experiment:
     began_at: float
     requests: list[Run]
+    # One job's parallel steps share it.
+    steps: dict[Step, None]
+    # Whether all the servers that are held here have failed the step, and there are others.
+    is_cornered: bool
 
 
 class Controls:
     def __init__(self, state: RouterState, sides: SideRequests) -> None:
         self._state, self._sides = state, sides
-        self._experiments: dict[Step, _Experiment] = {}
+        # By `Step.suspect`.
+        self._experiments: dict[object, _Experiment] = {}
 
     def begin(self, now: float, run: Run) -> bool:
         """Whether the step of this failed request must wait for control requests."""
         step, history = run.step, run.step.history
-        if step in self._experiments:
+        if (experiment := self._experiments.get(step.suspect)) is not None:
+            experiment.steps[step] = None
             return True
-        doubted = _doubted(step)
-        # One loss alone is nearly always settled by the next probe.
-        if len(doubted) < max(MAX_CRASHES - 1 - len(history.crashes), 2):
-            return False
-        if all(history.lost_on[server].at <= history.examined_until for server in doubted):
+        if not (history.failed_at or history.lost_on):
             return False
         models = fitting.allowed_models(step, self._state.models)
         servers = [server for model in models for server in model.servers]
-        idle = [server for server in servers if _may_be_asked(server)]
-        untried = [server for server in idle if server.healthy and server not in history.avoided]
-        if len(servers) <= MAX_CRASHES or not untried:
+        is_cornered = any(model.servers_elsewhere for model in models) and all(
+            not server.has_worked_since(history.failed_at.get(server, -math.inf))
+            for server in servers
+            if server.counted_slots
+        )
+        if is_cornered := is_cornered and history.setbacks > 1:
+            asked = [s for s in servers if s.counted_slots and _may_be_asked(step, s)]
+        else:
+            asked = self._choose(step, servers)
+        if not asked:
             return False
-        asked = [server for server in idle if server in doubted]
-        asked += self._state.rng.sample(untried, min(len(untried), UNTRIED_ASKED))
         choice = replace(run.choice, tokens=1.0, max_tokens=1, judge=None)
         requests = [
             self._sides.control(now, step, replace(choice, model=server.model), server)
             for server in asked
         ]
-        self._experiments[step], history.examined_until = _Experiment(now, requests), now
+        self._experiments[step.suspect] = _Experiment(now, requests, {step: None}, is_cornered)
+        if step.job.footprint is not None:
+            step.job.footprint.examined_until = now + SILENCE_S
         return True
+
+    def _choose(self, step: Step, servers: list[Server]) -> list[Server]:
+        history, doubted = step.history, _doubted(step)
+        idle = [server for server in servers if _may_be_asked(step, server)]
+        untried = [s for s in idle if s.healthy and s not in history.avoided and s not in doubted]
+        if len(servers) <= MAX_CRASHES or not untried:
+            return []
+        asked = [server for server in idle if server in doubted]
+        is_running_out = history.spent >= MAX_FAILURES - LAST_ATTEMPTS and not history.has_searched
+        if is_running_out and not any(
+            s.has_worked_since(history.first_setback_at) for s in servers
+        ):
+            history.has_searched = True
+            return asked + untried
+        # One loss alone is nearly always settled by the next probe.
+        if len(doubted) < max(MAX_CRASHES - 1 - len(history.crashes), 2):
+            return []
+        if all(loss.at <= history.examined_until for loss in doubted.values()):
+            return []
+        return asked + self._state.rng.sample(untried, min(len(untried), UNTRIED_ASKED))
 
     def concluded(self, now: float) -> Iterator[Step]:
         """The steps that have waited long enough."""
-        for step, experiment in list(self._experiments.items()):
+        for suspect, experiment in list(self._experiments.items()):
             running = [request for request in experiment.requests if request.live]
             if running and now - experiment.began_at < SILENCE_S:
                 continue
-            del self._experiments[step]
+            del self._experiments[suspect]
             for request in running:
                 self._sides.close(now, request)
-            if step.job.step is step:
-                _conclude(now, step, experiment)
-                yield step
+            if experiment.is_cornered:
+                self._take_out_of_service(now, experiment)
+            for step in experiment.steps:
+                if step.job.step is step:
+                    _conclude(now, step, experiment)
+                    yield step
+
+    def _take_out_of_service(self, now: float, experiment: _Experiment) -> None:
+        """The leader deals out other servers only for those that are `failing`."""
+        for request in experiment.requests:
+            failed = request.host.failed_control
+            if failed is not None and failed[0] >= experiment.began_at and not request.is_adapted:
+                for _ in range(WITNESSES):
+                    request.host.strike(now, request, failed[1], self._state.rng, witness=object())
 
 
 def _conclude(now: float, step: Step, experiment: _Experiment) -> None:
     history, asked = step.history, [request.host for request in experiment.requests]
+    history.examined_until = experiment.began_at
+    if step.job.footprint is not None:
+        step.job.footprint.examined_until = now
+    for server in asked:
+        if server.failed_at >= experiment.began_at:
+            # The step need not spend an attempt on finding that out.
+            history.failed_at[server] = server.failed_at
+            history.avoided.setdefault(server, now)
     working = [server for server in asked if server.controlled_at >= experiment.began_at]
     if not working:
         # Either all are broken or none takes such a request, so nothing is known of the step.
@@ -83,26 +135,35 @@ def _conclude(now: float, step: Step, experiment: _Experiment) -> None:
     for server in working:
         # The step could not go to the quick ones while it waited for the slow.
         server.controlled_at = now
-    for server in _doubted(step):
+    for server, loss in _doubted(step).items():
         if server in asked:
-            server.lost[step] = history.lost_on[server]
-            server.lost[step].is_confirmed = True
-    history.needs_output_until = now + SILENCE_S
+            server.lost[step] = history.lost_on[server] = loss
+            loss.is_confirmed = True
+    if history.lost_on:
+        history.needs_output_until = now + SILENCE_S
 
 
-def _doubted(step: Step) -> list[Server]:
-    """Those that broke off its request and have done no work since, however long ago that was."""
-    return [
-        server
-        for server, loss in step.history.lost_on.items()
-        if loss.window_s == CRASH_WINDOW_S
+def _doubted(step: Step) -> dict[Server, Loss]:
+    """Those that broke off its job's request and have done no work since, however long ago."""
+    footprint = step.job.footprint
+    return {
+        server: loss
+        for server, loss in (
+            step.history.lost_on | (footprint.lost_on if footprint else {})
+        ).items()
+        if loss.window_s in (CRASH_WINDOW_S, REJECTION_WINDOW_S)
         and server.down_at is None
         and not any(loss is crash for crash in step.history.crashes)
-        and max(server.breaker.worked_at, server.controlled_at) < loss.at
-    ]
+        and not server.has_worked_since(loss.at)
+    }
 
 
-def _may_be_asked(server: Server) -> bool:
+def _may_be_asked(step: Step, server: Server) -> bool:
+    model = server.model
+    if model.is_paid:
+        # Only a pool of engines that the step is going through is worth a bill.
+        is_in_use = any(other.model is model for other in step.history.avoided)
+        if not is_in_use or len(model.config.servers) <= MAX_CRASHES:
+            return False
     is_idle = server.has_free_slot and not server.runs
-    is_serving = server.down_at is None and not (server.is_resting or server.draining)
-    return is_idle and is_serving and not server.model.is_paid
+    return is_idle and server.down_at is None and not (server.is_resting or server.draining)

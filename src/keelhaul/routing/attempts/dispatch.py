@@ -328,7 +328,7 @@ class Dispatcher:
                 step = max(reversed(hurried), key=lambda s: s.spare_s / model.waiting[s].seconds)
                 step.spare_s, step.is_too_hurried = math.inf, False
                 continue
-            if not (shunning := [step for step in steps if step.history.is_choosy]):
+            if not (shunning := [step for step in steps if step.is_choosy]):
                 return
             for step in shunning:
                 self.postpone(step, now + STANDING_ASIDE_S)
@@ -368,7 +368,7 @@ class Dispatcher:
                 self.route(now, step)
                 if step.ticket is None:
                     break
-                if step.history.is_choosy:
+                if step.is_choosy:
                     self.postpone(step, now + STANDING_ASIDE_S)
             else:
                 return
@@ -484,7 +484,7 @@ class Dispatcher:
         if step.ticket is None:
             return
         allowed = fitting.allowed_models(step, self._state.models)
-        if step.drafts or step.history.is_choosy or not any(model.slots for model in allowed):
+        if step.drafts or step.is_choosy or not any(model.slots for model in allowed):
             self.route(now, step)
         else:
             self.start(now, step)

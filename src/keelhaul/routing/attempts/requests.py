@@ -32,6 +32,7 @@ def send(state: RouterState, now: float, step: Step, choice: Choice, server: Ser
         step=step,
         choice=choice,
         host=server,
+        footprint=job.footprint,
         reason=step.reason,
         started_at=now,
         job_remaining_tokens=int(job.remaining_tokens),
@@ -50,6 +51,8 @@ def send(state: RouterState, now: float, step: Step, choice: Choice, server: Ser
     if now < server.awaited_at:
         server.awaited_at = now
     server.reserved_tokens += choice.tokens
+    if job.footprint is not None:
+        job.footprint.note_start(run)
     model.note_start(run)
     model.recount(server)
     state.actions.append(Send(run))
@@ -97,6 +100,8 @@ def _free_slot(state: RouterState, now: float, run: Run) -> None:
     server.reserved_tokens = server.reserved_tokens - rest if server.runs else 0.0
     if not server.runs and now - server.awaited_at < SILENCE_S:
         server.awaited_at = math.inf
+    if run.footprint is not None:
+        run.footprint.note_end(run)
     model.note_end(run)
     server.model.recount(server)
 

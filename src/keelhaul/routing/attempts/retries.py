@@ -12,20 +12,19 @@ from keelhaul.routing.pool.crashes import (
     ISOLATING_CRASHES,
     MAX_CRASHES,
     MOST_RECORDED_CRASHES,
+    VERDICT_S,
     is_poison,
 )
 from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.step_history import MAX_FAILURES
 from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Run, Step
 from keelhaul.routing.server_choice import eligible, fitting
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.state import RouterState
 
-MAX_FAILURES = 8
 FIRST_BACKOFF_S = 0.1
 LONGEST_BACKOFF_S = 4.0
 SHUN_S = 5.0
-# The time that a probe needs to show whether the server that broke a request off has crashed.
-VERDICT_S = 0.5
 # A suspect waits for a server that has just shown life, so this many of each model are probed.
 PROBED_FOR_SUSPECT = 2
 MESSAGE_CHARS = 300
@@ -82,6 +81,7 @@ class Retries:
         if fault is Fault.REJECTED and fitting.guess_at_limit(run):
             # The few attempts that it has must also find any server that does take it.
             step.history.avoided[run.host] = math.inf
+            blame.watch_for_crash(self._state, now, run, failure)
             problem = _code(failure), gave_up
             if step.history.problem is not None and step.history.problem[0] == TOO_LONG[0]:
                 # An answer that was cut has shown that only its size is in the way.
@@ -93,6 +93,8 @@ class Retries:
         blame.note_failure(self._state, now, run, failure)
         is_considered = fault in _CONSIDERED and not self._may_get_other_servers(now, run, fault)
         _note_setback(now, run, is_considered=is_considered)
+        if fault in _CODES and not is_considered:
+            step.history.failed_at[run.host] = now
         if fault is Fault.LOOPING:
             step.history.stop_loops = False
         elif is_considered:
@@ -149,8 +151,10 @@ class Retries:
 
     def crashed(self, now: float, server: Server, probed_at: float) -> None:
         for step in blame.note_crash(now, server, probed_at):
-            if is_poison(step.history.crashes):
-                self._stop(now, step)
+            if (footprint := step.job.footprint) is not None and footprint.is_poison:
+                self._stop(now, step, len(footprint.crashes))
+            elif is_poison(step.history.crashes):
+                self._stop(now, step, len(step.history.crashes))
             elif len(step.history.crashes) <= MOST_RECORDED_CRASHES:
                 task = step.job.task
                 task.crashes = tuple(
@@ -165,13 +169,11 @@ class Retries:
             or now - run.step.history.first_setback_at >= OUTAGE_GRACE_S
         ):
             return False
-        config = run.choice.model.config
-        return bool(set(config.servers) - set(config.draining) - self._state.servers.keys())
+        return run.choice.model.servers_elsewhere > 0
 
-    def _stop(self, now: float, step: Step) -> None:
+    def _stop(self, now: float, step: Step, crashes: int) -> None:
         for run in step.runs[:]:
             requests.close(self._state, now, run)
-        crashes = len(step.history.crashes)
         message = f"{crashes} servers crashed while running it, so it is not sent again."
         self._dispatcher.give_up(now, step, _CODES[Fault.DISCONNECTED], message)
 
@@ -248,11 +250,16 @@ def _note_setback(now: float, run: Run, *, is_considered: bool) -> None:
 
 
 def _doubt_model(step: Step, run: Run) -> None:
-    """Give up on a model once all of its servers have failed the step, and a lone one twice."""
+    """Give up on a model once all of its servers have failed the step, and a lone one twice.
+
+    For each server that only other routers hold, it gets one more try on those that are held here.
+    """
     model = run.choice.model
     if step.job.permits.has_adapters and len(fitting.variants(step, model)) > 1:
         # The same servers may yet run it as another of its models.
         return
     step.history.tries[model] = step.history.tries.get(model, 0) + 1
-    if step.history.tries[model] >= TRIES_PER_MODEL and not eligible.untried_servers(step, model):
+    judges = sum(bool(server.slots) for server in step.history.judged_by if server.model is model)
+    due = max(judges + model.servers_elsewhere, TRIES_PER_MODEL)
+    if step.history.tries[model] >= due and not eligible.untried_servers(step, model):
         step.history.barred.add(model)

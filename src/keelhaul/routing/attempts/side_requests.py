@@ -55,7 +55,8 @@ class SideRequests:
     ) -> Run | None:
         """Asks a judge about the step's output."""
         stand_in = _stand_in(step, JUDGE)
-        stand_in.prompt_chars, stand_in.job.prefix = prompt_chars, None
+        stand_in.prompt_chars = prompt_chars
+        stand_in.job.prefix = stand_in.job.footprint = None
         if (server := placement.pick(now, stand_in, choice, self._state.rng)) is None:
             return None
         self._send(now, stand_in, choice, server)
@@ -65,7 +66,7 @@ class SideRequests:
 
     def control(self, now: float, step: Step, choice: Choice, server: Server) -> Run:
         stand_in = _stand_in(step, CONTROL)
-        stand_in.prompt_chars, stand_in.job.prefix = 0, None
+        stand_in.prompt_chars, stand_in.job.prefix, stand_in.job.footprint = 0, None, None
         self._send(now, stand_in, choice, server)
         (run,) = stand_in.runs
         run.is_control = True

@@ -95,7 +95,7 @@ class Room:
         """Beside normal jobs, background requests gather on servers of their own."""
         if not self.admits(now, step, choice.model):
             return None
-        if self.is_idle(choice.model) or step.history.is_choosy:
+        if self.is_idle(choice.model) or step.is_choosy:
             return placement.pick(now, step, choice, self._state.rng)
         return max(choice.model.open, key=_apartness)
 

@@ -140,7 +140,7 @@ class PaidModels:
         """Whether its strongest free model can start it at once, and have its job on time."""
         job = step.job
         is_busy = strongest.waiting or not strongest.open or self._state.backlog.is_crowded
-        if is_busy or step.drafts or step.history.is_choosy:
+        if is_busy or step.drafts or step.is_choosy:
             return False
         return now + strongest.speed.seconds(step.prompt_chars, job.path_tokens) < job.due_at
 

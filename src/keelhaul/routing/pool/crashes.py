@@ -18,6 +18,10 @@ ISOLATING_CRASHES = 2
 CRASH_WINDOW_S, SILENCE_WINDOW_S = 7.0, 600.0
 # A 503 is nearly always a full server's. A proxy whose server has died says it to probes too.
 REFUSAL_WINDOW_S = 0.5
+# Older vLLM gives every error in a stream the code 400, even the death of its engine.
+REJECTION_WINDOW_S = 6.0
+# The time that a probe needs to show whether the server that broke a request off has crashed.
+VERDICT_S = 0.5
 # Suspects take turns, so a step is one only for this long, or for this many times its age at the
 # crash. Each further crash doubles that.
 SUSPECTED_S, SUSPECTED_AGES = 30.0, 4.0

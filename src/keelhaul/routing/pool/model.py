@@ -103,6 +103,17 @@ class ModelState:
         is_quiet = self.taken < SPARE_BELOW * self.slots and not self.waiting
         return is_quiet and self.config.side_requests and bool(self.open) and not self.is_paid
 
+    @property
+    def servers_elsewhere(self) -> int:
+        """How many of its servers only other routers have slots on."""
+        held = {server.url for server in self.servers if server.slots}
+        return len(set(self.config.servers) - set(self.config.draining) - held)
+
+    @property
+    def is_elsewhere(self) -> bool:
+        """Whether other routers have all of its slots, as when this one is stopping."""
+        return not any(server.slots for server in self.servers) and self.servers_elsewhere > 0
+
     def scale_of(self, tenant: str | None) -> Scale:
         return self.scale if tenant is None else self.own_scales.get(tenant, self.scale)
 
@@ -159,7 +170,7 @@ class ModelState:
     def has_server_for(self, now: float, step: Step) -> bool:
         """Whether it has a healthy server that has not lately let this step down."""
         shunned = [
-            s for s, until in step.history.avoided.items() if until > now and s.model is self
+            s for s in step.history.avoided if s.model is self and s.is_shunned_by(now, step)
         ]
         return self.slots > sum(server.counted_slots for server in shunned)
 

@@ -37,6 +37,8 @@ class Server:
     url: str
     model: ModelState
     probe_at: float
+    # When this router was given it.
+    joined_at: float = field(default=-math.inf, kw_only=True)
     slots: int = 0
     draining: bool = False
     runs: dict[Run, None] = field(default_factory=dict)
@@ -63,6 +65,8 @@ class Server:
     heard_at: float = -math.inf
     # When it was last shown to work by a control request.
     controlled_at: float = -math.inf
+    # When it last broke off such a request, and how.
+    failed_control: tuple[float, Failure] | None = None
     # Since when some request has been waiting for it to send anything at all.
     awaited_at: float = math.inf
     down_at: float | None = None
@@ -133,13 +137,38 @@ class Server:
     def may_be_crashing(self) -> bool:
         return bool(self.lost) and not all(loss.is_lasting for loss in self.lost.values())
 
+    @property
+    def failed_at(self) -> float:
+        """When it was last found not to work."""
+        return max(
+            -math.inf if self.down_at is None else self.down_at,
+            self.breaker.struck_at if self.breaker.tripped else -math.inf,
+            self.failed_control[0] if self.failed_control else -math.inf,
+        )
+
+    def is_in_doubt(self, now: float, loss: Loss) -> bool:
+        """Whether it has neither worked nor gone down since it lost that request."""
+        is_open = any(each is loss for each in self.lost.values())
+        return is_open and loss.stands(self.probed_at or now)
+
+    def has_worked_since(self, at: float) -> bool:
+        return max(self.breaker.worked_at, self.controlled_at) >= at
+
+    def is_shunned_by(self, now: float, step: Step) -> bool:
+        """Time alone does not show that a server has recovered, and a step has few attempts."""
+        if step.history.avoided.get(self, now) > now:
+            return True
+        failed_at = step.history.failed_at.get(self, -math.inf)
+        return not (self.has_worked_since(failed_at) or step.awaits_verdicts(now))
+
     def request_s(self, now: float) -> float:
         """The time that all its requests have taken so far."""
         return self.ends_less_starts + len(self.runs) * now
 
     def suspects_beside(self, now: float, step: Step) -> list[Step]:
-        """The other steps here that may have crashed a server."""
-        return [r.step for r in self.runs if r.is_suspect(now) and r.step is not step]
+        """The steps of other jobs here that may have crashed a server."""
+        suspects = (run.step for run in self.runs if run.is_suspect(now))
+        return [other for other in suspects if other.suspect is not step.suspect]
 
     def may_host(self, now: float, step: Step) -> bool:
         """False if a crash here could not be blamed on this step, or on just one of two.
@@ -148,6 +177,8 @@ class Server:
         One that has cut the step's prompt never may.
         """
         if self in step.history.cut_at or now < step.history.refused_until.get(self, now):
+            return False
+        if step.job.footprint is not None and not step.job.footprint.may_reach(now, self):
             return False
         if step.awaits_verdicts(now):
             # One that fails everyone has nothing more to lose, and may have recovered.
@@ -203,20 +234,21 @@ class Server:
     def strike(
         self, now: float, run: Run, failure: Failure, rng: Random, witness: object = None
     ) -> None:
-        """Count a failure of `run`'s request here. The witness is its job, unless one is given."""
+        """Count a failure of `run`'s request here, as that of `witness` if one is given."""
         breaker, streaming = self.breaker, None
         if failure.fault not in (Fault.UNREACHABLE, Fault.WRONG_MODEL):
             heard = [other for other in self.runs if other.last_heard_at is not None]
             streaming = {r.step.job.tenant for r in heard if r.silent_s(now) < SILENCE_S}
         breaker.failure = failure
-        breaker.strike(now, run.step.job.tenant, witness or run.task.id, streaming, rng)
+        breaker.strike(now, run.step.job.tenant, witness or _witness(run.step.job), streaming, rng)
         # A server whose streams end badly has not recovered just because it starts another.
         is_refusal = run.last_heard_at is None or failure.fault is Fault.REJECTED
         breaker.clearable_at = now + breaker.canary_gap_s if is_refusal else math.inf
         self.model.recount(self)
 
     def forgive(self, job: RoutedJob) -> None:
-        self.breaker.forgive(job.tenant, job.task.id)
+        for witness in job.task.id, _witness(job):
+            self.breaker.forgive(job.tenant, witness)
         self._restore()
 
     def throttle(self, now: float, until: float, failure: Failure, refused: Refused) -> None:
@@ -293,3 +325,9 @@ class Server:
         if self.healthy and not self.counted_slots:
             self.slowness = 1.0
             self.model.recount(self)
+
+
+def _witness(job: RoutedJob) -> object:
+    """Parallel steps count apart once an answer has shown that what they share is sound."""
+    is_sound = job.footprint is not None and job.footprint.has_answer
+    return (job.task.id, job.step_id) if is_sound else job.task.id

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from keelhaul.routing.pool.server import Server
 
 DEFAULT_MAX_TOKENS = 8192
+MAX_FAILURES = 8
 
 
 class StepHistory(msgspec.Struct, eq=False):
@@ -43,6 +44,8 @@ class StepHistory(msgspec.Struct, eq=False):
     # Servers that failed it and until when to shun them, and those that ran or rejected it.
     avoided: dict[Server, float] = {}
     judged_by: set[Server] = set()
+    # When each server last failed it in a way that counts, but may pass.
+    failed_at: dict[Server, float] = {}
     # The servers that rejected it, when and how. They are to blame only if another accepts it.
     rejections: dict[Server, tuple[float, Failure]] = {}
     # The servers that cut its prompt, and when. They would do so again, and may charge for it.
@@ -67,6 +70,8 @@ class StepHistory(msgspec.Struct, eq=False):
     needs_output_until: float = -math.inf
     # Control requests have looked into its losses up to this time.
     examined_until: float = -math.inf
+    # Whether they have looked all over the pool for a server that works.
+    has_searched: bool = False
     # The losses that an earlier executor saw, on servers that this one cannot watch.
     lost_elsewhere: list[Loss] = []
 
@@ -78,8 +83,3 @@ class StepHistory(msgspec.Struct, eq=False):
     default_tokens: int = DEFAULT_MAX_TOKENS
     first_full_cache_at: float = math.inf
     has_guessed_limit: bool = False
-
-    @property
-    def is_choosy(self) -> bool:
-        """Whether it rules out some servers."""
-        return bool(self.avoided or self.crashes)

@@ -15,6 +15,7 @@ from keelhaul.jobs.step_ids import NO_STEP, StepId
 from keelhaul.routing.interface import Attempt, Completion, Task
 from keelhaul.routing.pool.comparison import Comparison, Vote
 from keelhaul.routing.pool.crashes import MAX_CRASHES, Loss, is_past
+from keelhaul.routing.pool.footprint import Footprint
 from keelhaul.routing.pool.permits import Permits
 from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.pool.step_history import StepHistory
@@ -87,6 +88,8 @@ class RoutedJob:
     # How much longer than usual its last request took, and its prompt alone.
     extra_s: float = 0.0
     extra_prefill_s: float = 0.0
+    # Shared with the steps that run beside this one. A chain has none.
+    footprint: Footprint | None = None
 
     def __post_init__(self) -> None:
         self.chains, self.path_tokens = max(round(self.breadth), 1), sum(self.step_tokens)
@@ -156,6 +159,17 @@ class Step(msgspec.Struct, eq=False):
     def drop_outputs(self) -> None:
         """Their runs point back at the step, so this frees its job without the cycle collector."""
         self.drafts, self.voters, self.best = [], [], None
+
+    @property
+    def suspect(self) -> object:
+        """What a crash under it is held against."""
+        return self.job.footprint or self
+
+    @property
+    def is_choosy(self) -> bool:
+        """Whether it rules out some servers."""
+        history, footprint = self.history, self.job.footprint
+        return bool(history.avoided or history.crashes or (footprint and footprint.lost_on))
 
     def open_losses(self, now: float) -> list[Loss]:
         """Those of its requests after which the server has neither worked nor gone down."""
@@ -259,6 +273,7 @@ class Run(Attempt):
     step: Step
     choice: Choice
     host: Server
+    footprint: Footprint | None = None
     reason: str
     # The standard deviation of the logarithm of its length.
     spread: float

@@ -27,7 +27,7 @@ def wanted(now: float, step: Step, models: Sequence[ModelState]) -> MaxTokens:
 def usable(now: float, step: Step, limits: MaxTokens) -> MaxTokens:
     """Those with a healthy server, and if possible those that have not let this step down."""
     working = {model: limit for model, limit in limits.items() if model.slots}
-    if not step.history.is_choosy:
+    if not step.is_choosy:
         return working
     models = [
         model

@@ -339,7 +339,8 @@ def note_overflow(now: float, run: Run, failure: Failure, models: Sequence[Model
         step.history.cut_at[run.host] = now
         step.history.avoided[run.host] = math.inf
         in_use = (server for server in model.servers if not server.draining)
-        if all(step.history.avoided.get(server) == math.inf for server in in_use):
+        is_last = all(step.history.avoided.get(server) == math.inf for server in in_use)
+        if is_last and not model.is_elsewhere:
             step.history.barred.add(model)
         return
     fit = step.history.fits.setdefault(model, Fit(run.max_tokens))
@@ -359,7 +360,8 @@ def end_waits_after_cuts(now: float, step: Step) -> None:
     """After a server has cut the prompt, its model's others get only so long to come back."""
     cut_at = step.history.cut_at
     for model in {server.model for server, at in cut_at.items() if now - at >= OUTAGE_GRACE_S}:
-        if not any(server.counted_slots and server not in cut_at for server in model.servers):
+        has_other = any(server.counted_slots and server not in cut_at for server in model.servers)
+        if not (has_other or model.is_elsewhere):
             step.history.barred.add(model)
 
 
@@ -436,7 +438,7 @@ def _give_up_on_server(run: Run, fit: Fit) -> None:
     step, model = run.step, run.choice.model
     shown = profile_for(step, model, run.server).room(0)
     no_larger = [s for s in model.servers if profile_for(step, model, s.url).room(0) <= shown]
-    has_other = model.slots > sum(server.counted_slots for server in no_larger)
+    has_other = model.is_elsewhere or model.slots > sum(s.counted_slots for s in no_larger)
     if has_other and shown < model.config.context_tokens and fit.restarts < MAX_RESTARTS:
         step.history.avoided.update(dict.fromkeys(no_larger, math.inf))
         del step.history.fits[model]

@@ -3,6 +3,7 @@
 import math
 from random import Random
 
+from keelhaul.routing.pool.crashes import MAX_CRASHES
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import SILENCE_S, Choice, Step
@@ -67,8 +68,11 @@ def pick(now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
 def _candidates(now: float, step: Step, choice: Choice, rng: Random) -> dict[Server, float]:
     """A few free servers and any warm ones, even if those are full, each with its cost."""
     model, prefix = choice.model, step.job.prefix
-    if step.history.is_choosy:
-        return _costs(now, step, choice, _sample(_open_for_retry(now, step, choice), rng))
+    if step.is_choosy:
+        servers = _open_for_retry(now, step, choice)
+        return _costs(now, step, choice, _sample(_packed(step, servers) or servers, rng))
+    if step.job.footprint is not None and (servers := _packed(step, model.open)):
+        return _costs(now, step, choice, _sample(servers, rng))
     if prefix is None:
         return _costs(now, step, choice, _sample(model.open, rng))
     costs = _costs(now, step, choice, prefix.own_servers(model))
@@ -80,6 +84,21 @@ def _candidates(now: float, step: Step, choice: Choice, rng: Random) -> dict[Ser
     return costs | _costs(
         now, step, choice, _sample(model.open, rng) + prefix.others_servers(model)
     )
+
+
+def _packed(step: Step, servers: list[Server]) -> list[Server]:
+    """Those of the free servers that keep the step's job on the fewest, if it has spread enough."""
+    footprint = step.job.footprint
+    if footprint is None or not footprint.is_spread:
+        return []
+    if sum([len(model.servers) for model in step.job.permits.models]) <= MAX_CRASHES:
+        return []
+    sound = [s for s in servers if s.slowness <= TOO_SLOW_FOR_HASTE and not s.breaker.strikes]
+    if reached := [server for server in sound if server in footprint.runs]:
+        return reached
+    free = {server: server.slots - server.occupied - len(server.runs) for server in sound}
+    most = max(free.values(), default=0)
+    return [server for server in sound if free[server] == most]
 
 
 def _costs(now: float, step: Step, choice: Choice, servers: list[Server]) -> dict[Server, float]:
@@ -136,10 +155,11 @@ def _open_for_retry(now: float, step: Step, choice: Choice) -> list[Server]:
     """The free servers that have not failed the step, with the fewest suspects of a crash."""
     servers = choice.model.open
     if choice.model.has_server_for(now, step):
-        servers = [server for server in servers if step.history.avoided.get(server, now) <= now]
+        servers = [server for server in servers if not server.is_shunned_by(now, step)]
     elif any(s.counted_slots and s not in step.history.judged_by for s in choice.model.servers):
         servers = [server for server in servers if server not in step.history.judged_by]
-    if step.history.refused_until or step.history.lost_on or step.history.cut_at:
+    history = step.history
+    if history.refused_until or history.lost_on or history.cut_at or step.job.footprint:
         servers = [server for server in servers if server.may_host(now, step)]
     if step.history.suspected_until > now:
         counts = {s: len(s.suspects_beside(now, step)) for s in servers if s.may_host(now, step)}

@@ -7,6 +7,7 @@ from keelhaul.routing.pool.crashes import (
     ISOLATING_CRASHES,
     MAX_CRASHES,
     REFUSAL_WINDOW_S,
+    REJECTION_WINDOW_S,
     SILENCE_WINDOW_S,
     Loss,
     is_past,
@@ -41,11 +42,11 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         return
     if run.last_heard_at is None and fault in _BREAKDOWNS:
         for loser, loss in server.lost.items():
-            is_earlier = loser is not step and loss.at < run.started_at and loss.stands(now)
+            is_anothers = loser.suspect is not step.suspect
+            is_earlier = is_anothers and loss.at < run.started_at and loss.stands(now)
             loss.is_confirmed |= is_earlier and loss.window_s != REFUSAL_WINDOW_S
-    if (window_s := _window_s(failure)) is not None:
-        _note_loss(state, now, run, _loss(run, now, window_s))
-    elif fault is Fault.UNREACHABLE and server.probed_at is None:
+    watch_for_crash(state, now, run, failure)
+    if fault is Fault.UNREACHABLE and server.probed_at is None:
         server.probe_at = now
     if fault is Fault.OVERLOADED and failure.retry_after_s:
         until = now + min(failure.retry_after_s, LONGEST_RETRY_AFTER_S)
@@ -82,10 +83,27 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
             server.strike(now, run, failure, state.rng)
 
 
+def watch_for_crash(state: RouterState, now: float, run: Run, failure: Failure) -> None:
+    if (window_s := _window_s(failure)) is not None:
+        _note_loss(state, now, run, _loss(run, now, window_s))
+
+
+def note_control(now: float, server: Server, failure: Failure | None) -> None:
+    # One token is seldom an answer, as when it begins a model's reasoning.
+    if failure is None or failure.fault is Fault.UNUSABLE:
+        server.controlled_at = now
+        # An engine that was reported dead would not have answered.
+        server.lost = {s: x for s, x in server.lost.items() if x.window_s != REJECTION_WINDOW_S}
+    elif failure.fault in (*_LOSSES, Fault.DENIED):
+        server.failed_control = now, failure
+
+
 def note_answer(state: RouterState, now: float, run: Run) -> None:
     """The step got an answer, so servers that rejected it or fell silent were at fault."""
     step = run.step
     run.host.succeed(run.answered_at(now), run)
+    if run.footprint is not None:
+        run.footprint.note_answer()
     for server, (rejected_at, failure) in step.history.rejections.items():
         # Another model's answer shows only that this one is too weak for the demand.
         is_comparable = server.model is run.host.model or not failure.misses_demand
@@ -109,12 +127,15 @@ def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
     cleared = {
         s for s in suspects if is_past(s.history.crashes, losses[s].age_s, losses[s].streamed_chars)
     }
-    repeaters = {step for step in suspects if step.history.crashes} - cleared
+    repeaters = {step.suspect for step in suspects if step.history.crashes and step not in cleared}
     for step in suspects:
         # Where only this step had met a crash before, it may just have got further this time.
-        losses[step].alone = repeaters <= {step}
+        losses[step].alone = repeaters <= {step.suspect}
         suspect(now, step, losses[step])
         step.history.avoided.setdefault(server, now)
+    for footprint, step in {step.job.footprint: step for step in suspects}.items():
+        if footprint is not None:
+            footprint.note_crash(server, losses[step])
     return suspects
 
 
@@ -141,6 +162,8 @@ def _window_s(failure: Failure) -> float | None:
     """For a failure after which the server may be crashing, perhaps of this very request."""
     if failure.fault in _LOSSES:
         return CRASH_WINDOW_S
+    if failure.is_in_stream and failure.status == 400:
+        return REJECTION_WINDOW_S
     return REFUSAL_WINDOW_S if failure.status == 503 and not failure.retry_after_s else None
 
 
@@ -158,6 +181,8 @@ def _note_loss(state: RouterState, now: float, run: Run, loss: Loss) -> None:
     if not (loss.is_lasting or server.may_be_crashing) and server.probed_at is None:
         probe(state, now, server)
     server.lost[step] = step.history.lost_on[server] = loss
+    if run.footprint is not None:
+        run.footprint.note_loss(server, loss)
     step.history.avoided.setdefault(server, now)
     step.history.suspected_until = max(step.history.suspected_until, now + SILENCE_S)
 

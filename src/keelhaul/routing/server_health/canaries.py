@@ -1,15 +1,16 @@
 """Canary steps: real steps that test whether a server which is out of service has recovered."""
 
 import math
+from collections import defaultdict
 from collections.abc import Collection
 
 from keelhaul.routing.interface import Fault
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Step
+from keelhaul.routing.server_health.paid_trials import PaidTrials
 
 NEWCOMERS_S = 1.0
-FIRST_PAID_PAUSE_S, LONGEST_PAID_PAUSE_S = 2.0, 1800.0
 
 
 class Canaries:
@@ -18,8 +19,8 @@ class Canaries:
         self.servers: dict[Server, None] = {}
         # For a full server that is failing: a step whose tenant it has not failed, which goes next.
         self.next_up: dict[Server, Step] = {}
-        # By a paid server's URL: the times of the first and the last trial in its latest outage.
-        self._paid_trials: dict[str, tuple[float, float]] = {}
+        # By a paid server's URL.
+        self._paid_trials = defaultdict[str, PaidTrials](PaidTrials)
 
     def withdraw(self, step: Step) -> None:
         for server in [server for server, waiting in self.next_up.items() if waiting is step]:
@@ -47,7 +48,7 @@ class Canaries:
                 if _may_doubt_throttling(step, server):
                     return server
                 continue
-            if (is_costly := _is_costly_to_try(server)) and not self._is_due(now, server):
+            if (is_costly := _is_costly_to_try(server)) and not self._is_due(now, step, server):
                 continue
             has_failed_tenant = step.job.tenant in server.breaker.strikes
             if not server.has_free_slot:
@@ -61,18 +62,15 @@ class Canaries:
             elif server.down_at is not None or not _may_try_early(now, step, server, choice):
                 continue
             if is_costly:
-                self._paid_trials[server.url] = self._paid_trials.get(server.url, [now])[0], now
+                self._paid_trials[server.url].note(now, step)
             self.withdraw(step)
             return server
         return None
 
-    def _is_due(self, now: float, server: Server) -> bool:
-        """Each pause is as long as the outage has been."""
-        first_at, last_at = self._paid_trials.get(server.url, (-math.inf, -math.inf))
-        if server.breaker.worked_at >= first_at:
-            self._paid_trials.pop(server.url, None)
-            return True
-        return now - last_at >= min(FIRST_PAID_PAUSE_S + last_at - first_at, LONGEST_PAID_PAUSE_S)
+    def _is_due(self, now: float, step: Step, server: Server) -> bool:
+        if server.breaker.worked_at >= self._paid_trials[server.url].first_at:
+            del self._paid_trials[server.url]
+        return self._paid_trials[server.url].is_due(now, step)
 
 
 def _is_costly_to_try(server: Server) -> bool:

@@ -1,0 +1,127 @@
+"""The servers that one job's parallel steps have reached, and those that they may have crashed.
+
+Those steps share their job's input, so they are one suspect. Nothing tells a harmful job from a
+sound one before a server loses a request. Until then no step waits: they only keep to few servers.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import TYPE_CHECKING
+
+from keelhaul.routing.pool.crashes import (
+    CRASH_WINDOW_S,
+    ISOLATING_CRASHES,
+    MAX_CRASHES,
+    SILENCE_WINDOW_S,
+    VERDICT_S,
+    Loss,
+    is_past,
+    is_poison,
+)
+
+if TYPE_CHECKING:
+    from keelhaul.routing.pool.server import Server
+    from keelhaul.routing.pool.work import Run
+
+# The steps spread over this many servers, and go to another only if those are full.
+SPREAD = 3
+# Servers that crash together may have met one outage, so it takes two more to show the cause.
+MOST_HARMED = SPREAD + ISOLATING_CRASHES
+
+
+class Footprint:
+    def __init__(self) -> None:
+        self.runs: dict[Server, list[Run]] = {}
+        self.has_answer = self.has_loss = False
+        # While control requests look into its losses, it reaches no further server.
+        self.examined_until = -math.inf
+        # Each server's latest loss, and the crashes, since a request last got past their point.
+        self.lost_on: dict[Server, Loss] = {}
+        self._crashes: list[tuple[Server, Loss]] = []
+        self._reviewed_at = -math.inf
+
+    @property
+    def is_spread(self) -> bool:
+        return self.has_loss or len(self.runs) >= SPREAD
+
+    @property
+    def crashes(self) -> list[Loss]:
+        return sorted([crash for _, crash in self._crashes], key=lambda crash: crash.at)
+
+    @property
+    def is_poison(self) -> bool:
+        """Whether its steps were twice retried after a crash, only to meet another like it."""
+        if not is_poison(crashes := self.crashes):
+            return False
+        return all(
+            crashes[-n].at - crashes[-n].age_s > crashes[-n - 1].at
+            for n in range(1, ISOLATING_CRASHES + 1)
+        )
+
+    def note_start(self, run: Run) -> None:
+        self.runs.setdefault(run.host, []).append(run)
+
+    def note_end(self, run: Run) -> None:
+        self.runs[run.host].remove(run)
+        if not self.runs[run.host]:
+            del self.runs[run.host]
+
+    def note_answer(self) -> None:
+        self.has_answer = True
+        self._acquit()
+
+    def note_loss(self, server: Server, loss: Loss) -> None:
+        self.has_loss, self.lost_on[server] = True, loss
+
+    def note_crash(self, server: Server, crash: Loss) -> None:
+        self.note_loss(server, crash)
+        self._crashes.append((server, crash))
+
+    def may_reach(self, now: float, server: Server) -> bool:
+        """After a loss, the steps stay where they are until one gets past the point of it."""
+        if self.lost_on and now > self._reviewed_at:
+            self._review(now)
+        if not self.lost_on or server in self.runs:
+            return True
+        doubted = {host for host, loss in self.lost_on.items() if host.is_in_doubt(now, loss)}
+        if server in doubted:
+            return True
+        crashed = {host for host, crash in self._crashes if now - crash.at < SILENCE_WINDOW_S}
+        if not (harmed := doubted | crashed):
+            return True
+        lost_at = max(loss.at for loss in self.lost_on.values())
+        is_early = now < max(lost_at + VERDICT_S, self.examined_until) or server.alive_at < lost_at
+        if is_early and len(harmed) >= ISOLATING_CRASHES:
+            return False
+        if len(harmed | self.runs.keys()) < MAX_CRASHES:
+            return True
+        if self.runs.keys() - doubted - {host for host in crashed if host.down_at is not None}:
+            return False
+        return len(harmed) < MOST_HARMED or server in crashed or self._met_an_outage(server, harmed)
+
+    def _met_an_outage(self, server: Server, harmed: set[Server]) -> bool:
+        """Whether servers that it never reached have failed too, or others have been added."""
+        since = min(self.lost_on[host].at for host in harmed)
+        return server.joined_at > since or any(
+            other.failed_at > since - CRASH_WINDOW_S
+            for other in server.model.servers
+            if other not in self.lost_on
+        )
+
+    def _review(self, now: float) -> None:
+        self._reviewed_at = now
+        losses = sorted(self.lost_on.values(), key=lambda loss: loss.age_s)
+        # A request that hangs its server grows old too, so only its text counts then.
+        may_hang = any(loss.window_s == SILENCE_WINDOW_S for loss in losses)
+        for server, runs in self.runs.items():
+            for run in runs if server.down_at is None else ():
+                lived_to = (run.last_heard_at or run.started_at) if may_hang else server.alive_at
+                age_s = max(lived_to, run.last_heard_at or lived_to) - run.started_at
+                if not run.stalled and is_past(losses, age_s, run.streamed_chars):
+                    self._acquit()
+                    return
+
+    def _acquit(self) -> None:
+        self.lost_on.clear()
+        self._crashes.clear()
