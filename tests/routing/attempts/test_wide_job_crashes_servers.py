@@ -1,6 +1,7 @@
 """A job whose input crashes servers should cost few, though it has parallel steps."""
 
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.jobs.request import ForEach, StepRequest
@@ -14,8 +15,8 @@ JOBS = {
 }
 
 
-def crash_servers(job, *, after_text):
-    partition = ScriptedPartition(pool((16, 4)))
+def crash_servers(job, *, after_text, slots=4):
+    partition = ScriptedPartition(pool((16, slots)))
     executor = partition.add_executor()
     partition.submit(**JOBS[job])
     for _ in range(300):
@@ -36,3 +37,8 @@ def test_a_job_that_crashes_servers_costs_five_at_most(job):
 
 def test_so_does_one_that_crashes_them_after_its_first_text():
     crash_servers("items", after_text=True)
+
+
+@open_bug("S105", "it crashed")
+def test_so_does_one_that_needs_the_slots_of_more_than_five():
+    crash_servers("items", after_text=False, slots=1)

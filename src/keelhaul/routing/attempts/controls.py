@@ -15,7 +15,7 @@ from keelhaul.routing.pool.breaker import WITNESSES
 from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, MAX_CRASHES, REJECTION_WINDOW_S, Loss
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.step_history import MAX_FAILURES
-from keelhaul.routing.pool.work import SILENCE_S, Run, Step
+from keelhaul.routing.pool.work import OUTAGE_GRACE_S, SILENCE_S, Run, Step
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.state import RouterState
 
@@ -59,7 +59,7 @@ class Controls:
         if is_cornered := is_cornered and history.setbacks > 1:
             asked = [s for s in servers if s.counted_slots and _may_be_asked(step, s)]
         else:
-            asked = self._choose(step, servers)
+            asked = self._choose(now, step, servers)
         if not asked:
             return False
         choice = replace(run.choice, tokens=1.0, max_tokens=1, judge=None)
@@ -72,7 +72,7 @@ class Controls:
             step.job.footprint.examined_until = now + SILENCE_S
         return True
 
-    def _choose(self, step: Step, servers: list[Server]) -> list[Server]:
+    def _choose(self, now: float, step: Step, servers: list[Server]) -> list[Server]:
         history, doubted = step.history, _doubted(step)
         idle = [server for server in servers if _may_be_asked(step, server)]
         untried = [s for s in idle if s.healthy and s not in history.avoided and s not in doubted]
@@ -84,7 +84,8 @@ class Controls:
             s.has_worked_since(history.first_setback_at) for s in servers
         ):
             history.has_searched = True
-            return asked + untried
+            # In an outage every step gets this far, and they must not all ask every server.
+            return [server for server in untried if now - server.failed_at > OUTAGE_GRACE_S]
         # One loss alone is nearly always settled by the next probe.
         if len(doubted) < max(MAX_CRASHES - 1 - len(history.crashes), 2):
             return []

@@ -1,0 +1,27 @@
+# A job's parallel steps are one suspect
+
+## The problem
+
+[One wide job crashed a whole pool](bugs/S105-items-crash-the-pool.md). Until a server loses a request, such a job looks just like a sound one.
+So whatever starts all of a sound job's steps at once also starts all of a harmful one's. The least that it can cost is the fewest servers that hold them.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Send two steps first, and the rest after a first token | Undone. Sound jobs of 11 s missed a time-out of 20 s. |
+| Never use more than four servers before an answer | Not built. Wider jobs would wait in the same way. |
+| Copy each crash into every step's own count | Not built. Two restarts of a pool would fail a sound job. |
+| **Pack the steps, and hold them only after a loss** | Chosen. Jobs of 4 to 20 steps cost at most five servers of 16. With 4 items it had been 14. |
+
+## The design
+
+`routing/pool/footprint.py` holds the servers that a job has reached. Its steps spread over three, and then fill the emptiest other one.
+After a loss they stay on the servers that they have, or try one new one. An answer, or a request that gets past the point of the loss, clears the job.
+It fails after two retries in a row that each met a like crash, since servers that die together may have met one outage.
+
+## What it costs
+
+- In an idle pool, a job's items share three servers where each had its own, so they decode in larger batches. That was not measured.
+- If exactly the five or more servers of a sound job die, and no other, it waits for one of them to return, for up to 10 minutes.
+- The job's count stays with its executor. Only each step's own count moves.
