@@ -25,3 +25,5 @@ It fails after two retries in a row that each met a like crash, since servers th
 - In an idle pool, a job's items share three servers where each had its own, so they decode in larger batches. That was not measured.
 - If exactly the five or more servers of a sound job die, and no other, it waits for one of them to return, for up to 10 minutes.
 - The job's count stays with its executor. Only each step's own count moves.
+
+The routing benchmark's misses equal 0.6.0's in three tiny tuning worlds of the row `scored`, at 18.8%. No other row was run.
