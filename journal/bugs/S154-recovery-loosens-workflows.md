@@ -6,6 +6,6 @@
 
 **Cause.** A recovery took only tenants' and models' limits from the file.
 
-**Fix.** Each step keeps the models that both the log and the file permit, each in its own order. The comparison is the one that a reload uses. A workflow waits for `apply` if the file lacks it, or if a step would have no model. Taking the file's workflow was not chosen, since each side can be the stricter for another step.
+**Fix.** Each step keeps the models that both the log and the file permit, each in its own order. The comparison is the one that a reload uses. A workflow waits for `apply` if a step would have no model. One that the file lacks stays, even if it was removed after the backup: the first version dropped those, which lost workflows that only the log had. Taking the file's workflow was not chosen, since each side can be the stricter for another step.
 
 **Tests.** `tests/settings/test_recovery_loosens_workflows.py`, and `test_a_recovery_leaves_a_step_what_both_its_log_and_its_file_permit`.

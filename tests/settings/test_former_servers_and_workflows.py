@@ -288,14 +288,10 @@ def test_a_recovery_leaves_a_step_what_both_its_log_and_its_file_permit(order):
         assert changes.recovered(log, b"new", bounded("abc", logged)).entries == log.entries
 
 
-def test_a_recovery_drops_a_workflow_that_its_file_lacks_and_drains_as_that_says():
-    log, own = (
-        file(at("ab"), workflows=bounded("", {}).workflows),
-        at("ab", draining=at("a").servers),
-    )
-    assert not changes.differences(
-        changes.recovered(applied(log), b"", file(own)).entries, file(own)
-    )
+def test_a_recovery_drains_as_its_file_says_and_keeps_a_workflow_that_this_lacks():
+    flows, own = {"workflows": bounded("", {}).workflows}, at("ab", draining=at("a").servers)
+    after = changes.recovered(applied(file(at("ab"), **flows)), b"", file(own))
+    assert not changes.differences(after.entries, file(own, **flows))
 
 
 def test_a_drain_that_was_left_out_is_made_once_there_is_another_server():

@@ -51,7 +51,7 @@ def _with_model_limits_of(file: Entries, settings: Settings) -> Entries:
 
 
 def _workflows(file: Entries, entries: Entries, settings: Settings) -> Iterator[Workflow]:
-    """One that the file lacks may have been removed."""
+    """One that the file lacks stays as it is, since the log may have its only copy."""
     # A model that the log lacks must not be taken for a namesake there.
     names = {model.name: f"new {model.name}" for model in file.models}
     names |= names_in(entries, file, settings)
@@ -60,5 +60,7 @@ def _workflows(file: Entries, entries: Entries, settings: Settings) -> Iterator[
     listed_only = {model.name for model in entries.models if not model.is_ordered}
     models = ModelNames(ranks_of(entries.models), meant, listed_only)
     for each in entries.workflows:
-        if each.name in limits and (kept := narrowed(each, limits[each.name], models)):
+        if each.name not in limits:
+            yield each
+        elif kept := narrowed(each, limits[each.name], models):
             yield kept
