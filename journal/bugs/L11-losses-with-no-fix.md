@@ -17,3 +17,16 @@ exactly what a harmless fault shows, and the contract says that they must go on 
 after a start would cover the first, and break the promise that a majority of an even cluster recovers. A jump of the
 wall clock hints at a resumed snapshot, but is neither sure to come nor rare, and recovering at each would stop a bare
 majority. Missing mounts have [their own entry](L11-every-mount-missing.md).
+
+**A second opinion.** An independent tester (a model) checked each row, and L53's, against the code. The argument holds, but it assumes that all evidence lies with one partition's voters. So the manual's "no protocol can tell" was too strong. None of this evidence is used:
+
+| evidence | how it was shown |
+| --- | --- |
+| Another partition saw the same disks later | On real nodes: [L124](L124-old-disks-known-to-another-partition.md). |
+| The bucket has a claim of the cluster's own, for an entry that no log has | On real nodes. They denied jobs, and the alert blamed another cluster. A clone looks alike, and claims are renewed only each minute. |
+| A runner that stayed up had acknowledged the lost jobs | In the same runs. It could give its highest commit when it attaches, which no harmless run puts past the logs. |
+| A feed's cursor lies past the lineage | In the same runs. No alert is raised. |
+| A node with the entries takes over 1 s to connect | By reading. That is how long a recovery listens. |
+| A mark in the machine's memory, or a hypervisor's generation id | Only argued. |
+
+No rule can help if every disk in reach is old or missed the entries, the machines have rebooted, and no runner, bucket or client in reach knows more.

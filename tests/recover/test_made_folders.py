@@ -19,6 +19,7 @@ from keelhaul.jobs.records import Deleted, Entry
 from keelhaul.jobs.uploads import Uploads
 from keelhaul.local.ports import free_ports
 from keelhaul.membership.identity import read_identity
+from keelhaul.membership.worker_label import label
 from keelhaul.recover.recovery import recover
 from keelhaul.recover.survivors import read_log
 from keelhaul.storage import files
@@ -212,3 +213,17 @@ def test_a_torn_erasure_in_a_damaged_segment_costs_no_other_job(tmp_path):
     path.with_suffix(".index").unlink()
     recover(data)
     assert served_jobs(data) == [each for each in IDS if each != "job_1"]
+
+
+@pytest.mark.parametrize("was_recovered", [False, True])
+@pytest.mark.parametrize("cluster_id", [b"cluster", b"another", None])
+def test_only_the_clusters_own_set_aside_folder_is_taken(tmp_path, cluster_id, was_recovered):
+    data, other = make_folder(tmp_path / "a", RECORDS[:2]), make_folder(tmp_path / "b", RECORDS)
+    aside = (other / "worker-0").rename(data / "worker-0.damaged-1")
+    if cluster_id:
+        label(aside, cluster_id)
+    identity, former_ids = read_identity(data), (b"another",) * was_recovered
+    replace(identity, layout=replace(identity.layout, former_ids=former_ids)).save(data)
+    is_own = cluster_id == b"cluster" or not (cluster_id or was_recovered)
+    assert recover(data).partitions[0].foreign_folders == ([] if is_own else [str(aside)])
+    assert served_jobs(data) == (IDS if is_own else IDS[:1])

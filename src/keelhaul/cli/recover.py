@@ -90,6 +90,8 @@ def _findings(found: Findings) -> Iterator[str]:
         yield f"took the log of {', '.join(found.logs)}, which has no job to date it by."
     else:
         yield "no folder has an entry of its log, so any unfinished jobs are lost."
+    for folder in found.foreign_folders:
+        yield f"{folder} was left out, since nothing shows it to be of this cluster."
     for log in found.damaged_logs:
         yield f"{log} is damaged, so only what came before that was looked at."
     for log in found.unreadable_logs:

@@ -43,6 +43,8 @@ class Findings(msgspec.Struct):
     is_settled: bool = True
     # Unfinished in the log, but known to have ended, though their rows may have expired.
     ended_jobs: set[str] = set()
+    # Set-aside folders that were left out, as they may be another cluster's.
+    foreign_folders: list[str] = []
 
 
 class Salvage:
@@ -85,6 +87,9 @@ class Salvage:
             max(shard.membership.protocol for shard in self.shards),
             is_settled=False,
             ended_jobs=ended_jobs,
+            foreign_folders=[
+                str(w) for each in survivors for w in reading.foreign_workers(each, partition)
+            ],
         )
         self.require_nothing_hidden()
 

@@ -18,6 +18,7 @@ from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.data_folder import is_unused_backup, split_drafts
 from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity, worker_folder
+from keelhaul.membership.worker_label import labelled_cluster
 from keelhaul.storage import files
 from keelhaul.storage.backup import is_cut_short
 from keelhaul.storage.errors import Damaged, WrongFolder
@@ -196,9 +197,21 @@ def differing(one: Path, other: Path) -> WrongFolder:
 
 
 def workers_of(survivor: Survivor, partition: int) -> list[Path]:
-    """Its folder for the partition, and any that it set aside when it joined afresh."""
+    """Its folder for the partition, and any of this cluster's that it set aside on joining."""
     worker = worker_folder(survivor.folder, partition)
-    return [worker, *files.copies_set_aside(worker)]
+    own: set[bytes | None] = {survivor.layout.id}
+    # Release 0.6.0 wrote no label. After a recovery, such a folder may be of the old cluster.
+    if not survivor.layout.former_ids:
+        own.add(None)
+    return [
+        worker,
+        *(each for each in files.copies_set_aside(worker) if labelled_cluster(each) in own),
+    ]
+
+
+def foreign_workers(survivor: Survivor, partition: int) -> list[Path]:
+    worker, *taken = workers_of(survivor, partition)
+    return [each for each in files.copies_set_aside(worker) if each not in taken]
 
 
 def log_folders(worker: Path) -> list[Path]:
