@@ -280,3 +280,27 @@ def test_one_tenants_open_jobs_neither_pass_its_share_nor_shut_others_out():
     while admits("b"):
         worker.account.add("b", limit // 1000)
     assert 0.1 < worker.account.text_bytes["b"] / limit < 0.2 and not admits("a")
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+def test_new_jobs_leave_freed_memory_to_their_tenants_refused_appends(is_background):
+    worker = Worker()
+    controller, account = worker.controller, worker.account
+
+    def admits(part, demand):
+        if is_background:
+            size = round(part * (1 << 30))
+            return not controller.background_refusal(SOUND, size, size, demand, size, "a")
+        account.add("a", size := round(part * (1280 << 20)))
+        refusal = controller.refusal("a", SOUND, demand)
+        assert not worker.refuses("b")
+        account.remove("a", size)
+        return not refusal
+
+    new, append = Demand(), Demand(True, Standing())
+    assert admits(0.75, new) and not admits(0.75, append)
+    controller.note_refused_append("a", is_background=is_background)
+    assert admits(0.65, append) and not admits(0.65, new) and admits(0.6, new)
+    for _ in range(round(61 / TICK_S)):
+        worker.tick(0.0)
+    assert admits(0.75, new)

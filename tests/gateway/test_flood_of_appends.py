@@ -4,23 +4,16 @@ A flood of new jobs on narrow links is held back (journal/bugs/C74). The same te
 for open jobs, is not. It stops the cluster for every tenant.
 """
 
-import base64
-import os
 import time
 import uuid
 from collections import Counter
 
 import pytest
+from support.floods import elections, narrow, noise, why
 from support.machines import machines_in
-from support.relay import Wire
 from support.waiting import repeating
 
 pytestmark = [pytest.mark.heavy]
-
-
-def why(reply):
-    code = reply.get("code", "saved")
-    return reply["detail"][:50] if code == "unavailable" else code
 
 
 def flood(tmp_path, *, as_appends):
@@ -30,11 +23,8 @@ def flood(tmp_path, *, as_appends):
         m.wait_ready("r1")
         start = {"input": "Go.", "steps": [{"output": "Begun."}], "open": True}
         waiting = [m.call("r1", "/v1/jobs", start)[1]["id"] for _ in range(1200)]
-        for source in m.founders:
-            wire = Wire(2_500_000)
-            for target in set(m.founders) - {source}:
-                m.way(source, target).wire = wire
-        unsent = [(each, base64.b64encode(os.urandom(75_000)).decode()) for each in waiting]
+        narrow(m, 20, m.founders)
+        unsent = [(each, noise(75_000)) for each in waiting]
 
         def send():
             job_id, text = work = unsent.pop()
@@ -49,27 +39,24 @@ def flood(tmp_path, *, as_appends):
                 )
             if status not in (200, 202):
                 unsent.append(work)
-            return why(reply)
+            return why(status, reply)
 
         def small_job():
-            return why(m.post("r1", key=uuid.uuid4().hex, tenant="other")[1])
+            return why(*m.post("r1", key=uuid.uuid4().hex, tenant="other"))
 
-        def elections():
-            return sum(m.log(node).count("took over a shard") for node in m.founders)
-
-        before = elections()
+        before = elections(m)
         with repeating(send, 300, 1.0) as large, repeating(small_job, 5, 0.5) as small:
             time.sleep(30)
         counts = [Counter(reply for _, _, reply in each) for each in (large, small)]
-        print(outcome := (*counts, elections() - before))
+        print(outcome := (*counts, elections(m) - before))
         return outcome
 
 
-def assert_only_busy(large, small, elections):
+def assert_only_busy(large, small, changes):
     replies = large + small
-    assert replies.total() - replies["saved"] - replies["busy"] < replies.total() / 50, (
+    assert replies.total() - replies["ok"] - replies["busy"] < replies.total() / 50, (
         f"expected only success or `busy`; the flood got {dict(large)}, another tenant's small "
-        f"jobs got {dict(small)}, and the leader changed {elections} times"
+        f"jobs got {dict(small)}, and the leader changed {changes} times"
     )
 
 

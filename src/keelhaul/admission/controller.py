@@ -36,6 +36,9 @@ _LITTLE, _KEPT_FOR_LITTLE = 0.02, 0.1
 _ROOM_FOR_ALL = 0.25
 # The part of a limit on memory within which a new open job must fit, so that it has room to grow.
 _NEW_OPEN_PART = 0.75
+# The same for any new job of a tenant whose appends were lately refused for memory, so that they
+# get what is freed. It lasts for longer than any of them is told to wait.
+_YIELDING_PART, _YIELDING_S = 0.95, 60.0
 # The same for an append that is likely to free memory soon: one that closes its job, or that would
 # get a tenant's work moving again.
 _FINISHING_PART = 1.05
@@ -99,27 +102,35 @@ class Demand(NamedTuple):
     # Set for an append, and None for a new job.
     standing: Standing | None = None
     continues_a_session: bool = False
+    # For a new job: whether appends of its tenant's are waiting for memory.
+    yields: bool = False
 
     def fits(self, held: float, used: float, most_held: float = 0.0) -> bool:
         """These are the parts of a limit that the tenant, all tenants and the largest one have."""
         if (standing := self.standing) is None:
+            if self.yields and not _may_grow(held, used, _YIELDING_PART):
+                return False
             if not self.stays_open or used >= 1:
                 return used < 1 and is_within_share(held, 1 - used)
-            part = _NEW_OPEN_PART
             # What one tenant's jobs have grown by must not take the room for others' new ones.
-            used -= max(most_held - MOST_FOR_ONE * part, 0.0)
-        elif standing.is_first_of_all:
+            used -= max(most_held - MOST_FOR_ONE * _NEW_OPEN_PART, 0.0)
+            return used < _NEW_OPEN_PART and is_within_share(held, _NEW_OPEN_PART - used)
+        if standing.is_first_of_all:
             return True
-        elif standing.is_first_of_tenant:
+        if standing.is_first_of_tenant:
             return used < _TENANTS_FIRST_PART
-        elif standing.is_leading:
+        if standing.is_leading:
             part = _LEADING_PART
         else:
             part = _FINISHING_PART if standing.is_behind_idle or not self.stays_open else 1.0
-        # For one tenant the parts are scaled down, so that even its leading jobs stop at its share.
-        if standing is not None and held > MOST_FOR_ONE * part / _LEADING_PART:
-            return False
-        return used < part and is_within_share(held, part - used)
+        return _may_grow(held, used, part)
+
+
+def _may_grow(held: float, used: float, part: float) -> bool:
+    # For one tenant the parts are scaled down, so that even its leading jobs stop at its share.
+    if held > MOST_FOR_ONE * part / _LEADING_PART:
+        return False
+    return used < part and is_within_share(held, part - used)
 
 
 _NEW_JOB = Demand()
@@ -135,6 +146,8 @@ class Controller:
         self._late_s = 0.0
         self._debt_s = 0.0
         self._rush_s = 0.0
+        # By tenant, and whether the jobs are background jobs: for how long new ones still yield.
+        self._yielding_s: dict[tuple[str, bool], float] = {}
         self._clock = PauseAwareClock(MOST_LATE_S)
 
     @property
@@ -166,6 +179,7 @@ class Controller:
         all_bytes: int,
         demand: Demand = _NEW_JOB,
         most_bytes: int = 0,
+        tenant: str = "",
     ) -> Refusal | None:
         """The sizes are of the tenant's unfinished background jobs, and of everyone's.
 
@@ -177,6 +191,8 @@ class Controller:
         if storage.is_congested or (is_new and storage.packed_bytes >= _PACKED_BYTES):
             return Refusal("Too much text is already in flight.", 2.0)
         held, used, most_held = (n / _BACKGROUND_BYTES for n in (own_bytes, all_bytes, most_bytes))
+        if (tenant, True) in self._yielding_s:
+            demand = demand._replace(yields=True)
         if not demand.fits(held, used, most_held):
             is_shared = own_bytes < all_bytes < _BACKGROUND_BYTES
             return Refusal("Too many background jobs are waiting.", 30.0, over_share=is_shared)
@@ -184,6 +200,9 @@ class Controller:
         if self.is_refusing or self._late_s > AIM_S:
             return Refusal("The scheduler has no CPU to spare for background jobs.", 1.0)
         return None
+
+    def note_refused_append(self, tenant: str, *, is_background: bool) -> None:
+        self._yielding_s[tenant, is_background] = _YIELDING_S
 
     def expect_a_rush(self, inherited_jobs: int = 0) -> None:
         """Work is coming that says nothing about the load, such as a lost node's or a catch-up."""
@@ -198,6 +217,7 @@ class Controller:
         if self._clock.has_just_woken:
             self.expect_a_rush()
         self._account.age(elapsed_s)
+        self._yielding_s = {key: s - elapsed_s for key, s in self._yielding_s.items() if s > 0}
         self._debt_s = min(max(self._debt_s + late_s - _TOLERATED_S, 0.0), _MOST_DEBT_S)
         if self._most_jobs == math.inf:
             if self._debt_s == _MOST_DEBT_S and self._account.jobs:
@@ -222,6 +242,8 @@ class Controller:
             return used * size / max(total, 1)
 
         held = share_of(tenant)
+        if (tenant, False) in self._yielding_s:
+            demand = demand._replace(yields=True)
         if not storage.is_congested:
             if demand.fits(held, used):
                 return None
