@@ -1,10 +1,18 @@
 """The leader's side of one shard, for one term: proposing, committing and confirming."""
 
+from collections import deque
+
+from msgspec.structs import replace
+
 from keelhaul.consensus.messages import Append, DurableState
 from keelhaul.consensus.outbox import Gained, Outbox
 from keelhaul.consensus.read_index import ReadIndex
 from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.records import Record, Summary
+
+# A repacked job crosses the links a second time, only to save room on disks. Heartbeats queue
+# behind it, so while this much is uncommitted, further jobs are archived as they are.
+_MOST_REPACKED_BYTES = 1 << 20
 
 
 class Leadership:
@@ -19,6 +27,9 @@ class Leadership:
         self._matched: dict[int, int] = {}
         self._sent = shard.log.last_index
         self._first = self._sent + 1
+        # The indexes and sizes of the repacked jobs that may be uncommitted.
+        self._repacked = deque[tuple[int, int]]()
+        self._repacked_bytes = 0
         self.propose(now, None)
 
     @property
@@ -33,7 +44,10 @@ class Leadership:
         shard = self.shard
         if (time_s := now + shard.clock_offset_s) < shard.log.last.time_s:
             time_s = shard.log.last.time_s
-        shard.append(shard.ledger.new_entry(shard.term, time_s, record, summary))
+        entry = shard.ledger.new_entry(shard.term, time_s, record, summary)
+        if entry.repacked and not self._take_room(len(entry.repacked)):
+            entry = replace(entry, repacked=b"")
+        shard.append(entry)
         self._outbox.tell_all = True
 
     def next_append(self, now: float, stamp: float, heard: dict[int, float]) -> Append:
@@ -86,3 +100,13 @@ class Leadership:
         """The node restarted, and may have lost what it acknowledged."""
         self._matched.pop(node, None)
         self.read_index.forget(node)
+
+    def _take_room(self, size: int) -> bool:
+        """Whether the next entry may carry a repacked job of this size."""
+        while self._repacked and self._repacked[0][0] <= self.shard.commit:
+            self._repacked_bytes -= self._repacked.popleft()[1]
+        if self._repacked_bytes >= _MOST_REPACKED_BYTES:
+            return False
+        self._repacked.append((self.shard.log.last_index + 1, size))
+        self._repacked_bytes += size
+        return True

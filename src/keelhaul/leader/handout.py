@@ -29,8 +29,6 @@ from keelhaul.leader.protocol import (
 # behind the thousands of a fail-over.
 _JOBS_A_TICK = 200
 _BYTES_A_TICK = 4 << 20
-# Pings queue behind background jobs on a link, and an executor whose pings are late is given up.
-_UNREAD_BACKGROUND_BYTES = 1 << 20
 # The others may elect a new leader while this process stands still for so long.
 _PAUSE_S = 1.0
 
@@ -298,7 +296,7 @@ def _appends_since(history: list[Entry], steps: int) -> list[Extend]:
 
 def _wants_background(executor: Attached) -> bool:
     has_room = len(executor.background_jobs) < executor.status.background_window
-    return has_room and executor.unread.total() < _UNREAD_BACKGROUND_BYTES
+    return has_room and not executor.is_behind
 
 
 def _background_fill(executor: Attached) -> float:
