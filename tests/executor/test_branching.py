@@ -30,3 +30,29 @@ def test_the_first_jobs_leave_branches_for_a_later_one_of_their_tenant(monkeypat
     before = len(executor.attempts)
     partition.submit(step=WIDE)
     assert len(executor.attempts) > before + 1
+
+
+def test_past_the_limit_a_new_tenant_gets_only_a_few_branches(monkeypatch):
+    monkeypatch.setattr(branching, "_LIMIT", 50)
+    partition = ScriptedPartition(pool((4, 128)))
+    executor = partition.add_executor()
+    jobs = [partition.submit(step=WIDE, tenant=f"t{number}") for number in range(20)]
+    assert len(executor.attempts) == 3 * 20 + 17 * 4
+    partition.run(5, answering=True)
+    assert {partition.state(job).status for job in jobs} == {"completed"}
+
+
+def test_large_prompts_share_a_limit_and_give_their_room_back(monkeypatch):
+    monkeypatch.setattr(branching, "_PROMPT_BYTES", 1 << 20)
+    monkeypatch.setattr(branching, "_SMALL_PROMPT_BYTES", 1000)
+    partition = ScriptedPartition(pool((4, 128)))
+    executor = partition.add_executor()
+    for _ in range(2):
+        jobs = [partition.submit("word " * 4200, step=WIDE) for _ in range(5)]
+        assert len(executor.attempts) == 5 + 41
+        # This job is as large, but its prompts are not.
+        brief = StepRequest(prompt="Say {{item}}.", for_each=WIDE.for_each)
+        jobs.append(partition.submit("word " * 4200, step=brief))
+        assert len(executor.attempts) == 5 + 41 + 20
+        partition.run(5, answering=True)
+        assert {partition.state(job).status for job in jobs} == {"completed"}

@@ -26,6 +26,10 @@ class FairShare:
         held, free = self._held.get(tenant), self.limit - self.used + uncounted
         return held is None or is_within_share(held + amount, free - amount)
 
+    def has_room(self, tenant: Hashable, amount: int) -> bool:
+        """As `fits`, but one that holds nothing may be refused too."""
+        return is_within_share(self._held.get(tenant, 0) + amount, self.limit - self.used - amount)
+
     def add(self, tenant: Hashable, amount: int) -> None:
         """A negative amount releases what the tenant held."""
         self.used += amount

@@ -8,18 +8,25 @@ from collections.abc import Hashable
 
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.executor.run import MOST_BRANCHES, Branch, RunningJob
-from keelhaul.jobs.step_ids import index_of
+from keelhaul.jobs.step_ids import StepId, index_of
 
 # A few times what an executor's slots can run. Background jobs have as many again.
 _LIMIT = 10_000
 # A job leaves some of its holder's share free. Otherwise the first jobs would take back each branch
 # that they gave up, and later ones would get none.
 _HELD_FOR_EACH_SPARED = 4
+# What a new holder gets once the limit is reached.
+_FEW = 3
+# Each request has its own copy of its prompt. One tenant may have 80% of the first amount. The
+# limit on branches sees to prompts under the second.
+_PROMPT_BYTES, _SMALL_PROMPT_BYTES = 320 << 20, 32 << 10
 
 
 class Branching:
     def __init__(self) -> None:
         self._normal, self._background = FairShare(_LIMIT), FairShare(_LIMIT)
+        # By whether the jobs are background jobs.
+        self._prompts = FairShare(_PROMPT_BYTES), FairShare(_PROMPT_BYTES)
 
     @property
     def count(self) -> int:
@@ -32,9 +39,12 @@ class Branching:
         wanted = min(len(run.unstarted), MOST_BRANCHES - len(run.branches))
         if wanted and not run.counted_branches:
             run.branch_holder = _holder(run, share)
+        wanted = min(wanted, _FEW) if share.used >= share.limit else wanted
         while room < wanted:
             spared = (run.counted_branches + room) // _HELD_FOR_EACH_SPARED
             if not share.fits(run.branch_holder, room + 1 + spared):
+                break
+            if (room or run.branches) and not self._count_prompt(run, run.unstarted[room]):
                 break
             room += 1
         branches = run.branch_out(now, max(len(run.branches) + room, 1))
@@ -46,9 +56,31 @@ class Branching:
         if (further := max(len(run.branches) - 1, 0)) != run.counted_branches:
             self._share_of(run).add(run.branch_holder, further - run.counted_branches)
             run.counted_branches = further
+        if run.counted_prompts:
+            for step in run.counted_prompts.keys() - run.branches.keys():
+                self._prompts[run.is_background].add(run.tenant, -run.counted_prompts.pop(step))
+
+    def _count_prompt(self, run: RunningJob, step: StepId) -> bool:
+        """False if there is no room for it."""
+        if (size := _prompt_bytes(run, step) - _SMALL_PROMPT_BYTES) > 0:
+            if not (share := self._prompts[run.is_background]).has_room(run.tenant, size):
+                return False
+            share.add(run.tenant, size)
+            run.counted_prompts[step] = size
+        return True
 
     def _share_of(self, run: RunningJob) -> FairShare:
         return self._background if run.is_background else self._normal
+
+
+def _prompt_bytes(run: RunningJob, step: StepId) -> int:
+    """About the most that its request can take. A character is up to four bytes."""
+    if (job_bytes := run.request_bytes + run.shown_bytes) <= _SMALL_PROMPT_BYTES:
+        return job_bytes
+    if run.request.sends_images(run.request.steps[index_of(step)]):
+        return job_bytes
+    chars = run.progress.inputs(step).prompt_chars()
+    return min(4 * chars, max(chars, job_bytes))
 
 
 def _holder(run: RunningJob, share: FairShare) -> Hashable:

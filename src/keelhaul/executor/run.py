@@ -82,6 +82,7 @@ class RunningJob:
     # See `Branching`.
     counted_branches: int = 0
     branch_holder: Hashable = None
+    counted_prompts: dict[StepId, int] = field(default_factory=dict)
     # The failures that its steps have had on other executors.
     inherited: dict[StepId, RetrySpent] = field(default_factory=dict)
     # The branches whose outputs the leader has yet to confirm, by attempt.
