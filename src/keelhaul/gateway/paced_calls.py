@@ -5,7 +5,17 @@ from typing import Any
 
 from keelhaul.eventloop.cpu_queue import CpuQueue, Payer
 from keelhaul.jobs.problem import Problem
-from keelhaul.peers.requests import ListJobs, Read, ReadFeed, Request, Stop, SumUp
+from keelhaul.peers.requests import (
+    Delete,
+    Feedback,
+    ListJobs,
+    Read,
+    ReadFeed,
+    ReadTiming,
+    Request,
+    Stop,
+    SumUp,
+)
 
 _Serve = Callable[[Request], Awaitable[Any]]
 # Each partition's part of these runs in a task of its own.
@@ -35,6 +45,10 @@ async def serve_passed_on(cpu: CpuQueue, serve: _Serve, request: Request) -> Any
 def _payer(request: Request) -> Payer | None:
     if isinstance(request, Stop):
         return None if request.delay_s else (request.job.tenant, "changes")
+    if isinstance(request, Delete | Feedback):
+        return request.job.tenant, "changes"
+    if isinstance(request, ReadTiming):
+        return request.job.tenant, "reads"
     if isinstance(request, Read):
         return request.tenant, "reads" if request.after_version is None else "events"
     if isinstance(request, _SCANS):
