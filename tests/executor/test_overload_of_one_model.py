@@ -132,3 +132,25 @@ def test_control_the_same_jobs_with_no_bound(tmp_path):
 
 def test_control_a_pool_of_only_that_model(tmp_path):
     overload(tmp_path, {"small": TWO["small"]}, {})
+
+
+LOOP = {"name": "a", "repeat": {"from": "a", "until": {"starts_with": "PASS"}, "max": 8}}
+
+
+def overload_of_loops(folder, models, bounds):
+    """56 jobs a second of eight 0.6 s rounds. 64 slots can finish 13 a second."""
+    step = {**LOOP, **bounds}
+    jobs = Stream("acme", 56, 55, steps=1, step_s=0.6, fields={"deadline_s": 10}, step_fields=step)
+    with machines_in(folder, 1, models=models) as machines:
+        counts = tally(run([machines.url("n1")], [jobs], 56), "acme", 20, 40)
+    print(">>", counts)
+    admitted = sum(count for end, count in counts.items() if end.startswith("202"))
+    assert counts["202 on time"] >= admitted / 2, f"there was room for 267 jobs: {counts}"
+
+
+def test_loops_bound_to_one_model_are_refused_and_not_left_to_starve(tmp_path):
+    overload_of_loops(tmp_path, TWO, {"max_model": "small"})
+
+
+def test_control_loops_in_a_pool_of_only_that_model(tmp_path):
+    overload_of_loops(tmp_path, {"small": TWO["small"]}, {})

@@ -147,7 +147,8 @@ class PolicyRouter:
         if task.is_background:
             return None
         job = self._new_job(now, task, is_whole=True)
-        refusal = admission.refusal(now, job, self.state, self.policy, self._dispatcher.paid.admits)
+        overflows = self._dispatcher.paid.admits
+        refusal = admission.refusal(now, job, self.state, self.policy, self._outlook, overflows)
         if refusal is None:
             self.state.backlog.enter(job)
         return refusal

@@ -110,6 +110,11 @@ class Outlook:
         share = max(sum(work) - at_hand, 0.0) / max(sum(ready.values()), 1)
         return Ahead(path, (own_tokens + share) / sum(path))
 
+    def runs(self, progress: JobProgress, index: int) -> float:
+        """How many times a step of a new job is expected to run, one after another."""
+        loop = None if progress.is_chain else progress.graph.loops.get(index)
+        return 1.0 if loop is None else 1 + self._further_rounds(progress, loop, 0)
+
     def _width(self, progress: JobProgress, index: int) -> float:
         if progress.request.steps[index].for_each is None:
             return 1.0
@@ -122,15 +127,18 @@ class Outlook:
     ) -> list[float]:
         """The rest of the round at hand, and then the expected rounds, however many are allowed."""
         at_hand = next((step for step in ready if index_of(step) in loop), loop.start)
-        repeat = progress.request.steps[loop[-1]].repeat
-        assert repeat is not None
-        chance = self._repeats.get(progress.request, loop[-1])
-        further = sum([chance**more for more in range(1, repeat.max - round_of(at_hand))])
+        further = self._further_rounds(progress, loop, round_of(at_hand))
         path = list(tokens[index_of(at_hand) : loop.stop])
         if further:
             runs = max(round(further * len(loop)), 1)
             path += [further * sum(tokens[loop.start : loop.stop]) / runs] * runs
         return path
+
+    def _further_rounds(self, progress: JobProgress, loop: range, at_hand: int) -> float:
+        repeat = progress.request.steps[loop[-1]].repeat
+        assert repeat is not None
+        chance = self._repeats.get(progress.request, loop[-1])
+        return sum([chance**more for more in range(1, repeat.max - at_hand)])
 
 
 def _slowdown(width: float, slots: int) -> float:
