@@ -1,4 +1,4 @@
-# K36: routers that share a false lesson pass its limit (open)
+# K36: routers that share a false lesson pass its limit
 
 **Found by** the reviewer of [J73's repair](../drifting-words.md#the-choice) (a model).
 
@@ -6,7 +6,11 @@
 
 **Cause.** By reading: `Regression._credit` applies `MOST_TAUGHT` to a router's own lessons. `absorb` adds the others' with no such limit, and each of them had the same room left.
 
-**Why it is open.** No fix was tried.
+**Fix.** The margin leapt from 1.0 to 14.6 in one round of sharing, and nothing brought it back. Now a job whose words sum to more than 1.4 scales them back as it ends. So the margin can still leap, but only until the next such job.
 
-**Test.** `test_routers_that_share_a_false_lesson_keep_to_the_limit_of_one_router` is an expected failure with twelve, and passes with one.
+**What failed.** Teaching the excess back as a lesson. That is shared too, so twelve routers overshot to -40.
+
+**Cost.** In the routing benchmark's row `scored`, misses were 1.000 times 0.6.0's in four small tuning worlds, and 1.002 ± 0.002 in two medium ones. The full size, the other rows and J73's long runs were not run.
+
+**Test.** `test_routers_that_share_a_false_lesson_keep_to_the_limit_of_one_router` failed with twelve before the fix.
 Our first version passed with twelve too, because a regression shares nothing until it has observed a step.

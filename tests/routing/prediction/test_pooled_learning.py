@@ -3,7 +3,6 @@ from itertools import permutations
 
 import numpy as np
 import pytest
-from support.open_bugs import open_bug
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.routing.statistics.effects import Effect
@@ -65,7 +64,7 @@ def test_scores_that_always_beat_the_forecast_do_not_raise_it_without_end():
     assert 0.5 < teach_two_topics(regression, (0.2, 0.5), 2000) < 1.5
 
 
-@pytest.mark.parametrize("count", [1, pytest.param(12, marks=open_bug("K36", "the margin is"))])
+@pytest.mark.parametrize("count", [1, 3, 12])
 def test_routers_that_share_a_false_lesson_keep_to_the_limit_of_one_router(count):
     routers = [Regression(MARGIN_PRIOR, Table(), is_anchored=True) for _ in range(count)]
     for _second in range(100):

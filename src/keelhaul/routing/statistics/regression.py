@@ -37,6 +37,8 @@ MOST_PARTS = 4.0
 # that takes their sum further past this size. Neither is enough alone (journal/drifting-words.md).
 REMEMBERED_JOBS = 2000
 MOST_TAUGHT = 1.0
+# Routers that each had room for a lesson pass that together. Past this, the words are scaled back.
+MOST_HELD = 1.4
 
 _EVIDENCE = np.dtype([("key", "<u8"), ("precision", "<f4"), ("pull", "<f4")])
 
@@ -164,6 +166,9 @@ class Regression:
             known = self.precisions[positions]
             pulls -= self._means[positions] * known / REMEMBERED_JOBS
             gained -= (known - self._prior[positions]) / REMEMBERED_JOBS
+            sizes = np.abs(means.sum(axis=1, keepdims=True))
+            excess = (sizes > MOST_HELD) * (1 - MOST_TAUGHT / np.maximum(sizes, MOST_TAUGHT))
+            pulls -= self._means[positions] * known * excess
         self._add(positions, gained, pulls)
 
     def share(self) -> bytes:
