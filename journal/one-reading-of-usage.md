@@ -7,5 +7,5 @@
 **What was weighed, and not built.**
 
 - *Always adding Anthropic's cache counts to `prompt_tokens`.* Some gateways have already added them, so their cached prompts would cost double.
-- *Adding them only when they exceed `prompt_tokens`.* That is certain, and is what clients are shown. But a prompt that is just under half cached would cost half. So bills and quotas take whichever sum is nearer to the prompt's size. That can err either way, by at most twice the error of four characters a token.
+- *Adding them only when they exceed `prompt_tokens`.* That is certain, and is what clients are shown. But a prompt that is just under half cached would cost half. Bills and quotas first took whichever sum was nearer to the prompt's size. That erred both ways ([B148](bugs/B148-cached-prompt-charged-twice.md), [S155](bugs/S155-dense-text-with-a-cache-passes-a-budget.md)), so they now add all that the reply does not place.
 - *Putting the split of `total_tokens` in the counts that routers learn from.* Reasoning past the limit counts as prompt, and would teach a router that a short prompt has thousands of tokens. So the split goes only to bills, quotas and the step's record.

@@ -290,7 +290,12 @@ async def test_logprobs_of_any_shape_cost_only_the_score(harness, logprobs):
     [
         ("max_tokens or model output limit was reached. Try again with higher max_tokens.", 100),
         ("The output is incomplete. Increase `max_completion_tokens`.", 100),
+        ("Error code: 400 - max_tokens exceeded after 90 reasoning tokens. Raise max_tokens.", 100),
+        ("The output exceeds the limit of 100. Increase max_tokens.", 100),
         ("max_tokens is above the limit of 50.", None),
+        ("max_tokens 100 exceeds your plan's limit of 50. Upgrade for a higher max_tokens.", None),
+        ("`max_tokens` (100) is too large. Ask us to raise max_tokens.", None),
+        ("Your plan allows up to 50 tokens. Pay for a higher max_tokens limit.", None),
         ("Increase max_tokens, which must be above budget_tokens.", None),
     ],
 )

@@ -44,6 +44,7 @@ ENDINGS = {
     "usage so far, and a break": ([HEAD, framed(usage(1, 20) + delta("Yes")), CLOSE], None),
     "a 429 in the stream": (streamed(delta("Yes"), event({"error": {"code": 429}})), None),
     "429": (reply(429), NOTHING),
+    "a 400 in place of a cut output": (reply(400, {"error": "Try a higher max_tokens."}), None),
     "504": (reply(504), None),
     "a 500 that blames an option": (reply(500, {"error": "unsupported stream_options"}), None),
 }
@@ -74,16 +75,30 @@ async def test_a_request_that_is_closed_or_lost_on_a_kept_connection_counts_in_f
 
 
 READ, WRITTEN = "cache_read_input_tokens", "cache_creation_input_tokens"
+BOTH, DETAILS = {READ: 400, WRITTEN: 500}, "prompt_tokens_details"
+
+
+async def charged_for(harness, counts, text):
+    closing = event({"choices": [], "usage": counts | {"completion_tokens": 7}})
+    task = Task("job", JobRequest(text, (StepRequest(),)), 0.0)
+    async with ScriptedServer(streamed(delta("Yes."), finish(), closing, DONE)) as server:
+        attempt = harness.send(server.url, task, **PAID)
+        assert (await harness.outcome(attempt)).text
+    assert harness.client.bills[attempt] == attempt.used_tokens
+    return attempt.used_tokens
 
 
 @pytest.mark.parametrize(
     "counts",
     [
-        {"prompt_tokens": 1000, READ: 400, WRITTEN: 500},
+        {"prompt_tokens": 1000, DETAILS: {"cached_tokens": 400, "cache_write_tokens": 500}} | BOTH,
+        {"prompt_tokens": 1000, DETAILS: {"cache_creation_tokens": 500}, WRITTEN: 500},
+        {"prompt_tokens": 1000, DETAILS: {"cached_tokens": 400}, READ: 400},
+        {"prompt_tokens": 600, DETAILS: {"cached_tokens": 400}, READ: 400},
         {"prompt_tokens": 1000, "prompt_tokens_details": {"cached_tokens": 1000}},
         {"prompt_tokens": 100, READ: 400, WRITTEN: 500},
         {"prompt_tokens": 100, READ: 50, WRITTEN: 850},
-        {"prompt_tokens": 500, READ: 400, WRITTEN: 500},
+        {"prompt_tokens": 500, DETAILS: {"cached_tokens": 400}} | BOTH,
         {"prompt_tokens": 900, READ: 100},
         {"prompt_tokens": 0, READ: 1000},
         {"prompt_tokens": 10, READ: 990, "total_tokens": 1007},
@@ -91,12 +106,15 @@ READ, WRITTEN = "cache_read_input_tokens", "cache_creation_input_tokens"
         {"prompt_tokens": 950, "prompt_cache_hit_tokens": 50, "total_tokens": 1007},
     ],
 )
-async def test_a_cached_prompt_counts_once_however_it_is_reported(harness, counts):
-    closing = event({"choices": [], "usage": counts | {"completion_tokens": 7}})
-    task = Task("job", JobRequest("the " * 1000, (StepRequest(),)), 0.0)
-    async with ScriptedServer(streamed(delta("Yes."), finish(), closing, DONE)) as server:
-        assert (await harness.outcome(attempt := harness.send(server.url, task, **PAID))).text
-    assert harness.client.bills[attempt] == attempt.used_tokens == (1000, 7)
+@pytest.mark.parametrize("word", ["the ", "information "])
+async def test_a_cached_prompt_counts_once_however_it_is_reported(harness, counts, word):
+    assert await charged_for(harness, counts, word * 1000) == (1000, 7)
+
+
+@pytest.mark.parametrize("text", ["the " * 1000, "委" * 1900], ids=["English", "Chinese"])
+@pytest.mark.parametrize("prompt", [500, 1000])
+async def test_a_count_that_may_leave_the_cache_out_is_read_as_the_larger(harness, prompt, text):
+    assert await charged_for(harness, {"prompt_tokens": prompt} | BOTH, text) == (prompt + 900, 7)
 
 
 @pytest.mark.parametrize("words", [100, 1000])

@@ -45,7 +45,9 @@ class Requirements:
             self.has_given_up = True
             return False
         self._steps_left -= 1
-        if value is None and not (schema.get("nullable") or self._admits(schema, value)):
+        if value is None and schema.get("nullable"):
+            return False
+        if value is None and not self._admits(schema, value):
             return True
         branches = [self._list(schema, "anyOf"), self._list(schema, "oneOf")]
         for choices in filter(None, branches):
@@ -75,6 +77,8 @@ class Requirements:
 
     def _admits(self, schema: object, value: object) -> bool:
         if not isinstance(schema, dict) or "type" not in schema:
+            return True
+        if value is None and schema.get("nullable"):
             return True
         name = _TYPE_NAMES[type(value)]
         return schema["type"] == name or name in self._list(schema, "type")

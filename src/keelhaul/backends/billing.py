@@ -68,6 +68,8 @@ def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
     """None if that is not known."""
     if isinstance(outcome, AttemptError) and outcome.fault is Fault.UNREACHABLE:
         return NOTHING
+    if isinstance(outcome, AttemptError) and outcome.stands_for_cut(stream.prompt.max_tokens):
+        return None
     status = stream.status
     has_begun = stream.attempt.first_heard_at is not None or stream.final_usage is not None
     if isinstance(outcome, AttemptError) and outcome.fault in _REFUSALS and not has_begun:
@@ -94,9 +96,8 @@ def used(stream: Stream) -> Tokens | None:
 def _counts(stream: Stream, usage: Usage) -> tuple[int | None, int]:
     """The prompt's is None if the server gave none, or only a placeholder."""
     prompt, output = usage.whole(stream.prompt.max_tokens)
-    if usage.unplaced:
-        # They are added if that comes nearer to the prompt's size.
-        expected = estimate_tokens(stream.prompt.inputs.prompt_chars())
-        if expected > prompt + usage.unplaced / 2 or is_too_low(stream, prompt):
-            prompt += usage.unplaced
+    # A count in doubt is read as the larger, since the smaller could let a budget be passed.
+    prompt += usage.unplaced - usage.itemized
+    if usage.itemized and is_too_low(stream, prompt):
+        prompt += usage.itemized
     return prompt if prompt and not is_too_low(stream, prompt) else None, output

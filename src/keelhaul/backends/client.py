@@ -179,13 +179,12 @@ class ModelClient:
         del self._streams[attempt]
         self._sweeps.remove(stream)
         self._relays.discard(stream)
+        if isinstance(outcome, AttemptError):
+            _set_echo_aside(stream, outcome)
         attempt.used_tokens = billing.used(stream)
         if model.cost is not None:
             self.bills[attempt] = billing.billed(stream, outcome)
         if isinstance(outcome, AttemptError):
-            if outcome.wording and outcome.fault in (Fault.REJECTED, Fault.BROKEN):
-                sent = chat_body(stream.prompt, model, stream.dialect)
-                outcome.own_wording = before_echo(outcome.wording, sent)
             if not self._resend(stream, outcome):
                 self._report(stream, outcome)
             return
@@ -200,8 +199,7 @@ class ModelClient:
         may_be_cut = is_ollama or llama_cpp.may_be_cut(stream, outcome)
         is_of_step = attempt.graded is None and not attempt.is_control
         if not may_be_cut and prompt_counts.shows_cut(stream, outcome):
-            cause = "the server cut the prompt, since it counted fewer tokens than that has words"
-            self._on_failed(attempt, Failure(Fault.CONTEXT, cause, cut_prompt=True))
+            self._on_failed(attempt, Failure(Fault.CONTEXT, prompt_counts.CUT, cut_prompt=True))
         elif has_format or may_be_cut or (model.quality == "url" and is_of_step):
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
@@ -257,7 +255,9 @@ class ModelClient:
     def _report(self, stream: Stream, outcome: Outcome) -> None:
         attempt = stream.attempt
         if isinstance(outcome, AttemptError):
-            self._on_failed(attempt, outcome.failure(stream.model, attempt.max_tokens))
+            is_own = stream.prompt.has_own_limit
+            failure = outcome.failure(stream.model, attempt.max_tokens, is_steps_limit=is_own)
+            self._on_failed(attempt, failure)
         else:
             self._on_finished(attempt, outcome)
 
@@ -312,6 +312,12 @@ class ModelClient:
                 logger.warning("quality_url failed: %s", error, extra={"model": model.name})
             return completion
         return msgspec.structs.replace(completion, quality_score=score)
+
+
+def _set_echo_aside(stream: Stream, error: AttemptError) -> None:
+    if error.wording and error.fault in (Fault.REJECTED, Fault.BROKEN):
+        sent = chat_body(stream.prompt, stream.model, stream.dialect)
+        error.own_wording = before_echo(error.wording, sent)
 
 
 def _dialect_key(attempt: Attempt, prompt: Prompt) -> _DialectKey:

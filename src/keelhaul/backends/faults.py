@@ -55,7 +55,11 @@ class AttemptError(Exception):
         self.cut_tokens = cut_tokens
         self.is_blameless = is_blameless
 
-    def failure(self, model: Model, max_tokens: int) -> Failure:
+    def stands_for_cut(self, max_tokens: int) -> bool:
+        """Whether the model ran to that limit, and this came in place of its output."""
+        return self.fault is Fault.REJECTED and asks_for_more(self.own_wording, max_tokens)
+
+    def failure(self, model: Model, max_tokens: int, *, is_steps_limit: bool = False) -> Failure:
         """What the router is told of a request for `max_tokens` that ended in this error."""
         message = str(self)
         if self.wording:
@@ -63,7 +67,11 @@ class AttemptError(Exception):
         message, said = brief(message), self.own_wording
         if self.fault is Fault.BROKEN and is_full_cache(said):
             return Failure(Fault.CONTEXT, message, self.status, cache_was_full=True)
-        if self.fault is Fault.REJECTED and asks_for_more(said):
+        if self.stands_for_cut(max_tokens):
+            if is_steps_limit:
+                # As for an output that was all reasoning. A rejection would be tried with less.
+                message = brief(f"the step's `max_tokens` left no answer: {message}")
+                return Failure(Fault.UNUSABLE, message, self.status, is_blameless=True)
             return Failure(Fault.CONTEXT, message, self.status, cut_tokens=max_tokens)
         may_be_overflow = self.fault is Fault.REJECTED or (
             self.fault is Fault.BROKEN and says_too_long(said)

@@ -32,6 +32,18 @@ _ASKS_FOR_MORE = re.compile(
     r"\b(higher|larger|increas\w+|raise) (the )?\W?max_(completion_|new_|output_)?tokens\b",
     re.IGNORECASE,
 )
+# A refusal of the limit may go on to say how to get a higher one.
+_LIMIT_IS_TOO_HIGH = re.compile(
+    rf"{_OUTPUT_LIMIT.pattern}[\W\d]{{1,20}}((value|of|is|was)[\W\d]{{1,20}}){{0,3}}"
+    r"(exceeds|exceeded (the|your)|too (large|high|big)|above|over|(great|larg|high)er than"
+    r"|more than|(must|may|can) ?not exceed|must be (at most|less|below|<))",
+    re.IGNORECASE,
+)
+_STATED_LIMIT = re.compile(
+    r"(?:\b(?:limit|limited|maximum|cap|capped|allows|at most|up to)|<=)"
+    r"(?: (?:of|is|to|at|only|allowed|value)){0,3}[ :(=]{1,3}([0-9]{2,9})\b",
+    re.IGNORECASE,
+)
 # These are compared with `max_tokens`, and it is they that are too large.
 _OTHER_OPTION = re.compile(r"\b(min|min_new|budget)_tokens\b")
 _TOO_LARGE = re.compile(
@@ -67,10 +79,13 @@ def says_too_long(wording: str) -> bool:
     return bool(_TOO_LONG.search(wording))
 
 
-def asks_for_more(wording: str) -> bool:
+def asks_for_more(wording: str, max_tokens: int) -> bool:
     """Some providers give an error in place of an output that reached its limit."""
     is_about_others = _OTHER_OPTION.search(wording) or _CONTEXT_OVERFLOW.search(wording)
-    return bool(_ASKS_FOR_MORE.search(wording)) and not is_about_others
+    if is_about_others or not _ASKS_FOR_MORE.search(wording) or _LIMIT_IS_TOO_HIGH.search(wording):
+        return False
+    stated = _first(_STATED_LIMIT, _THOUSANDS_COMMA.sub("", wording))
+    return stated is None or stated >= max_tokens
 
 
 def read_overflow(wording: str, status: int | None, max_tokens: int) -> Overflow | None:

@@ -9,6 +9,11 @@ from keelhaul.backends.stream import Stream
 from keelhaul.backends.usage import Usage
 from keelhaul.routing.interface import Completion
 
+CUT = (
+    "the server cut the prompt, since it counted fewer tokens than that has words. "
+    "If it only counts low, put low_prompt_counts in the model's `vouched_for`"
+)
+
 # Chinese and Japanese have no spaces, so four of their characters stand for a word.
 _UNSPACED = r"\u3040-\u30ff\u3400-\u9fff"
 _WORD = re.compile(rf'[{_UNSPACED}]{{1,4}}|[^\s{_UNSPACED}",:;=|()\[\]{{}}<>]+')

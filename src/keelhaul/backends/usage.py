@@ -20,6 +20,8 @@ class Usage(NamedTuple):
     has_reasoning_apart: bool = False
     # Cached tokens under Anthropic's names that `prompt` may or may not hold.
     unplaced: int = 0
+    # Those of them that are also in `prompt_tokens_details`, which lists parts of `prompt_tokens`.
+    itemized: int = 0
 
     @classmethod
     def of(cls, usage: object) -> "Usage":
@@ -31,11 +33,14 @@ class Usage(NamedTuple):
         details = usage.get("completion_tokens_details")
         reasoning = count((details if isinstance(details, dict) else usage).get("reasoning_tokens"))
         details = usage.get("prompt_tokens_details")
-        cached = count(details.get("cached_tokens")) if isinstance(details, dict) else None
-        if cached is None:
+        details = details if isinstance(details, dict) else {}
+        if (cached := count(details.get("cached_tokens"))) is None:
             cached = count(usage.get("prompt_cache_hit_tokens"))
         read = count(usage.get("cache_read_input_tokens")) or 0
         written = count(usage.get("cache_creation_input_tokens")) or 0
+        itemized = read if read == cached else 0
+        if written in (details.get("cache_creation_tokens"), details.get("cache_write_tokens")):
+            itemized += written
         cached, unplaced = read or cached, read + written
         if prompt is not None and (cached or written):
             excess = (total or 0) - prompt - (output or 0)
@@ -50,7 +55,8 @@ class Usage(NamedTuple):
             is_apart = True
             output, unexplained = (output or 0) + reasoning, max(unexplained - reasoning, 0)
         prompt, output = prompt or None, output or None
-        return cls(prompt, output, reasoning, cached, unexplained, is_apart, unplaced)
+        itemized = min(itemized, unplaced)
+        return cls(prompt, output, reasoning, cached, unexplained, is_apart, unplaced, itemized)
 
     def whole(self, max_tokens: int) -> tuple[int, int]:
         """The tokens of the prompt and of the output, which add up to the total.

@@ -9,12 +9,16 @@ from keelhaul.routing.state import RouterState
 COUNTED_SHARE = 0.98
 # Without a count there is only the text, in which a token may be as short as one character.
 ESTIMATED_SHARE = 0.2
+_OTHER_MODEL = (
+    "the reply is from another model, going by its id. `keelhaul apply` accepts a new id. "
+    "If its ids vary, put changing_ids in the model's `vouched_for`"
+)
 
 
 def check(run: Run, completion: Completion, state: RouterState) -> Failure | None:
     """Why the output is no answer, or None. Also records what it shows of its server."""
     if not _accepts_ids(run, completion, state):
-        return Failure(Fault.WRONG_MODEL, "the reply is from another model")
+        return Failure(Fault.WRONG_MODEL, _OTHER_MODEL)
     if run.graded is not None:
         return None
     fitting.note_accepted(run, completion)
