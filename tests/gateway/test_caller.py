@@ -14,6 +14,7 @@ from keelhaul.gateway import caller, submission
 from keelhaul.gateway.caller import Caller, Lead
 from keelhaul.jobs.problem import (
     DEPOSED,
+    Lag,
     Problem,
     busy,
     key_ended,
@@ -87,6 +88,27 @@ class Nodes:
 )
 async def test_a_reply_claims_only_what_is_sure(request_, habits, outcome):
     assert await Nodes(*habits).ask(request_, 0.1 if SILENT in habits else 5.0) == outcome
+
+
+@pytest.mark.parametrize("silent_s", [0, 3.6])
+def test_reads_are_hopeless_once_no_node_has_been_heard_for_9_s(silent_s):
+    async def read():
+        def cut(_):
+            nodes.links[0].silent_s = silent_s
+            loop.call_soon(nodes.links.clear)
+            return Interrupted()
+
+        nodes, loop = Nodes(cut), asyncio.get_running_loop()
+        while loop.time() < 20:
+            with pytest.raises(Problem) as raised:
+                await nodes.caller.call(READ, object, RequestContext(20))
+            if raised.value.lag is Lag.HOPELESS:
+                break
+            await asyncio.sleep(0.2)
+        return loop.time()
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        assert 8.5 < silent_s + runner.run(read()) < 9
 
 
 def test_a_read_that_runs_out_of_time_gives_the_last_nodes_cause():

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 CHAT = {"model": "auto", "messages": [{"role": "user", "content": "Take 60 s."}]}
@@ -23,7 +22,6 @@ def check(folder, door):
         assert (took_s := time.monotonic() - cut_at) < 9.5, f"it ended after {took_s:.1f} s"
 
 
-@open_bug("B137", "it ended after")
 def test_a_cut_off_runner_ends_its_chats_after_9_s(tmp_path):
     check(tmp_path, "r1")
 

@@ -18,7 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.eventloop.request_context import RequestContext
-from keelhaul.jobs.problem import DEPOSED, NOT_LEADER, Problem, not_leader, unavailable
+from keelhaul.jobs.problem import DEPOSED, NOT_LEADER, Lag, Problem, not_leader, unavailable
 from keelhaul.peers import requests
 from keelhaul.peers.calls import Calls, Interrupted
 from keelhaul.peers.link import Link
@@ -31,6 +31,8 @@ RETRY_S = 0.02
 _SHUNNED_S = 1.0
 # Long enough to redial a process that has just started.
 _CONNECTING_S = 1.0
+# Chats and streams end when no node has been heard for this long, as at a node that is cut off.
+_HOPELESS_S = 8.7
 # A sound link carries a keep-alive sooner than this.
 _SILENT_S = 1.5
 # A node is asked last while its health comes this much later than the quickest node's.
@@ -72,6 +74,7 @@ class Caller:
         self._asked_at: dict[str, float] = {}
         self._failed_at: dict[str, float] = {}
         self._unwell: set[str] = set()
+        self._hopeless_at = -math.inf
 
     def follow(self, lead: Lead) -> None:
         """Stops waiting on a leader that has been replaced, as a paused one never answers."""
@@ -112,12 +115,16 @@ class Caller:
                 if not (refusal or self._copies()):
                     # A process that was paused loses all its links, and soon has new ones.
                     tried.clear()
+                is_alone = self.own is None and not self._copies()
+                if is_alone and 0 <= self._now() - self._hopeless_at < _CONNECTING_S:
+                    raise unavailable(self._absent, Lag.HOPELESS)
                 is_stranded = self.own is None and self._copies().keys() <= tried
                 if is_stranded and (tried or self._now() - failed_at > _CONNECTING_S):
                     raise refusal or unavailable(self._absent)
                 await asyncio.sleep(RETRY_S)
                 continue
             (node, link), asked_at, doubted = way, self._now(), context.doubtful_tries
+            self._hopeless_at = -math.inf
             is_direct = is_for_leader and node == self._lead.leader
             # This is set before the call, since a time-out may cut the call short.
             context.doubtful_tries += isinstance(request, requests.Change)
@@ -131,6 +138,9 @@ class Caller:
             except Interrupted:
                 if once:
                     raise not_leader(DEPOSED) from None
+                if link is not None and link.closed:
+                    heard_at = self._now() - link.silent_s
+                    self._hopeless_at = max(self._hopeless_at, heard_at + _HOPELESS_S)
                 has_moved = is_direct or (is_for_leader and not (link and link.closed))
             except Problem as problem:
                 context.doubtful_tries = doubted + problem.may_have_acted
