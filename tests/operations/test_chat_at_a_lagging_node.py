@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.relay import Wire
 from support.waiting import within
 
@@ -81,8 +80,6 @@ def test_a_wait_outlasts_a_large_job_that_is_slow_to_leave_the_leader(tmp_path):
 
 
 @pytest.mark.heavy
-# Not strict, since the chat ends close to the limit, and sometimes within it.
-@open_bug("C54", "the chat ended late", always=False)
 def test_a_chat_ends_within_10_s_of_a_job_whose_end_is_heard_late(tmp_path):
     with machines_in(tmp_path, 3, relays=True) as machines, ThreadPoolExecutor() as threads:
         node, leader = machines.follower(), machines.leader()
@@ -94,3 +91,22 @@ def test_a_chat_ends_within_10_s_of_a_job_whose_end_is_heard_late(tmp_path):
         ended_at = time.monotonic()
         reply.result()
         assert time.monotonic() - ended_at < 10, "the chat ended late"
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+def test_the_end_that_a_lagging_node_hears_of_needs_no_further_round_trip(tmp_path):
+    with machines_in(tmp_path, 3, relays=True) as machines, ThreadPoolExecutor() as threads:
+        node, leader = machines.follower(), machines.leader()
+        path = f"/v1/jobs/{machines.submit(leader, 'Take 60 s.')}"
+        calls = [
+            threads.submit(machines.call, node, path + each, timeout_s=60)
+            for each in ("?wait=40", "/events")
+        ]
+        time.sleep(1)
+        slow_down(machines, node, 3.3, 0.5)
+        time.sleep(4)
+        assert machines.call(leader, f"{path}/cancel", {})[0] == 200
+        ended_at = time.monotonic()
+        assert all("cancelled" in str(each.result()[1]) for each in calls)
+        assert time.monotonic() - ended_at < 6
