@@ -7,7 +7,6 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
-from support.open_bugs import open_bug
 
 from keelhaul.admission.door import likeness
 from keelhaul.gateway import intake
@@ -104,7 +103,6 @@ async def test_a_starved_process_sends_few_jobs_and_none_that_would_run_out_of_t
     assert most_sent / 2 <= outcomes.count("job") == 100 - outcomes.count("busy") <= most_sent
 
 
-@open_bug("K39", "new sessions got in")
 async def test_a_starved_process_refuses_new_sessions_before_calls_of_begun_ones():
     leader = Leader(commit_turns=5, turn_s=0.2)
     leader.intake._turn_s = lambda: leader.turn_s
@@ -115,6 +113,17 @@ async def test_a_starved_process_refuses_new_sessions_before_calls_of_begun_ones
     assert not (refused and admitted), (
         f"{admitted} new sessions got in, and {refused} calls of begun ones that came first did not"
     )
+
+
+async def test_begun_sessions_hold_up_only_their_own_tenants_new_work_and_not_for_long():
+    leader = Leader(commit_turns=5, turn_s=0.2)
+    leader.intake._turn_s = lambda: leader.turn_s
+    call = JobRequest("Why?", (), tenant="a", session=SessionCall("s", has_begun=True))
+    crowd = [leader.submit(intake.sender_of(call), left_s=9) for _ in range(100)]
+    others = [leader.submit("a"), leader.submit("b"), leader.submit("a", repeat=True)]
+    assert (await leader.serve(crowd + others))[0][100:] == ["busy", "job", "job"]
+    leader.now += 3
+    assert (await leader.serve([leader.submit("a")]))[0] == ["job"]
 
 
 async def test_a_distant_leader_gets_as_many_jobs_a_second_as_a_near_one():

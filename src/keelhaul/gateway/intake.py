@@ -17,6 +17,7 @@ from keelhaul.admission.door import Door
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.admission.load import AIM_S
 from keelhaul.admission.refusal import Refusal
+from keelhaul.eventloop.lately import Lately
 from keelhaul.jobs.problem import Problem, busy, invalid
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 
@@ -36,6 +37,8 @@ _STARVED_S, _STARVED_WINDOW, _STARVED_COMMIT_S = 0.1, 16, 4.5
 _SLOW_COMMIT_S = 1.0
 # This allows for turns that go on growing.
 _TURNS_A_COMMIT = 15
+_RETRY_S = 2.0
+_BEGUN = "\0begun"
 _BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
 
 
@@ -44,7 +47,7 @@ def sender_of(request: JobRequest) -> str:
     tenant = request.tenant or DEFAULT_TENANT
     if request.is_background:
         return f"{tenant}\0background"
-    return f"{tenant}\0begun" if request.continues_a_session else tenant
+    return tenant + _BEGUN if request.continues_a_session else tenant
 
 
 class Intake:
@@ -59,6 +62,8 @@ class Intake:
         self._unanswered = FairShare(_STARVED_WINDOW)
         self._sent_at: dict[object, float] = {}
         self._refused_at = -math.inf
+        # The tenants whose begun sessions have had to wait for a starved process.
+        self._held_up = Lately[str](_RETRY_S)
         self._now = time.monotonic
 
     async def submit(
@@ -82,11 +87,16 @@ class Intake:
         await self._wait(partition, tenant, likeness, refusal, is_taken, left_s)
         return await self._send(partition, tenant, likeness, send)
 
-    def _may_send(self, partition: int, tenant: str, left_s: float) -> bool:
-        if self._is_starved():
-            has_time = left_s > max(_STARVED_COMMIT_S, _TURNS_A_COMMIT * self._turn_s())
-            return has_time and self._unanswered.fits(tenant, 1)
-        return self._windows[partition].fits(tenant, 1)
+    def _may_send(self, partition: int, sender: str, left_s: float) -> bool:
+        if not self._is_starved():
+            return self._windows[partition].fits(sender, 1)
+        has_time = left_s > max(_STARVED_COMMIT_S, _TURNS_A_COMMIT * self._turn_s())
+        fits, tenant = has_time and self._unanswered.fits(sender, 1), sender.partition("\0")[0]
+        if not sender.endswith(_BEGUN):
+            return fits and tenant not in self._held_up.at(self._now())
+        if not fits:
+            self._held_up.note(self._now(), tenant)
+        return fits
 
     def _is_starved(self) -> bool:
         if (turn_s := self._turn_s()) <= AIM_S:
@@ -126,7 +136,7 @@ class Intake:
             if self._may_send(partition, tenant, left_s - waited_s):
                 return
             if waited_s > _MOST_WAIT_S and (rounds >= _MOST_ROUNDS or self._is_starved()):
-                refusal = Refusal(_BACKED_UP, 2.0)
+                refusal = Refusal(_BACKED_UP, _RETRY_S)
                 self._door.refused(tenant, _busy(refusal))
                 raise _busy(refusal)
 
