@@ -1,7 +1,6 @@
 from statistics import mean
 
 import pytest
-from support.open_bugs import open_bug
 from support.scripted_pool import ScriptedPool, models
 
 # 32 slots finish about 27 steps a second, and this mix has 3.6 steps a job.
@@ -118,7 +117,6 @@ def test_many_light_tenants_keep_their_long_jobs_after_a_floods_queue_has_draine
     assert len(on_time) - len(light) > 2200
 
 
-@open_bug("T15", "the queue has not drained")
 def test_a_floods_queue_drains_beside_many_light_tenants():
     pool, light = warm_pool(), []
 

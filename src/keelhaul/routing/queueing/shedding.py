@@ -48,8 +48,9 @@ LEAST_CUT_OFF = 0.05
 SURGE_WORTH, LASTING_WORTH = 0.08, 0.9
 MOST_STEP_PRICE = 0.3
 # Once an overload has lasted, a job must be shorter than the cut-off by this factor to be let in.
+# That leaves room to work off the accepted jobs that were put back.
 # One of unsure length gets the benefit of the doubt, by this many times its log variance.
-MARGIN = 1.3
+MARGIN = 1.6
 DOUBT = 8.0
 # Jobs with no deadline are promised that this spares them for so long.
 PROMISED_S = 60.0
