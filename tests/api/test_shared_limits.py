@@ -220,11 +220,21 @@ async def test_a_held_request_is_dropped_once_its_connection_is_closing(api, mon
     assert serving.cancelled() or serving.exception() is None
 
 
-async def test_a_flood_is_not_over_while_its_requests_are_read_late(api, monkeypatch):
+@pytest.mark.parametrize(
+    ("headers", "code"),
+    [
+        ({}, "busy"),
+        ({"Idempotency-Key": "k"}, "unavailable"),
+        ({"Keelhaul-Request-Id": "k"}, "unavailable"),
+    ],
+)
+async def test_a_flood_is_not_over_while_its_requests_are_read_late(
+    api, monkeypatch, headers, code
+):
     monkeypatch.setattr(Connection, "unread_s", lambda _: 6.6)
     monkeypatch.setattr("keelhaul.api.call._FLOODED_S", 600)
     api.server.shared.flooded_at = long_ago = asyncio.get_running_loop().time() - 300
-    assert_problem(await api.ask("POST", "/v1/jobs", json=JOB), 503, "unavailable")
+    assert_problem(await api.ask("POST", "/v1/jobs", json=JOB, headers=headers), 503, code)
     assert api.server.shared.flooded_at > long_ago
 
 
@@ -247,7 +257,7 @@ async def test_a_change_that_is_read_late_is_served_after_a_pause_but_not_in_a_f
     monkeypatch.setattr(Connection, "unread_s", lambda _: 6.6)
     if is_flooded:
         api.service.cpu._begun_s = 1
-        assert_problem(await api.ask("POST", "/v1/jobs", json=JOB), 503, "unavailable")
+        assert_problem(await api.ask("POST", "/v1/jobs", json=JOB), 503, "busy")
         api.service.cpu._next_turn()
     assert (await api.ask("POST", "/v1/jobs", json=JOB)).status == status
 
@@ -348,6 +358,14 @@ async def test_a_pause_while_a_large_body_is_decoded_holds_up_no_later_one(api, 
     monkeypatch.setattr(api.service, "submit", lambda *given: time.sleep(1) or submit(*given))
     await api.ask("POST", "/v1/jobs", json=JOB | {"metadata": {"v": [0] * 20_000}})
     await asyncio.wait_for(api.service.cpu.take_turn((None, "submits")), 0.5)
+
+
+async def test_only_one_long_poll_at_a_time_counts_as_part_of_its_job(api, monkeypatch):
+    refunds, job, other = [], await api.submit(), await api.submit()
+    monkeypatch.setattr(api.service.cpu, "refund", refunds.append)
+    paths = [f"/v1/jobs/{job}?wait=2"] * 3 + [f"/v1/jobs/{other}", f"/v1/jobs/{other}?wait=0.01"]
+    await asyncio.gather(*(api.ask("GET", path) for path in paths))
+    assert refunds == [(None, "reads")] and not api.server.shared.followed
 
 
 async def test_costly_streams_wait_and_leave_their_tenant_its_reads_and_cancels(api, monkeypatch):

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import defaultdict
 from types import SimpleNamespace
 
 import pytest
@@ -99,3 +100,98 @@ async def test_only_so_many_tenants_keep_an_account(monkeypatch):
     for tenant in range(30):
         await cpu.measure(spend(0), lambda tenant=tenant: tenant)
     assert list(cpu._accounts) == list(range(20, 30))
+
+
+def read_steadily(monkeypatch, cores_by_tenant, kind="reads", is_refunded=False):
+    """For 40 s at a late process. Returns when jobs and reads were refused, by tenant."""
+    loop, cpu, spent = VirtualLoop(), CpuQueue(lambda: 0.2), [0.0]
+    clocks = SimpleNamespace(monotonic=loop.time, thread_time=lambda: spent[0])
+    monkeypatch.setattr(cpu_queue, "time", clocks)
+    jobs, reads = defaultdict(list), defaultdict(list)
+
+    async def work():
+        spent[0] += 0.0014
+
+    async def read(tenant):
+        if cpu.are_reads_at_risk(tenant or "any"):
+            jobs[tenant].append(loop.now)
+        try:
+            await cpu.take_turn((tenant, kind))
+        except Problem:
+            reads[tenant].append(loop.now)
+            return
+        await cpu.measure(work(), lambda: (tenant, kind))
+        if is_refunded:
+            cpu.refund((tenant, kind))
+
+    async def send(group, tenant, cores):
+        while loop.now < 40:
+            group.create_task(read(tenant))
+            await asyncio.sleep(0.0015 / cores)
+
+    async def everyone():
+        async with asyncio.TaskGroup() as group:
+            for each in cores_by_tenant.items():
+                group.create_task(send(group, *each))
+        await asyncio.sleep(1.1)
+        assert not any(map(cpu.are_reads_at_risk, cores_by_tenant))
+
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        runner.run(everyone())
+    return jobs, reads
+
+
+@pytest.mark.parametrize("cores", [0.2, 0.35, 0.5])
+def test_tenants_that_each_read_moderately_are_refused_nothing(monkeypatch, cores):
+    weights = {f"t{rank}": 1 / rank for rank in range(1, 9)}
+    wanted = {name: cores * weight / sum(weights.values()) for name, weight in weights.items()}
+    assert read_steadily(monkeypatch, wanted) == ({}, {})
+
+
+@pytest.mark.parametrize("hog", ["hog", None])
+def test_a_tenants_new_jobs_are_refused_before_its_reads(monkeypatch, hog):
+    jobs, reads = read_steadily(monkeypatch, {hog: 0.8, "calm": 0.02})
+    assert jobs[hog][0] < reads[hog][0] - 1 and jobs[hog][-1] > 39.9
+    assert "calm" not in reads and ("calm" in jobs) == (hog is None)
+
+
+def test_a_flood_of_lists_gets_no_job_refused(monkeypatch):
+    jobs, reads = read_steadily(monkeypatch, {"hog": 0.8}, "lists")
+    assert reads and not jobs
+
+
+@pytest.mark.parametrize(("cores", "is_served"), [(0.55, True), (0.95, False)])
+def test_reads_that_are_part_of_their_jobs_get_more_but_not_all(monkeypatch, cores, is_served):
+    jobs, reads = read_steadily(monkeypatch, {"only": cores}, is_refunded=True)
+    assert bool(jobs) == bool(reads) != is_served
+
+
+@pytest.mark.parametrize("jobs_s", [0.01, 0.06, 0.2])
+def test_requests_get_their_share_however_long_jobs_make_a_turn(monkeypatch, jobs_s):
+    loop, cpu, waits_s = VirtualLoop(), CpuQueue(lambda: jobs_s), []
+    clocks = SimpleNamespace(monotonic=loop.time, thread_time=loop.time)
+    monkeypatch.setattr(cpu_queue, "time", clocks)
+
+    async def work():
+        loop.now += 0.0003
+
+    async def request(payer, sent_at):
+        await cpu.take_turn(payer)
+        await cpu.measure(work(), lambda: payer if payer[1] == "reads" else None)
+        waits_s.append(loop.now - sent_at)
+
+    async def turns():
+        sent = 0
+        async with asyncio.TaskGroup() as group:
+            while loop.now < 20:
+                loop.now += jobs_s
+                # Reads want a sixth of the core.
+                while sent < 500 * loop.now:
+                    sent += 1
+                    payer = f"t{sent % 3}", "reads" if sent % 7 else "new jobs"
+                    group.create_task(request(payer, loop.now))
+                await asyncio.sleep(0)
+
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        runner.run(turns())
+    assert max(waits_s) < 1

@@ -7,6 +7,9 @@ What a request costs cannot be told from its size, so it is also measured. The p
 share of the time that passes, and one that has spent more is held back. Admission control sheds
 only jobs, so this must act first: the share shrinks as the process runs late, and is least before
 any job is refused.
+
+Reads of accepted jobs still come before new jobs. The share grows while they wait long, and before
+one of them is refused, its tenant's new jobs are.
 """
 
 import asyncio
@@ -18,6 +21,7 @@ from collections.abc import Awaitable, Callable, Generator
 from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
 
+from keelhaul.eventloop.lately import Lately
 from keelhaul.eventloop.room import wait_for_turn
 
 _T = TypeVar("_T")
@@ -34,9 +38,17 @@ BYTE_S = 7.5e-9
 FLOODED = "Requests arrive faster than this node can serve them."
 _OVER_SHARE = "This key's requests take more than their share of the node's CPU."
 _TURN_S = 0.008
-# Of a core, for a process that is punctual and for one that is this late. The least is more than
-# reading each job's result takes, so an overload of jobs does not keep callers from their answers.
+# Accepted jobs can make a turn far longer than that. Requests that are charged for may then begin
+# this part of it, or they would be left a sliver of the CPU, whatever their share.
+_PART_OF_A_TURN, _MOST_STRETCH = 1 / 3, 12.0
+# Of a core, for a process that is punctual and for one that is this late. While reads are overdue, the
+# least is for each tenant that reads, and not for all together.
 _MOST_SHARE, _LEAST_SHARE, _LATE_S = 0.9, 0.25, 0.025
+# A tenant's reads are overdue once one has waited for the first time, and at risk after the second.
+_OVERDUE_S, _AT_RISK_S = 1.0, 3.0
+# What `refund` gives back of a request's cost. It stops short of all, so that there is still a
+# bound, and at what a small job's read costs, so that it does not pay for large ones.
+_REFUNDED_PART, _MOST_REFUND_S = 2 / 3, 0.001
 # A payer may be this far ahead of its share, which is too brief a rush to get jobs refused.
 _BURST_S = 0.25
 # A crowd may have begun before its cost showed. That must not shut its tenant out for long.
@@ -69,12 +81,12 @@ class _Account:
 
 @dataclass(slots=True, order=True)
 class _Line:
-    """One payer's waiters, each with the cost that it expects."""
+    """One payer's waiters, each with the cost that it expects, and since when it has waited."""
 
     # On the queue's virtual clock: when the first of them is due to start.
     start_s: float
     payer: Payer = field(compare=False)
-    waiters: deque[tuple[asyncio.Future[bool], float]] = field(compare=False)
+    waiters: deque[tuple[asyncio.Future[bool], float, float]] = field(compare=False)
 
 
 class CpuQueue:
@@ -89,15 +101,31 @@ class CpuQueue:
         self._debtors: list[tuple[float, int, _Account]] = []
         # What one that had always been in debt would have earned by `_settled_at`.
         self._earned_s = self._settled_at = 0.0
+        # These hold tenants.
+        self._readers = Lately[str | None](1.0)
+        self._overdue = Lately[str | None](0.25)
+        self._at_risk = Lately[str | None](1.0)
         self._virtual_s = 0.0
         # The work that has begun in this turn of the loop.
         self._begun_s = 0.0
+        # How many times `_TURN_S` of charged work fills this turn.
+        self._stretch = 1.0
         self._is_ending = self._is_measuring = False
 
     @property
     def is_full(self) -> bool:
         """Whether even a payer with no debt would have to wait."""
         return self._begun_s >= _TURN_S
+
+    def are_reads_at_risk(self, tenant: str) -> bool:
+        """Whether its new jobs must be refused. An operator's key may be reading for any tenant."""
+        at_risk = self._at_risk.at(time.monotonic())
+        return tenant in at_risk or None in at_risk
+
+    def refund(self, payer: Payer) -> None:
+        """For a request that is part of a job's own cost, which admission control limits."""
+        if (account := self._accounts.get(payer)) is not None and account.paid_at_s is not None:
+            account.paid_at_s -= min(_REFUNDED_PART * account.cost_s, _MOST_REFUND_S)
 
     def slip_in(self, cost_s: float) -> bool:
         """Whether a little work may be done at once. If not, it must take its turn."""
@@ -111,6 +139,8 @@ class CpuQueue:
         """Return when the work may begin. It counts for at least what the payer's last cost."""
         account = self._settled(payer)
         must_wait = self._must_wait(account)
+        if payer[-1] == "reads":
+            self._readers.note(self._settled_at, payer[0])
         if (line := self._lines.get(payer)) is None:
             if not (must_wait or self.is_full):
                 self._begin(account, cost_s)
@@ -122,7 +152,7 @@ class CpuQueue:
             else:
                 heapq.heappush(self._heap, line)
         turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        line.waiters.append((turn, cost_s))
+        line.waiters.append((turn, cost_s, self._settled_at))
         await wait_for_turn(turn, waited_s, _OVER_SHARE if must_wait else FLOODED)
 
     @types.coroutine
@@ -178,7 +208,18 @@ class CpuQueue:
 
     def _share(self) -> float:
         shortage = min(self._late_s() / _LATE_S, 1.0)
-        return _MOST_SHARE - shortage * (_MOST_SHARE - _LEAST_SHARE)
+        least = _LEAST_SHARE
+        if self._overdue.at(self._settled_at):
+            tenants = min(len(self._readers.at(self._settled_at)), len(self._debtors))
+            least = min(_LEAST_SHARE * max(tenants, 1), _MOST_SHARE)
+        return _MOST_SHARE - shortage * (_MOST_SHARE - least)
+
+    def _note_if_overdue(self, line: _Line) -> None:
+        now, (_, _, since) = self._settled_at, line.waiters[0]
+        if now - since > _OVERDUE_S and line.payer[-1] == "reads":
+            self._overdue.note(now, line.payer[0])
+            if now - since > _AT_RISK_S:
+                self._at_risk.note(now, line.payer[0])
 
     def _settled(self, payer: Payer) -> _Account | None:
         """Splits the share of the time since the last call among all who were in debt."""
@@ -211,14 +252,19 @@ class CpuQueue:
             self._add_debt(account, _OVERHEAD_S)
             cost_s = max(cost_s, account.cost_s)
         cost_s = max(cost_s, _OVERHEAD_S)
-        self._begun_s += cost_s
+        self._begun_s += cost_s if account is None else cost_s / self._stretch
         return cost_s
 
     def _end_turn_soon(self) -> None:
         """Call after waking waiters, so that their cost has shown by then."""
         if self._begun_s and not self._is_ending:
             self._is_ending = True
-            asyncio.get_running_loop().call_soon(self._next_turn)
+            asyncio.get_running_loop().call_soon(self._end_turn, time.thread_time())
+
+    def _end_turn(self, began: float) -> None:
+        due_s = _PART_OF_A_TURN * (time.thread_time() - began)
+        self._stretch = min(max(due_s / _TURN_S, 1.0), _MOST_STRETCH)
+        self._next_turn()
 
     def _next_turn(self) -> None:
         self._begun_s, self._is_ending = 0.0, False
@@ -231,10 +277,13 @@ class CpuQueue:
                 line.waiters.popleft()
             if not line.waiters:
                 del self._lines[line.payer]
-            elif self._must_wait(account := self._settled(line.payer)):
+                continue
+            account = self._settled(line.payer)
+            self._note_if_overdue(line)
+            if self._must_wait(account):
                 self._hold(line)
             else:
-                turn, cost_s = line.waiters.popleft()
+                turn, cost_s, _ = line.waiters.popleft()
                 turn.set_result(True)
                 self._virtual_s = line.start_s
                 line.start_s += self._begin(account, cost_s)

@@ -12,6 +12,7 @@ from typing import Any, Generic, TypeVar, cast
 import msgspec
 
 from keelhaul.admission.door import likeness
+from keelhaul.admission.refusal import Refusal
 from keelhaul.api.service import (
     ClusterHealth,
     DrawnKey,
@@ -71,6 +72,7 @@ _SLOW_FEED = "The feed could not be read in time."
 # News of more partitions reaches every sound process well within this time.
 _NEWS_S = 2.0
 _CALLS_RECALLED = 4
+_READS_FIRST = Refusal("This node needs its CPU for reads of the jobs that it has accepted.", 2.0)
 _PAGE_WITH_ANY_TIMES: Any = TimedPage | list[JobSummary]
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
@@ -150,6 +152,8 @@ class NodeService(Generic[_Worker]):
         refusal = budget_refusal(request, self.config, funds) if funds.balances else None
         if self._secrets.is_needed(self.config):
             refusal = await self._secrets.refusal(request) or refusal
+        if refusal is None and self.cpu.are_reads_at_risk(tenant):
+            refusal = _READS_FIRST
         try:
             async with context:
                 return await self._intake.submit(
