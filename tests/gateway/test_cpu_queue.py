@@ -195,3 +195,26 @@ def test_requests_get_their_share_however_long_jobs_make_a_turn(monkeypatch, job
     with asyncio.Runner(loop_factory=lambda: loop) as runner:
         runner.run(turns())
     assert max(waits_s) < 1
+
+
+async def test_a_wave_of_waits_that_end_does_not_make_the_next_reads_look_dear(monkeypatch):
+    cpu, payer, spent, ended = CpuQueue(), ("a", "reads"), [0.0], asyncio.Event()
+    clocks = SimpleNamespace(monotonic=time.monotonic, thread_time=lambda: spent[0])
+    monkeypatch.setattr(cpu_queue, "time", clocks)
+
+    async def wait():
+        await ended.wait()
+        spent[0] += 0.0003
+
+    waits = asyncio.gather(*(read(cpu, payer, wait) for _ in range(500)))
+    for _ in range(50):
+        await asyncio.sleep(0)
+    ended.set()
+    await waits
+    await cpu.take_turn(payer)
+    assert not cpu.is_full
+
+
+async def read(cpu, payer, work):
+    await cpu.take_turn(payer)
+    await cpu.measure(work(), lambda: payer)

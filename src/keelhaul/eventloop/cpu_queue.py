@@ -40,7 +40,7 @@ _OVER_SHARE = "This key's requests take more than their share of the node's CPU.
 _TURN_S = 0.008
 # Accepted jobs can make a turn far longer than that. Requests that are charged for may then begin
 # this part of it, or they would be left a sliver of the CPU, whatever their share.
-_PART_OF_A_TURN, _MOST_STRETCH = 1 / 3, 12.0
+_PART_OF_A_TURN, _MOST_STRETCH = 1 / 2, 12.0
 # Of a core, for a process that is punctual and for one that is this late. While reads are overdue, the
 # least is for each tenant that reads, and not for all together.
 _MOST_SHARE, _LEAST_SHARE, _LATE_S = 0.9, 0.25, 0.025
@@ -77,6 +77,9 @@ class _Account:
     cost_s: float = 0.0
     spent_s: float = 0.0
     rests_until: float = 0.0
+    # Whether `cost_s` is learned from requests as they end. Waits end in waves, so what was spent
+    # between two beginnings may be the cost of hundreds.
+    learns_at_the_end: bool = False
 
 
 @dataclass(slots=True, order=True)
@@ -141,6 +144,8 @@ class CpuQueue:
         must_wait = self._must_wait(account)
         if payer[-1] == "reads":
             self._readers.note(self._settled_at, payer[0])
+            if account is not None:
+                account.learns_at_the_end = True
         if (line := self._lines.get(payer)) is None:
             if not (must_wait or self.is_full):
                 self._begin(account, cost_s)
@@ -162,12 +167,12 @@ class CpuQueue:
         """Await `work`, and charge for all the CPU that it takes, once it has a payer."""
         steps = work.__await__()
         resume: Callable[[Any], Any] = steps.send
-        given, cpu_s = None, 0.0
+        given, cpu_s, whole_s = None, 0.0, _OVERHEAD_S
         while True:
             is_outermost, self._is_measuring = not self._is_measuring, True
-            began = time.thread_time() + _elsewhere_s
+            began, has_ended = time.thread_time() + _elsewhere_s, True
             try:
-                awaited = resume(given)
+                awaited, has_ended = resume(given), False
             except StopIteration as end:
                 result: _T = end.value
                 return result
@@ -178,21 +183,24 @@ class CpuQueue:
                     self._is_measuring = False
                     cpu_s += time.thread_time() + _elsewhere_s - began
                     if (payer := find_payer()) is not None:
-                        self._charge(payer, cpu_s)
-                        cpu_s = 0.0
+                        account = self._charge(payer, cpu_s)
+                        whole_s, cpu_s = whole_s + cpu_s, 0.0
+                        if has_ended and account.learns_at_the_end:
+                            account.cost_s += _SMOOTHING * (whole_s - account.cost_s)
             try:
                 resume, given = steps.send, (yield awaited)
             except BaseException as error:
                 resume, given = steps.throw, error
             del awaited
 
-    def _charge(self, payer: Payer, cpu_s: float) -> None:
+    def _charge(self, payer: Payer, cpu_s: float) -> _Account:
         if (account := self._settled(payer)) is None:
             if len(self._accounts) >= _MOST_ACCOUNTS:
                 del self._accounts[next(iter(self._accounts))]
             account = self._accounts[payer] = _Account()
         self._add_debt(account, cpu_s)
         account.spent_s += cpu_s
+        return account
 
     def _add_debt(self, account: _Account, cpu_s: float) -> None:
         if account.paid_at_s is None:
@@ -247,7 +255,8 @@ class CpuQueue:
             if likely_s > _TURN_S:
                 # It fills a long turn by itself, so the others get as long after it.
                 account.rests_until = self._settled_at + 2 * likely_s
-            account.cost_s += _SMOOTHING * (account.spent_s - account.cost_s)
+            if not account.learns_at_the_end:
+                account.cost_s += _SMOOTHING * (account.spent_s - account.cost_s)
             account.spent_s = _OVERHEAD_S
             self._add_debt(account, _OVERHEAD_S)
             cost_s = max(cost_s, account.cost_s)
