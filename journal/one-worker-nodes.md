@@ -24,7 +24,7 @@ Three runs each, in turn, on 32 cores. The host withheld much CPU in the second 
 Both releases run out of CPU: the scenario leaves seven workers, where the default would leave 14 to 21. With two or three workers a node, [every check passes](../docs/performance.md#changes-and-faults-under-load).
 But with one, this release is the worse of the two. We did not look for the cause of its slower fail-over.
 
-## Why reads are refused
+## Why reads are refused: the first guess
 
 They fail after 4.6 to 4.9 s, which is the wait for a turn of CPU. A late process gives tenants' requests a quarter of a core. Until [B96](bugs/B96-busy-tenants-were-never-held.md) was fixed, each tenant could take a quarter.
 
@@ -36,7 +36,36 @@ They fail after 4.6 to 4.9 s, which is the wait for a turn of CPU. A late proces
 
 We had guessed that a read had become dearer. An expired wait is charged 465 to 552 µs, against 486 to 519 in 0.5.0.
 
-## The choice
-
-Nothing was changed. This load needs about 0.4 of a core for reads, which would come out of the jobs' time while jobs are already refused. Reads that cost a third less would also do.
+Nothing was changed then. This load needs about 0.4 of a core for reads, which would come out of the jobs' time while jobs are already refused. Reads that cost a third less would also do.
 The scenario keeps its one worker, so that it still shows the fault. It is listed under C82, and the changelog gives the upgrade step.
+
+## The real causes
+
+**B96 was not the main cause.** With a share of 0.9, reads were refused all the same, and a profile had given the API's handlers only a tenth of a core. Both causes are in `CpuQueue`, which 0.5.0 did not have.
+
+1. **A turn began 8 ms of requests, however long it was.** Accepted jobs made turns of about 100 ms, so requests had under a tenth of the CPU. Charged requests may now begin half of a turn.
+2. **A read's cost was taken to be all that was spent since the last one began.** The kill makes thousands of waits start together, and they end together every 5 s. A trace showed estimates of 2 to 11 ms for reads of about 0.5 ms. It is now learned from whole requests.
+
+Three rules then put reads before new jobs. A job's one long poll counts for a third. While reads wait over 1 s, each tenant may have a quarter, as in 0.5.0. After 3 s, that tenant's new jobs get `busy`.
+The eight tenants of the table above are refused nothing again. The price is that several tenants who all flood with reads can take 90% of a late process.
+
+**The slow "fail-over" is no election.** In the run whose logs we read, the leader was not among the five. The figure is the slowest acknowledgement in the next 10 s, while the survivors restart the lost jobs and the waits come in waves.
+Submits stand in the same queue as reads, which may be why it grew after 0.5.0. But mending the queue did not shorten it, so that is not shown.
+
+## Runs
+
+One run each, on 32 cores that other work shared. The last three had a raised priority. So small differences mean nothing, and no row is from quiet cores.
+
+| | load average at the kill | checks | refusals in `majority_serves` | slowest acknowledgement, s | misses before; after, % |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 40 | 31 | 50,510 | 2.9 | 15.2; 39.2 |
+| A share of 0.9, no limit on jobs, and steps deferred by their slack (`one-worker-nodes-deferring.patch`) | 71 | 30 | 370,526 | 3.8 | 21.1; 59.8 |
+| A third of a turn, and an early form of the three rules | 29 | 31 | 5,352 | 2.9 | 14.6; 49.3 |
+| Half of a turn, steps start for 8 ms at most, and a very late cluster gets no headroom (`one-worker-nodes-sooner.patch`) | 37 | 31 | 1,062 | 2.3 | 15.5; 48.7 |
+| That, and the second cause mended | 41 | 31 | 146 | 2.9 | 15.0; 37.3 |
+| **Kept:** the same without that patch | 53 | 31 | 632 | 3.6 | 15.1; 39.1 |
+
+The second patch looks useful: in its last run, the first 6 s had no acknowledgement over 1.43 s. It was left out because [short runs of starts cost CPU](cpu-limit.md), and that cost was not measured.
+
+**The scenario still fails.** The survivors were at 88 to 100% of their cores, and a quarter of the minute's jobs were refused. `few_extra_misses` counts each `busy` as a miss, and allows three points.
+We found no order of refusals that meets it. Deferring patient jobs might, but its one run was on too crowded a machine to tell.

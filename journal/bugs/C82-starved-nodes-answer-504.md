@@ -50,3 +50,9 @@ That was too little evidence, so it was left out. No earlier build was run as a 
 Refusing a submit that has waited 1.5 s for the intake's window after one round, not eight, is safe, since it has not been
 sent. It did not help: the test had 1,960 and 1,799 replies of 504 among about 7,200, against 1,683 and 2,935 without it, in
 alternate runs. Once a submit has been sent, only its leader can say that it did nothing, and that reply is as late as any other.
+
+**Reads before new jobs (K25, K54).** [One-worker nodes](../one-worker-nodes.md#the-real-causes) has two causes and their fixes. `kill-minority` refuses about a hundredth as many reads, but still fails three checks.
+
+**`busy` in a flood (K57).** A keyless submit that gets no turn now gets `busy`. A keyed one still gets `unavailable`, since `busy` promises that no job has its key.
+
+**Not mended.** The test above still meets a 504 in some runs. Tokens that are held past 5 s (K26, K55) were not worked on.

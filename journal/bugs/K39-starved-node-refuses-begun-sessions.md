@@ -1,4 +1,4 @@
-# K39: a starved node refuses begun sessions while it admits new ones (open)
+# K39: a starved node refuses begun sessions while it admits new ones
 
 **Found by** the developer who fixed J76 (a model), in a flood of three real nodes on one core.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Begun and new sessions are two senders, each with a fair share of a starved process's window of 16. Neither goes first.
 
-**Why it is open.** No fix was tried.
+**Fix.** Once a starved process has held up a call of a begun session, it sends no new work of that tenant for 2 s. Repeats still pass. So do other tenants' jobs, or one tenant's sessions could shut everyone out.
 
-**Test.** `test_a_starved_process_refuses_new_sessions_before_calls_of_begun_ones` is an expected failure. It asks for the order in `docs/sessions.md` without that page's exception.
+**Tests.** `test_a_starved_process_refuses_new_sessions_before_calls_of_begun_ones`, and the test after it for the other side.

@@ -47,13 +47,28 @@ Each of these passes in its stricter form.
   Now only a conditional read may get 304, `/v1/traffic` is checked like any call, and a quota excuses only a 504 to a caller whom it may bind.
 - T14 raised the metered tenant's quota from 15,000 to 70,000 tokens, as the servers now count whole prompts. It is still reached: one run had 3,308 refusals.
 
+## The light tenants' queue
+
+`test_a_floods_queue_drains_beside_many_light_tenants` passes again in its old form. Over half of the queue was late jobs from the flood's first minute, which new short jobs kept passing.
+A new job must now be shorter than the cut-off by a factor of 1.6.
+
+| | queue after 240 s (limit 80) | the flood's jobs on time (at least 2,200) |
+| --- | --- | --- |
+| A factor of 1.3, as it was | 138 | 2,548 |
+| **1.6** | 73 | 2,418 |
+| 2 | 42 | 2,331 |
+| Late jobs get 3, 6 or 10% of the pool, not 1% | 111, 107, 84 | 2,478, 2,418, 2,332 |
+| Late jobs are not put further back | 94 | 2,468 |
+
+In the routing benchmark's ten overloads, 1.6 misses 1.000 ± 0.001 times as many jobs, and refuses 9.3% in place of 8.8%. A factor of 2 misses 1.006 times as many.
+The queue swings by about 20 jobs, so the test's one look at it has little slack.
+
 ## Still open
 
 These concern the quality of routing. Nobody has shown that their old forms were wrong, and the router has not been changed to pass them.
 
 | test of an earlier release | today |
 | --- | --- |
-| `test_many_light_tenants_keep_their_long_jobs_after_a_floods_queue_has_drained` | It fails, with a queue of 138 against 80. Its replacement checks deadlines, but allows the longer queue. The old form is back as an expected failure, `test_a_floods_queue_drains_beside_many_light_tenants`. |
 | `test_quality_waits_for_a_model_that_is_too_slow_for_the_default` | It fails, since the default gives the slow model a share of 1.0 against 0.4. Its replacement uses a slower model. Those jobs need about 160 s of their 300, so the new choice may be the better one. |
 | `test_the_router_misses_fewer_jobs_than_the_best_rival` | It cannot run, since the tuned rivals went when the benchmark was rebuilt. |
 | The pair on weak scores | They went with the code that discarded such scores, and were not run. |

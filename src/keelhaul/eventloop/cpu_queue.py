@@ -41,8 +41,8 @@ _TURN_S = 0.008
 # Accepted jobs can make a turn far longer than that. Requests that are charged for may then begin
 # this part of it, or they would be left a sliver of the CPU, whatever their share.
 _PART_OF_A_TURN, _MOST_STRETCH = 1 / 2, 12.0
-# Of a core, for a process that is punctual and for one that is this late. While reads are overdue, the
-# least is for each tenant that reads, and not for all together.
+# Of a core, for a process that is punctual and for one that is this late. While reads are overdue,
+# the least is for each tenant that reads, and not for all together.
 _MOST_SHARE, _LEAST_SHARE, _LATE_S = 0.9, 0.25, 0.025
 # A tenant's reads are overdue once one has waited for the first time, and at risk after the second.
 _OVERDUE_S, _AT_RISK_S = 1.0, 3.0
