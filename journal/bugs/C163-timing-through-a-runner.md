@@ -6,6 +6,6 @@
 
 **Cause.** `paced_calls.py` named no payer for a peer's `ReadTiming`, so it was neither measured nor held back. The same went for `Delete` and `Feedback`.
 
-**Fix.** All three are charged to their tenant. That alone let the other tenant submit only 82 jobs, since a crowd is let in before its cost shows. So a read of timing takes another turn once it has its place in memory.
+**Fix.** All three are charged to their tenant. That alone let the other tenant submit only 82 jobs, since a crowd is let in before its cost shows. A second turn for each gave 85. With one timed at a time, each paying before the next, it was 171, and the longest silence was 0.5 s. Those are single runs.
 
 **Tests.** `tests/executor/test_floods_of_wide_jobs.py`.
