@@ -8,6 +8,7 @@ second's worth, and so doubles with each quick commit.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from functools import cached_property
 from typing import TypeVar
 
 from keelhaul.admission.controller import FEWEST_OFFERS_WANTED
@@ -28,7 +29,8 @@ _BACKED_UP = "Text is arriving faster than the nodes can copy it."
 
 
 class TextWindow:
-    # A job or an append with less packed text needs no place, so it never waits behind a large one.
+    # Less packed text than this never waits behind more. Such appends have a window of their own,
+    # and `intake.py` paces such jobs.
     SMALL_BYTES = 4 << 10
 
     def __init__(self, sync_s: Callable[[], float]) -> None:
@@ -39,6 +41,13 @@ class TextWindow:
         self._lately_bytes, self._aged_at = 0.0, self._now()
         # The longest that a commit has lately taken. It fades as the bytes do.
         self._commit_s = 0.0
+
+    def for_size(self, size: int) -> "TextWindow":
+        return self if size >= self.SMALL_BYTES else self._for_small
+
+    @cached_property
+    def _for_small(self) -> "TextWindow":
+        return TextWindow(self._sync_s)
 
     def admit_at_once(
         self, job: Accepted, commit: Callable[[], Awaitable[_T] | None]
