@@ -58,7 +58,7 @@ def overload(folder, models, bounds):
     assert ends["on time"] >= (ends.total() - ends["refused"]) / 2, facts
 
 
-@open_bug("C154", "New jobs displace admitted ones once the overload has lasted.")
+@open_bug("C154", "room for 267")
 def test_sessions_bound_to_one_model_are_refused_and_not_left_to_starve(tmp_path):
     overload(tmp_path, {**SMALL, "large": {"slots": 8}}, {"max_model": "small"})
 

@@ -149,7 +149,7 @@ def overload_of_loops(folder, models, bounds):
     assert counts["202 on time"] >= admitted / 2, f"there was room for 267 jobs: {counts}"
 
 
-@open_bug("C154", "New jobs displace admitted ones once the overload has lasted.")
+@open_bug("C154", "room for 267")
 def test_loops_bound_to_one_model_are_refused_and_not_left_to_starve(tmp_path):
     overload_of_loops(tmp_path, TWO, {"max_model": "small"})
 
