@@ -54,7 +54,7 @@ Submits stand in the same queue as reads, which may be why it grew after 0.5.0. 
 
 ## Runs
 
-One run each, on 32 cores that other work shared. The last three had a raised priority. So small differences mean nothing, and no row is from quiet cores.
+One run each, on 32 cores that other work shared. The last four had a raised priority. So small differences mean nothing, and no row is from quiet cores.
 
 | | load average at the kill | checks | refusals in `majority_serves` | slowest acknowledgement, s | misses before; after, % |
 | --- | --- | --- | --- | --- | --- |
