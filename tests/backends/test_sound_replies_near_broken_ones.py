@@ -64,16 +64,18 @@ def test_control_a_refusal_without_advice(tmp_path):
     assert ending_at_a_capped_provider(tmp_path, "") == {"Fine": 1}
 
 
-def ending_after_an_upgrade(folder, opening_id):
+def ending_after_an_upgrade(folder, opening_id, **fields):
     text = chunk("v1", {"content": "Hi."}), chunk("v1", None, "stop"), DONE
     script = streamed(chunk(opening_id, {"role": "assistant"}), *text)
     with Site(folder) as site:
-        file = site.file(["n1"], models=(model("large", provider(site, lambda _: script)),))
+        gateway = provider(site, lambda _: script)
+        file = site.file(["n1"], "n1", models=(model("large", gateway),))
         site.start("n1", file=file, command=release("0.6.0"))
         site.wait_ready("n1")
         assert site.run_job()["output"] == "Hi."
         time.sleep(2)
         site.stop("n1")
+        site.file(["n1"], "n1", models=(model("large", gateway, **fields),))
         site.start("n1")
         site.wait_ready("n1")
         return endings([site.run_job()])
@@ -89,6 +91,11 @@ def test_a_gateway_that_opens_under_the_asked_id_survives_the_upgrade(tmp_path):
 @pytest.mark.control
 def test_control_a_gateway_with_one_id_survives_the_upgrade(tmp_path):
     assert ending_after_an_upgrade(tmp_path, "v1") == {"Hi.": 1}
+
+
+@pytest.mark.heavy
+def test_that_gateway_survives_the_upgrade_if_it_is_vouched_for(tmp_path):
+    assert ending_after_an_upgrade(tmp_path, "large", vouched_for=("changing_ids",)) == {"Hi.": 1}
 
 
 def bill_with_a_cache_apart(folder, text):

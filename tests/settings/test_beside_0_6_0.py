@@ -12,7 +12,7 @@ from keelhaul.config.schema import Doubt, Model
 pytestmark = pytest.mark.heavy
 
 
-def test_0_6_0_runs_by_what_was_committed_and_new_fields_wait_for_finalize(tmp_path):
+def test_0_6_0_runs_by_what_was_committed_even_with_new_fields(tmp_path):
     with Site(tmp_path) as site:
         gateway, site.nodes = site.add_server(), ["n1"]
         urls = tuple(f"{gateway.url}?deployment={name}" for name in "abc")
@@ -28,8 +28,8 @@ def test_0_6_0_runs_by_what_was_committed_and_new_fields_wait_for_finalize(tmp_p
         site.start("n1", file=site.write("n1", models=(old,)), command=release("0.6.0"))
         site.wait_ready("n1")
         restart()
-        site.change(models=(renamed, added))
-        assert "keelhaul finalize" in site.try_apply(models=(renamed, vouched)).stderr
+        site.change(models=(renamed, vouched))
+        site.write("n1", models=(renamed, added))
         restart(command=release("0.6.0"))
         for name in "new", "added":
             assert site.finish("Why?", step={"models": [name]})["status"] == "completed"

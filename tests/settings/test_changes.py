@@ -413,3 +413,13 @@ def test_a_tenants_only_model_stays_until_apply_gives_it_the_next():
 
     after = reload(settings := first(with_own("old")), with_own("old"), with_own("new"))
     assert after.settings is settings and "`keelhaul apply`" in after.left_out[0]
+
+
+@pytest.mark.parametrize("is_past_0_6", [False, True])
+def test_vouching_is_stored_as_a_field_only_once_0_6_0_is_gone(is_past_0_6):
+    large = model("large", vouched_for=("changing_ids", "low_prompt_counts"))
+    settings = apply(first(file()), file(models=(model("small"), large)))
+    settings = replace(settings, is_past_0_6=is_past_0_6)
+    assert [each.vouched_for for each in settings.entries.models] == [(), large.vouched_for]
+    assert unpack_settings(pack(settings)) == settings
+    assert (b'"vouched_for"' in decompress(pack(settings))) == is_past_0_6

@@ -25,7 +25,6 @@ from keelhaul.peers.requests import Amend, ReadDocuments, Request
 from keelhaul.settings.changes import applied
 from keelhaul.settings.copy import Copy, News, Refusal, known
 from keelhaul.settings.keys import Keyring, hashed_keys
-from keelhaul.settings.release_0_6 import check_0_6_can_read
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, unpack_settings
 from keelhaul.settings.secrets import as_config, declared_models, in_force, normalized, own_entries
 
@@ -242,8 +241,6 @@ class ClusterSettings:
     def check(self, entries: Entries) -> None:
         """With this machine's addresses and secret, since keys may need those or be needed."""
         check_rules(as_config(entries, self.file))
-        if self.committed is not None and not self.committed.is_past_0_6:
-            check_0_6_can_read(entries)
 
     def needs_others(self) -> bool:
         """A node whose disk is full or still opening has no news itself, nor has a removed one."""

@@ -26,9 +26,10 @@ from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
 from keelhaul.settings import changes
+from keelhaul.settings.merging import by_name
 from keelhaul.settings.queries import with_fingerprints_from
-from keelhaul.settings.release_0_6 import check_0_6_can_read, storable
-from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack
+from keelhaul.settings.release_0_6 import storable
+from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, with_vouching
 from keelhaul.settings.secrets import declared, declared_models
 from keelhaul.storage import files
 from keelhaul.storage.errors import Damaged
@@ -44,13 +45,20 @@ _STARTING = "This node has yet to commit the changes in its file."
 class _LastRead(msgspec.Struct):
     origin: bytes
     entries: Entries
-    # With the fingerprints that `entries` must lack while 0.6.0 may read it. That ignores this.
+    # With what `entries` must lack while 0.6.0 may read it. That release ignores this.
     models: tuple[Model, ...] = ()
 
     @classmethod
     def of(cls, origin: bytes, read: Entries, settings: Settings) -> "_LastRead":
         entries = storable(settings, read)
+        if not settings.is_past_0_6:
+            entries = with_vouching(entries, lambda model: ())
         return cls(origin, entries, tuple(m for m in read.models if m not in entries.models))
+
+    def whole(self) -> Entries:
+        """The entries as they were read."""
+        entries, full = with_fingerprints_from(self.models, self.entries), by_name(self.models)
+        return with_vouching(entries, lambda model: full.get(model.name, model).vouched_for)
 
 
 class _Unsaved(msgspec.Struct):
@@ -161,8 +169,6 @@ class FileChanges:
             )
             if self._has_reached(AFTER_0_6):
                 first = changes.with_fingerprints_of(first, entries)
-            else:
-                check_0_6_can_read(entries)
             await settings.amend(
                 SETTINGS, lambda: None if SETTINGS in settings.documents else pack(first)
             )
@@ -190,7 +196,7 @@ class FileChanges:
             self._last = unsaved.last if unsaved.in_folder == self._saved else self._saved
         last = read
         if self._last is not None and self._last.origin == origin:
-            last = with_fingerprints_from(self._last.models, self._last.entries)
+            last = self._last.whole()
         if self._handled is not None:
             last = with_fingerprints_from(declared_models(self._handled, committed.salt), last)
         outcome = None

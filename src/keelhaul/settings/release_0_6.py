@@ -4,20 +4,12 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from keelhaul.config.error import ConfigError
 from keelhaul.settings.queries import without_fingerprints
 from keelhaul.settings.schema import Entries, Settings
 
 _FORMER_AMOUNTS = 1024
 # That release refuses unknown fields, but keeps and ignores an amount with an unknown name.
 _SERVER = "server "
-
-
-def check_0_6_can_read(entries: Entries) -> None:
-    """For entries that are committed before the upgrade from that release is finalized."""
-    for index, model in enumerate(entries.models):
-        if model.vouched_for:
-            raise ConfigError(f"models[{index}].vouched_for: needs `keelhaul finalize` first")
 
 
 def storable(settings: Settings, entries: Entries) -> Entries:

@@ -1,16 +1,20 @@
 """What is committed. Fields are stored by name, so a later release may add some with defaults."""
 
-from typing import Annotated
+from collections.abc import Callable, Iterable
+from typing import Annotated, get_args
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
-from keelhaul.config.schema import Model, Section, Tenant, Workflow
+from keelhaul.config.schema import Doubt, Model, Section, Tenant, Workflow
 from keelhaul.jobs.compression import compress, decompress
 from keelhaul.jobs.trials import Trial
 
 # The name of their document in the first partition's log.
 SETTINGS = "settings"
+# Release 0.6.0 refuses the field `vouched_for`, but keeps and ignores an amount with such a name.
+_VOUCHED = "vouched for "
 
 
 class HashedKey(Section, frozen=True):
@@ -82,13 +86,40 @@ class Settings(Section, frozen=True):
         return self.is_spending_suspended
 
 
+def with_vouching(entries: Entries, doubts: Callable[[Model], Iterable[Doubt]]) -> Entries:
+    models = (replace(model, vouched_for=tuple(doubts(model))) for model in entries.models)
+    return replace(entries, models=tuple(models))
+
+
+def _with_vouching_as_amounts(settings: Settings) -> Settings:
+    models = settings.entries.models
+    # They come last, since that release drops the first of a full list.
+    vouched = [(model.id, _VOUCHED + doubt, 0.0) for model in models for doubt in model.vouched_for]
+    entries = with_vouching(settings.entries, lambda model: ())
+    return replace(settings, entries=entries, former_amounts=(*settings.former_amounts, *vouched))
+
+
+def _with_vouching_from_amounts(settings: Settings) -> Settings:
+    doubts = {_VOUCHED + doubt: doubt for doubt in get_args(Doubt)}
+    vouched: dict[int, list[Doubt]] = {}
+    for its_id, name, _ in settings.former_amounts:
+        if name in doubts:
+            vouched.setdefault(its_id, []).append(doubts[name])
+    entries = with_vouching(settings.entries, lambda model: vouched.get(model.id, ()))
+    others = tuple(each for each in settings.former_amounts if each[1] not in doubts)
+    return replace(settings, entries=entries, former_amounts=others)
+
+
 def pack(value: object) -> bytes:
+    if isinstance(value, Settings) and not value.is_past_0_6:
+        value = _with_vouching_as_amounts(value)
     # JSON, since a workflow's steps are JSON everywhere else.
     return compress(msgspec.json.encode(value))
 
 
 def unpack_settings(body: bytes) -> Settings:
-    return msgspec.json.decode(decompress(body), type=Settings)
+    settings = msgspec.json.decode(decompress(body), type=Settings)
+    return settings if settings.is_past_0_6 else _with_vouching_from_amounts(settings)
 
 
 def is_same(first: object, second: object) -> bool:
