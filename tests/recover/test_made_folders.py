@@ -225,5 +225,10 @@ def test_only_the_clusters_own_set_aside_folder_is_taken(tmp_path, cluster_id, w
     identity, former_ids = read_identity(data), (b"another",) * was_recovered
     replace(identity, layout=replace(identity.layout, former_ids=former_ids)).save(data)
     is_own = cluster_id == b"cluster" or not (cluster_id or was_recovered)
-    assert recover(data).partitions[0].foreign_folders == ([] if is_own else [str(aside)])
+    named = []
+    if was_recovered and not cluster_id:
+        with pytest.raises(WrongFolder, match="may hold jobs of this cluster"):
+            recover(data)
+        named, is_own = [aside], True
+    assert recover(data, named).partitions[0].foreign_folders == ([] if is_own else [str(aside)])
     assert served_jobs(data) == (IDS if is_own else IDS[:1])

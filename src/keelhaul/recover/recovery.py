@@ -52,13 +52,15 @@ def recover(data: Path, sources: Sequence[Path] = (), *, force: bool = False) ->
             "Restore it, and recover the restored folder"
         )
     own = reading.read_survivor(data)
-    folders = list(dict.fromkeys(str(folder.resolve()) for folder in (data, *sources)))[1:]
+    given = list(dict.fromkeys(folder.resolve() for folder in (data, *sources)))
+    set_aside = reading.set_aside_among(given)
+    folders = [str(folder) for folder in given[1:] if folder not in set_aside]
     note = _read_note(data)
     if note is None or note.cluster_id != own.layout.id:
         survivors = [own, *reading.read_others(own, map(Path, folders), force=force)]
         with reading.held_still(survivors[1:]):
             if note is None:
-                note = _begin(survivors, force=force)
+                note = _begin(survivors, set_aside, force=force)
             _require_same_folders(note, folders)
             # The old nodes may have come back while the jobs were copied, or since the last run.
             _require_no_majority(survivors, force=force)
@@ -98,7 +100,7 @@ def _require_no_majority(survivors: list[Survivor], *, force: bool) -> None:
         )
 
 
-def _begin(survivors: list[Survivor], *, force: bool) -> Recovery:
+def _begin(survivors: list[Survivor], set_aside: list[Path], *, force: bool) -> Recovery:
     own = survivors[0]
     _require_no_majority(survivors, force=force)
     # Opening an archive of an earlier format upgrades it, which that release must not meet.
@@ -109,6 +111,8 @@ def _begin(survivors: list[Survivor], *, force: bool) -> Recovery:
         raise hidden_jobs("A log of partition 0")
     findings = []
     for partition in range(generations[-1]):
+        for survivor in survivors:
+            reading.settle_doubtful_workers(survivor, partition, set_aside, force=force)
         with salvaged(survivors, partition, force=force) as salvage:
             findings.append(salvage.findings)
     folders = [str(other.folder) for other in survivors[1:]]

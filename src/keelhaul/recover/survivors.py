@@ -18,7 +18,7 @@ from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.data_folder import is_unused_backup, split_drafts
 from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity, worker_folder
-from keelhaul.membership.worker_label import labelled_cluster
+from keelhaul.membership.worker_label import label, labelled_cluster
 from keelhaul.storage import files
 from keelhaul.storage.backup import is_cut_short
 from keelhaul.storage.errors import Damaged, WrongFolder
@@ -212,6 +212,26 @@ def workers_of(survivor: Survivor, partition: int) -> list[Path]:
 def foreign_workers(survivor: Survivor, partition: int) -> list[Path]:
     worker, *taken = workers_of(survivor, partition)
     return [each for each in files.copies_set_aside(worker) if each not in taken]
+
+
+def settle_doubtful_workers(
+    survivor: Survivor, partition: int, named: Sequence[Path], *, force: bool
+) -> None:
+    """To take such a folder can lose jobs, and so can leaving it out. Only the operator knows."""
+    for worker in foreign_workers(survivor, partition):
+        if labelled_cluster(worker) is None and worker.resolve() in named:
+            label(worker, survivor.layout.id)
+        if labelled_cluster(worker) is None and not force:
+            raise WrongFolder(
+                f"{worker} may hold jobs of this cluster, or be from before its last recovery. If "
+                f"that folder has been in use since then, add --from {worker}. If not, move it "
+                f"out of {survivor.folder}"
+            )
+
+
+def set_aside_among(folders: Sequence[Path]) -> list[Path]:
+    inner = [each for each in folders if each.parent in folders]
+    return [each for each in inner if each in files.copies_set_aside(each.with_suffix(""))]
 
 
 def log_folders(worker: Path) -> list[Path]:
