@@ -6,6 +6,8 @@ from keelhaul.api.session_headers import SessionHeaders
 from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.gateway import naming, session_calls
 from keelhaul.gateway.session_recall import SessionRecall
+from keelhaul.jobs.records import SessionSaved
+from keelhaul.jobs.saved_sessions import key_hash_of
 from keelhaul.peers.requests import Read
 from simulation.checks import require
 from simulation.clients import JobWorkload
@@ -19,6 +21,16 @@ class SessionWorkload(JobWorkload):
         self._names = ["first"]
         # By name: when its first call was sent, how many were, and the deadlines that they gave.
         self._sessions = {}
+
+    def committed(self, shard, entry):
+        if not isinstance(saved := entry.record, SessionSaved):
+            super().committed(shard, entry)
+            return
+        name = next(n for n in self._sessions if key_hash_of(saved.tenant, n) == saved.key_hash)
+        holds = saved.deadline_s in self._sessions[name].deadlines
+        require(holds, "a session keeps its own deadline", saved)
+        holds = all(job_id in self._promises.jobs for job_id, _, _ in saved.latest)
+        require(holds, "a session saves only accepted calls", saved)
 
     def _new_request(self):
         random = self._random
@@ -53,8 +65,9 @@ class SessionWorkload(JobWorkload):
             """Stored jobs are dated by the wall clock, which is not simulated."""
             return []
 
-        recall = SessionRecall(no_calls)
-        return await session_calls.submit_call(request, check_and_submit, ask_home, read, recall)
+        return await session_calls.submit_call(
+            request, check_and_submit, [ask_home], read, SessionRecall(no_calls), in_time(RELAY_S)
+        )
 
     def _check_stamp(self, call, session):
         jobs = self._promises.jobs.values()
