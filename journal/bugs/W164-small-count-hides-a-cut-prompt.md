@@ -14,3 +14,27 @@ The special case is now gone: a placeholder and a cut send the same bytes, so ev
 **Tests.** `test_a_cut_that_leaves_only_a_few_tokens_is_seen_without_a_fingerprint` and `test_a_small_count_is_a_cut_unless_the_chat_fits_any_context`.
 
 **Cost.** A server with a made-up count other than 0 needs `low_prompt_counts` for prompts over 300 words.
+
+## Probes with filler
+
+Both designs send a server with no fingerprint one request of pure filler for each size, in powers of two. A count below the filler's shows that it cuts.
+
+- **A** takes that count for the context, and refuses answers that pass it.
+- **B** only marks the server. Each of its answers then gets the exact check that Ollama's get.
+
+Each mock got the same 200 chats, of 6 to 16 messages, with a token for each word and a context of 2,048. A cell has the cut answers that were used, and then the whole ones that were refused, in one seeded run.
+
+| the server | today | A | B | B's extra requests |
+| --- | --- | --- | --- | --- |
+| Refuses a prompt that is too long | 0, 0 | 0, 0 | 0, 0 | 2 |
+| Cuts it to the context | 42, 0 | 0, 0 | 0, 0 | 194 |
+| Drops whole messages | 33, 0 | 33, 0 | 0, 0 | 185 |
+| Keeps half of the context | 0, 0 | 0, 132 | 0, 0 | 152 |
+| Is a proxy for a large and a small replica | 19, 0 | 0, 20 | 11, 13 | 198 |
+| Is restarted with the small context halfway | 23, 0 | 23, 0 | 23, 0 | 2 |
+
+A was a wrong guess: what is left of a cut prompt is not the context. B is right for one steady server, and costs a sound one little. It is in [a patch](../filler-probes.patch), with the trial.
+
+B was not merged. As built, it fails every sizeable answer of a server that does not count the filler, which broke four cases of `test_a_prompt_has_a_token_for_each_word`.
+Its probes take no slot, are not shared by answers that end together, and never expire. It does nothing for paid models, and was not tried on a real server.
+Slots, sharing and expiry can be built, so this fix is still worth trying. No probe can speak for another replica than the one that it reached.
