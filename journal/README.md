@@ -37,6 +37,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [A tag's bound, when wall clocks are days wrong](bounds-by-the-logs-clock.md)
 - [Checking a request as what it is when it is sent](checked-as-sent.md)
 - [Telling later text from earlier](ordering-hand-outs.md)
+- [A job's parallel steps are one suspect](one-job-one-suspect.md)
 
 ## Learning quality
 
@@ -69,6 +70,8 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Quicker refusals under overload](quicker-refusals.md)
 - [Bounded turns in a flood](bounded-turns.md)
 - [Sharing the API among tenants, and what a tenant may see](sharing-the-api.md)
+- [Room on links](room-on-links.md)
+- [Sharing a budget between tenants](sharing-a-budget.md)
 
 ## Jobs and the API
 
@@ -94,6 +97,8 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Fewer events, fewer reads, and a small module in C](fewer-reads.md)
 - [Lending slots between partitions and executors](lending-slots.md)
 - [Replies that a sound and a broken server send alike](replies-in-doubt.md)
+- [Caveats that admit a wrong answer](caveats-about-answers.md)
+- [One reading of a reply's usage](one-reading-of-usage.md)
 
 ## Replication and membership
 
@@ -126,6 +131,8 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Keeping two clusters from erasing in one place](bucket-claims.md)
 - [`recover` and read errors](recover-and-read-errors.md)
 - [Replacing before discarding](replacing-before-discarding.md)
+- [Which uploads to read back before a node is removed](auditing-stubs.md)
+- [Counting deleted jobs alike on every node](counting-deleted-jobs.md)
 
 ## Operations
 

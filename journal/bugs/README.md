@@ -110,6 +110,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [L105](L105-silent-node-has-the-last-text.md): a silent node is removed with the last text of a damaged upload
 - [L106](L106-one-bit-costs-a-whole-log.md): one bad bit in the log's manifest made `recover` give up the log
 - [L107](L107-cut-backup-passes-for-whole.md): `recover` took a half-copied backup for whole
+- [L115](L115-copy-erases-while-the-live-cluster-is-down.md): a copy can erase while the live cluster is down
+- [L116](L116-late-list-ends-a-clones-wait.md): a late list of claims ended a clone's wait
+- [L117](L117-swap-trusts-unread-text.md): a swap trusted text that nobody had read
+- [L123](L123-recover-merges-a-set-aside-history.md): `recover` took a set-aside folder of another history
+- [L124](L124-old-disks-known-to-another-partition.md): disks that one partition knows to be old lose the jobs of another
+- [L125](L125-recover-leaves-out-its-own-folder.md): `recover` left out a set-aside folder of its own cluster
 
 ## Wrong answers
 
@@ -269,6 +275,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W169](W169-stray-mark-moves-the-answer.md): a stray quotation mark in the reasoning let half an answer be committed
 - [W170](W170-ended-session-was-recalled.md): a session that ended at 256 calls gave its deadline to the next
 - [W175](W175-adapter-wipes-a-changed-id.md): an adapter's reply wiped its base's change of id
+- [W186](W186-model-changes-within-a-stream.md): another model's text passed under the first chunk's id
+- [W187](W187-skipped-round-loses-calls.md): a chat lost its tool call behind a skipped round
+- [W188](W188-required-behind-a-reference.md): a call that lacked a required member passed behind some `$ref`s
+- [W189](W189-no-ending-passes-for-stop.md): half an answer, or a refusal, was committed as whole
+- [W190](W190-references-in-two-scopes.md): a schema's verdict was taken from another scope
+- [W194](W194-one-key-two-jobs-with-a-bucket.md): with a bucket, a recovery can give one key two jobs
 
 ## Leaks
 
@@ -378,6 +390,16 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [S139](S139-old-trial-followed-a-name.md): the trial of a job that 0.6.0 accepted followed a name
 - [S140](S140-old-file-lifts-a-bound.md): an old file lifted the bounds of a workflow's step
 - [S141](S141-cluster-is-its-own-rival.md): a cluster took its own claim on the bucket for a clone's
+- [S100](S100-one-tenant-takes-a-paid-model.md): one tenant's bad requests took a paid model from all
+- [S101](S101-crashes-that-went-uncounted.md): one job killed most of a paid pool, or of servers that report a crash as 400
+- [S142](S142-order-widens-a-bound.md): a reload that reordered the models widened a workflow's bounds
+- [S143](S143-old-file-resumes-a-trial.md): an old file resumed a trial of a `listed_only` model
+- [S150](S150-cached-prompt-counted-apart.md): a cached prompt that a gateway counted apart was free
+- [S151](S151-failed-attempts-escape-the-quota.md): failed attempts' tokens escaped the quota
+- [S152](S152-tokens-only-in-the-total.md): reasoning that showed only in `total_tokens` escaped quotas and `usage`
+- [S153](S153-other-refusals-lift-the-limit.md): other wordings of a refused `max_tokens` lifted every later limit
+- [S154](S154-recovery-loosens-workflows.md): a recovery ignored its file's limits on workflows, and its drains
+- [S155](S155-dense-text-with-a-cache-passes-a-budget.md): dense text with a cache that was counted apart passed a budget
 
 ## The cluster
 
@@ -528,6 +550,19 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C140](C140-two-lost-steps-hung-a-job.md): a job hung when two of its parallel steps were lost
 - [C141](C141-parallel-steps-went-two-at-a-time.md): sound parallel steps started two at a time
 - [C142](C142-a-batch-narrowed-other-jobs.md): a batch made its tenant's other jobs run one item at a time
+- [C125](C125-busy-node-refuses-old-jobs.md): a busy node answers 503 for jobs in a sound bucket (open)
+- [C150](C150-combining-marks-freeze-nodes.md): 400 KB of accents stopped a cluster that had a paid model
+- [C151](C151-long-numbers-freeze-readers.md): `skip_if` tests of long numbers froze two nodes of three
+- [C152](C152-template-read-for-each-item.md): a long template was scanned anew for each item
+- [C153](C153-stop-sequence-passes-the-size-limit.md): matched stop strings took a job to 134 MiB
+- [C154](C154-overload-of-bound-loops.md): an overload of loops or sessions that were bound to one model was admitted
+- [C155](C155-time-outs-send-text-again.md): jobs that timed out together sent all their text again
+- [C156](C156-flood-of-small-appends.md): a flood of appends under 4 KiB got 504 and never `busy`
+- [C157](C157-many-searches-freeze-readers.md): many `contains` tests of a step's items froze a node
+- [C160](C160-items-multiply-a-large-input.md): items multiplied large inputs past the limits
+- [C161](C161-burst-of-outputs.md): a burst of outputs on narrow links stopped the cluster
+- [C162](C162-many-tenants-pass-the-limit-on-branches.md): many tenants together passed the limit on branches
+- [C163](C163-timing-through-a-runner.md): reads of `/timing` through a runner escaped their tenant's share of CPU
 
 ## Jobs and routing
 
@@ -631,6 +666,25 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J110](J110-base-and-adapter-shut-each-other-out.md): a base and its adapter shut each other out
 - [J111](J111-valid-strict-schemas-refused.md): some valid strict schemas were refused
 - [J112](J112-cut-prompt-sent-again.md): a cut prompt is sent again to the server that cut it, while another is down
+- [J78](J78-wide-job-beside-a-broken-server.md): one broken server failed a job with many items
+- [J79](J79-step-tried-only-its-executors-servers.md): a step gave up with most servers untried
+- [J80](J80-lone-job-misses-the-working-servers.md): sound jobs failed beside two working servers of twelve
+- [J81](J81-executor-without-money.md): an executor that could not report kept its slots (partly open)
+- [J85](J85-list-of-models-strands-jobs.md): a large or slow list of models kept a sound server from every step
+- [J86](J86-false-context-exceeded.md): sound jobs failed as `context_exceeded`
+- [J89](J89-score-costs-the-job.md): a hung scorer or odd logprobs cost the job
+- [J90](J90-busy-for-a-budget.md): jobs got `busy` for a budget that was no obstacle, or never enough
+- [J91](J91-budget-drains-unbilled.md): requests that cost little or nothing counted as their worst case
+- [J92](J92-restart-in-a-brief-removal.md): a restart during a model's brief removal failed a long step
+- [J93](J93-long-held-call.md): a live chat failed for silence while its server wrote a long call
+- [J113](J113-old-file-stops-a-moved-model.md): an old file stopped a model that `apply` had moved
+- [J118](J118-restart-ends-a-wait-for-room.md): a restart ended the wait for a roomier model
+- [J119](J119-new-jobs-pass-begun-ones.md): new jobs got the memory that begun jobs were refused
+- [J120](J120-feedback-on-large-jobs.md): feedback on large jobs made the leader give up a runner
+- [J121](J121-cached-prompt-looks-cut.md): behind a proxy, a server that counts only uncached tokens seems to cut prompts
+- [J122](J122-gateway-id-after-an-upgrade.md): after the upgrade from 0.6.0, an unchanged gateway seems to have changed its model
+- [J123](J123-pleas-for-more-tokens-misread.md): errors that spoke of a higher `max_tokens` were misread
+- [J124](J124-nullable-beside-a-union.md): a null argument was refused despite `nullable`
 
 ## Other faults
 
@@ -760,6 +814,17 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B144](B144-undone-move-stops-a-model.md): undoing a move by a reload stopped a model that has a key
 - [B145](B145-drain-dropped-with-a-return.md): a drain was dropped along with a returning server
 - [B146](B146-later-reload-drains-the-last-server.md): a later reload drained a model's last server
+- [B125](B125-check-passes-proxied-llama-cpp.md): `keelhaul check` passed a proxied llama.cpp on which steps fail
+- [B126](B126-submit-misjudges-a-file.md): `submit` refused a valid job, and sent part of some bad files
+- [B127](B127-finished-step-changes-its-server.md): for a tenant, a finished step's server changed its name
+- [B128](B128-open-stream-and-foreign-errors.md): an HTTP/1.0 stream stayed open, and the client raised foreign errors
+- [B129](B129-items-text-never-shown.md): the dashboard and `explain` never showed an item's text
+- [B130](B130-failed-step-looks-unbegun.md): a failed step looked like one that never began, and its retries like a wait for a slot
+- [B147](B147-dropped-drain-is-forgotten.md): a drain that was left out was forgotten
+- [B148](B148-cached-prompt-charged-twice.md): behind LiteLLM, a cached prompt was charged twice
+- [B149](B149-names-of-servers-in-a-mixed-cluster.md): beside 0.6.0, a tenant sees different names of servers at one version
+- [B150](B150-deletions-fill-a-full-follower.md): deletions filled a full follower's disk
+- [K24](K24-slow-schemas.md): other tenants' slow schemas delayed a trivial check
 
 ## Tests
 

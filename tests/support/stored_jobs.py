@@ -1,5 +1,6 @@
 """Where the jobs of real nodes are on their disks, and reads that wait out a refusal."""
 
+import glob
 import os
 import time
 from contextlib import closing, suppress
@@ -17,7 +18,9 @@ def archive_of(machines, node):
 def files_holding(folder, text):
     """Ids and tags are stored uncompressed beside their job's text, so they show where that is."""
     found = []
-    for path in folder.glob("**/*.rows"):
+    # A running node removes folders, at which `Path.glob` raises.
+    for name in glob.glob("**/*.rows", root_dir=folder, recursive=True):
+        path = folder / name
         with suppress(FileNotFoundError):
             if text.encode() in path.read_bytes():
                 found.append(path)
