@@ -222,4 +222,6 @@ def test_a_budget_is_shared_by_the_known_tenants_that_may_use_it_once_0_6_0_is_g
     entries = Entries(models, 1.0, keys, tenants=tenants)
     settings = Settings(1, b"", b"", entries, issued_keys=(IssuedKey("id", "4", "d"),))
     assert users_of_budgets(settings) == {}
-    assert users_of_budgets(replace(settings, is_past_0_6=True)) == {PAID.id: {"b", "c", "d"}}
+    assert users_of_budgets(replace(settings, is_past_0_6=True)) == {
+        PAID.id: {"b", "c", "d", "default"}
+    }

@@ -24,3 +24,20 @@ def test_only_a_step_that_the_whole_budget_cannot_cover_is_refused_for_good():
     for budget, spent, is_final in (1, 0, True), (2, 1, False), (0, 0, False):
         funds.balances = {"paid": Balance(budget * UNITS, spent * UNITS)}
         assert budget_refusal(request, Config((), (paid,)), funds).is_final == is_final
+
+
+def test_a_balance_from_before_a_raise_refuses_no_job_for_good():
+    paid = Model("paid", context_tokens=200_000, cost=Cost(3.0, 15.0), budget_per_day=5.0)
+    request = JobRequest(input="Why?", steps=(StepRequest(max_tokens=100_000),))
+    funds = Funds(most_prompt_tokens)
+    funds.balances = {"paid": Balance(UNITS)}
+    assert not budget_refusal(request, Config((), (paid,)), funds).is_final
+
+
+def test_a_guess_at_earlier_outputs_refuses_a_job_only_when_money_is_short():
+    paid = Model("paid", cost=Cost(3.0, 15.0), budget_per_day=0.09)
+    funds = Funds(most_prompt_tokens)
+    for limit, spent, is_refused in (None, 0.001, False), (None, 0.07, True), (10, 0.07, False):
+        request = JobRequest(input="Why?", steps=(StepRequest(max_tokens=limit),) * 32)
+        funds.balances = {"paid": Balance(int(0.09 * UNITS), int(spent * UNITS))}
+        assert (budget_refusal(request, Config((), (paid,)), funds) is not None) == is_refused

@@ -309,7 +309,7 @@ def trying(names, share=0.5):
 
 def test_a_trial_goes_on_while_a_further_model_is_left_out():
     assert_is_left_out(applied(trying("mu")), trying("mu"), trying("muv"))
-    assert_is_taken(applied(trying("mu")), trying("mu"), trying("mu", share=0.7))
+    assert_is_taken(applied(trying("mu")), trying("mu"), trying("mu", share=0.3))
 
 
 def test_a_model_leaves_a_trial_though_its_successor_is_left_out():
@@ -321,3 +321,39 @@ def test_an_old_file_resumes_no_trial_of_a_listed_only_model():
     stopped = trying("mu", share=0.0)
     after = reload(applied(trying("mu"), stopped), stopped, trying("mu"))
     assert after.left_out and after.settings.entries.trials == trying("m").trials
+
+
+def test_an_old_file_shows_a_listed_only_model_no_more_jobs():
+    small = trying("mu", share=0.01)
+    assert_is_left_out(applied(small), small, trying("mu", share=1.0))
+    after = reload(applied(small), small, trying("u", share=0.01))
+    assert after.left_out and after.settings.entries.trials == trying("u", share=0.005).trials
+    assert_is_taken(applied(small), small, trying("m", share=1.0))
+
+
+def with_steps(*steps, closed="", **sections):
+    models = (at(name, name, listed_only=name in closed) for name in "ab")
+    workflow = Workflow("w", tuple(StepBody(**step) for step in steps))
+    return file(*models, workflows=(workflow,), **sections)
+
+
+@pytest.mark.parametrize("bound", [{"max_model": "a"}, {"min_model": "a"}])
+def test_a_bound_stays_while_it_keeps_a_step_out_of_a_trial(bound):
+    trial = TrialBody("try", 0.5, {"a": 1.0, "b": 1.0})
+    for trials, check in ((trial,), assert_is_left_out), ((), assert_is_taken):
+        last = with_steps(bound, closed="b", trials=trials)
+        check(applied(last), last, with_steps({}, closed="b", trials=trials))
+
+
+def test_a_recovery_reads_each_step_with_its_own_listed_only():
+    for logged, filed in permutations([with_steps({"models": ("b",)}, closed="b"), with_steps({})]):
+        assert seen_by(changes.recovered(applied(logged), b"new", filed)) == {"b"}
+
+
+@pytest.mark.parametrize("field", ["prompt", "system"])
+def test_a_step_with_no_name_is_known_by_its_words(field):
+    def steps(models):
+        return with_steps(*({field: f"Step {n}.", "models": (m,)} for n, m in enumerate(models)))
+
+    assert_is_left_out(applied(steps("baa")), steps("baa"), steps("bb"))
+    assert_is_taken(applied(steps("ba")), steps("ba"), steps("bab"))

@@ -2,19 +2,16 @@
 
 from keelhaul.admission.refusal import Refusal
 from keelhaul.config.schema import Config, Model
-from keelhaul.jobs import template
 from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import CHARS_PER_TOKEN
 from keelhaul.jobs.prompt_size import PromptSize, estimate_tokens
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
-from keelhaul.money.amounts import cost_of
+from keelhaul.money.amounts import UNITS, cost_of
 from keelhaul.money.funds import LEAST_OUTPUT_TOKENS, Funds, lack_of_money
 from keelhaul.routing.pool.permits import Permits
 
 _RETRY_S = 30.0
-# What an earlier step's output is taken to add to a prompt.
-_OUTPUT_CHARS = CHARS_PER_TOKEN * LEAST_OUTPUT_TOKENS
 
 
 def budget_refusal(request: JobRequest, config: Config, funds: Funds) -> Refusal | None:
@@ -26,9 +23,12 @@ def budget_refusal(request: JobRequest, config: Config, funds: Funds) -> Refusal
     graph = Graph()
     for index, step in enumerate(request.steps):
         graph.add(step)
-        tokens = estimate_tokens(PromptSize.of(request, step).own_chars)
-        # Models count an image so differently that only a server can say that it does not fit.
-        least = 0 if request.sends_images(step) else tokens
+        chars = PromptSize.of(request, step).own_chars
+        # Only a server can say that images or indentation do not fit.
+        tokens, least = (
+            estimate_tokens(chars),
+            estimate_tokens(chars - request.doubtful_chars(step)),
+        )
         models = [model for model in permits.of(request, index) if least < model.context_tokens]
         costs = [model.cost for model in models if model.cost is not None]
         if step.output is None and models and len(costs) == len(models):
@@ -39,9 +39,12 @@ def budget_refusal(request: JobRequest, config: Config, funds: Funds) -> Refusal
     for _, index, models in dearest.values():
         if any((model.base or model.name) not in funds.balances for model in models):
             continue
-        seen = graph.sees[index].bit_count()
-        needs = [(_price(request, index, seen, model, funds), funds.of(model)) for model in models]
-        if all(0 < balance.budget < price for price, balance in needs):
+        needs = [(_price(request, index, graph, model, funds), funds.of(model)) for model in models]
+        # A balance may be from before its budget was raised.
+        if all(
+            0 < balance.budget < price and (model.budget_per_day or 0) * UNITS < price
+            for model, (price, balance) in zip(models, needs, strict=True)
+        ):
             cause = (
                 f"The worst case of `steps[{index}]` costs more than the whole `budget_per_day` of "
                 "each model that may run it. Lower its `max_tokens`, or shorten its prompt."
@@ -52,16 +55,21 @@ def budget_refusal(request: JobRequest, config: Config, funds: Funds) -> Refusal
     return None
 
 
-def _price(request: JobRequest, index: int, steps_seen: int, model: Model, funds: Funds) -> int:
+def _price(request: JobRequest, index: int, graph: Graph, model: Model, funds: Funds) -> int:
     assert model.cost is not None
     step = request.steps[index]
     unwritten = dict.fromkeys(request.template(step.prompt or "").quotes, "")
     tokens = funds.most_prompt_tokens(Inputs(request, index, step, (), (), unwritten), model)
-    unwritten.pop(template.INPUT, None)
     # The router asks for no more than the context holds.
     output_tokens = min(step.max_tokens or LEAST_OUTPUT_TOKENS, model.context_tokens)
     known = cost_of(model.cost, tokens, output_tokens)
-    outputs = steps_seen if step.prompt is None else len(unwritten)
-    guessed = known + cost_of(model.cost, _OUTPUT_CHARS * outputs, 0)
-    # A guess at earlier outputs must not refuse a job while nothing is spent.
-    return max(known, min(guessed, funds.of(model).budget))
+    seen = [request.steps[earlier] for earlier in graph.seen_by(index)]
+    earlier_tokens = sum(
+        min(each.max_tokens or LEAST_OUTPUT_TOKENS, LEAST_OUTPUT_TOKENS)
+        for each in seen
+        if step.prompt is None or each.name in unwritten
+    )
+    # The worst case has a token for each character.
+    guessed = known + cost_of(model.cost, CHARS_PER_TOKEN * earlier_tokens, 0)
+    # A guess at earlier outputs must not refuse a job while most of the budget is left.
+    return max(known, min(guessed, funds.of(model).budget // 2))

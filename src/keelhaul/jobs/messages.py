@@ -112,6 +112,17 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
         called = sum(len(call.name) + len(call.arguments) for call in calls)
         return self.content_chars + len(self.reasoning_content or "") + called
 
+    @property
+    def doubtful_chars(self) -> int:
+        """Those of its `chars` that stand for images or indentation."""
+        parts = self.content if isinstance(self.content, tuple) else ()
+        images = sum([part.chars for part in parts if not isinstance(part, TextPart)])
+        return images + indentation_chars(self.text)
+
+
+def indentation_chars(text: str) -> int:
+    return sum([len(run) * text.count(run) for run in ("    ", "\t\t")])
+
 
 def last_user_message(messages: Sequence[Message]) -> Message:
     """An empty one if there is none."""

@@ -8,10 +8,10 @@ import msgspec
 from msgspec import UNSET, Meta
 from msgspec.structs import replace
 
-from keelhaul.jobs.messages import Message, last_user_message
+from keelhaul.jobs.messages import Message, indentation_chars, last_user_message
 from keelhaul.jobs.sampling import extra_options
 from keelhaul.jobs.sessions import BeforeHeaders, SessionCall, session_tag
-from keelhaul.jobs.template import Template
+from keelhaul.jobs.template import INPUT, Template
 from keelhaul.jobs.trials import Trial
 
 MAX_STEPS = 32
@@ -201,6 +201,22 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
             return False
         in_any, in_kept = self._has_images
         return in_any if step.prompt is None else in_kept
+
+    def doubtful_chars(self, step: StepRequest) -> int:
+        """The part of a step's prompt that a model may count as far fewer tokens than estimated."""
+        in_all, in_kept, in_input = self._doubtful_chars
+        if step.prompt is None:
+            return in_all
+        return in_kept + in_input * self.template(step.prompt).quotes[INPUT]
+
+    @cached_property
+    def _doubtful_chars(self) -> tuple[int, int, int]:
+        """In all messages, in those that a step's `prompt` does not replace, and in the input."""
+        in_input = indentation_chars(self.input_text)
+        if self.messages is None:
+            return in_input, 0, in_input
+        in_all = sum([message.doubtful_chars for message in self.messages])
+        return in_all, in_all - last_user_message(self.messages).doubtful_chars, in_input
 
     @cached_property
     def earlier_call_ids(self) -> frozenset[str]:

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.jobs.problem import unavailable
+from keelhaul.jobs.request import DEFAULT_TENANT
 from keelhaul.money.amounts import Balance
 from keelhaul.money.ledger import Grants, Ledger, Report
 from keelhaul.runtime.cluster_settings import ClusterSettings
@@ -74,7 +75,8 @@ def users_of_budgets(settings: Settings) -> dict[int, set[str]]:
     if not settings.is_past_0_6:
         return {}
     lists = {tenant.name: tenant.models for tenant in entries.tenants}
-    known = {key.tenant for key in entries.keys if key.tenant is not None}
+    # An operator's jobs run as the default tenant, unless they name another.
+    known = {key.tenant or DEFAULT_TENANT for key in entries.keys}
     known.update(lists, (key.tenant for key in settings.issued_keys))
     for paid in [model for model in entries.models if model.cost is not None]:
         names = {model.name for model in entries.models if paid.name in (model.name, model.base)}

@@ -19,6 +19,7 @@ from keelhaul.settings.merging import SERVER_FIELDS, by_name, with_references
 from keelhaul.settings.model_identity import ids_of_entries, locations, returning_models, with_ids
 from keelhaul.settings.queries import base_of, renamed, still_listed
 from keelhaul.settings.schema import Entries, HashedKey, Settings
+from keelhaul.settings.trial_limits import tried_by, within_shares
 from keelhaul.settings.workflow_limits import (
     ModelNames,
     is_wider,
@@ -262,7 +263,8 @@ def _in_new_names(
     }
     ranks |= {new_names.get(name, name): rank for name, rank in ranks_of(before.models).items()}
     held = by_name(with_references(before, new_names).workflows)
-    return held, ModelNames(ranks_of(after), ranks, listed_only)
+    tried = {new_names.get(name, name) for trial in before.trials for name in tried_by(trial)}
+    return held, ModelNames(ranks_of(after), ranks, listed_only, listed_only, tried)
 
 
 def _within_files_bounds(
@@ -285,20 +287,14 @@ def _within_files_bounds(
 
 
 def _trials(before: Entries, wanted: Entries, left_out: list[str]) -> Iterator[Trial]:
-    """A trial shows a `listed_only` model the text of jobs that do not name it."""
     new_names = _new_names(before.models, wanted.models)
-    tried = {name for trial in before.trials for name in _tried_by(trial)}
-    closed = {model.name for model in before.models if not model.is_ordered} - tried
+    closed = {new_names[m.name] for m in before.models if not m.is_ordered and m.name in new_names}
+    kept = within_shares(wanted.trials, with_references(before, new_names).trials, closed)
     for trial in wanted.trials:
-        if barred := _tried_by(trial).intersection(map(new_names.get, closed)):
+        if kept.get(trial.name) != trial:
             left_out.append(_needs_apply(f"the trial {trial.name} of a listed_only model"))
-        split = {name: weight for name, weight in trial.split.items() if name not in barred}
-        if any(split.values()):
-            yield replace(trial, split=split)
-
-
-def _tried_by(trial: Trial) -> set[str]:
-    return {name for name, weight in trial.split.items() if weight and trial.share}
+        if trial.name in kept:
+            yield kept[trial.name]
 
 
 def _new_names(before: Sequence[Model], after: Sequence[Model]) -> dict[str, str]:

@@ -58,9 +58,14 @@ def _workflows(file: Entries, entries: Entries, settings: Settings) -> Iterator[
     limits = by_name(with_references(file, names).workflows)
     meant = {names[name]: rank for name, rank in ranks_of(file.models).items()}
     listed_only = {model.name for model in entries.models if not model.is_ordered}
-    models = ModelNames(ranks_of(entries.models), meant, listed_only)
+    ranks = ranks_of(entries.models)
+    # The file's steps and the log's are each read with their own `listed_only`.
+    closed_in_file = ranks.keys() - {names[m.name] for m in file.models if m.is_ordered}
+    ordered_in_log = {model.name for model in settings.entries.models if model.is_ordered}
+    tried = {name for trial in entries.trials for name in trial.split}
+    models = ModelNames(ranks, meant, listed_only, closed_in_file, tried)
     for each in entries.workflows:
         if each.name not in limits:
             yield each
-        elif kept := narrowed(each, limits[each.name], models):
+        elif kept := narrowed(each, limits[each.name], models, ordered_in_log):
             yield kept

@@ -75,7 +75,7 @@ class PaidModels:
             kept = self._affordable(step, others, is_paced=False)
         if not (kept or is_paced):
             task.obstacle = lack_of_money([model.config for model in paid])
-            if not free and self._state.funds.is_in_reach:
+            if not free and self._is_spent(step, paid | others):
                 # Only an estimate says that it fits no free model, so their servers decide.
                 free = _uncounted(now, step, [m for m in models if not m.is_paid])
         elif task.is_live and (working or any(model.slots for model in kept)):
@@ -144,7 +144,14 @@ class PaidModels:
             return False
         return now + strongest.speed.seconds(step.prompt_chars, job.path_tokens) < job.due_at
 
-    def _affordable(self, step: Step, paid: MaxTokens, *, is_paced: bool) -> MaxTokens:
+    def _is_spent(self, step: Step, paid: MaxTokens) -> bool:
+        """Whether the step would lack money even if the open requests cost nothing."""
+        is_known = self._state.funds.is_in_reach
+        return is_known and not self._affordable(step, paid, is_paced=False, with_held=True)
+
+    def _affordable(
+        self, step: Step, paid: MaxTokens, *, is_paced: bool, with_held: bool = False
+    ) -> MaxTokens:
         funds, bounds, kept = self._state.funds, self._bounds.setdefault(step.job, {}), {}
         for model, limit in paid.items() if funds.is_in_reach else ():
             if is_paced and self._pressure(model, model.running + len(model.waiting) + 1) >= 1:
@@ -161,7 +168,9 @@ class PaidModels:
             if step.request.max_tokens is None:
                 most = output_tokens_for(cost, prompt_tokens, balance.unspent)
                 limit = min(limit, _default_limit(step, model, most))
-            if cost_of(cost, prompt_tokens, limit) <= balance.free:
+            if cost_of(cost, prompt_tokens, limit) <= (
+                balance.unspent if with_held else balance.free
+            ):
                 kept[model] = limit
         return kept
 
@@ -202,7 +211,14 @@ def _likely_to_fit(now: float, step: Step, models: Sequence[ModelState]) -> MaxT
 
 
 def _uncounted(now: float, step: Step, models: Sequence[ModelState]) -> MaxTokens:
-    """Those that may count its images as far fewer tokens than estimated."""
-    if not step.job.task.request.sends_images(step.request):
+    """Those that have its usual room if its images and indentation count for nothing."""
+    if not (doubtful := step.job.task.request.doubtful_chars(step.request)):
         return {}
-    return eligible.wanted(now, step, [m for m in models if m not in step.history.fits])
+    chars, usual = step.prompt_chars - doubtful, min(step.tokens, step.wanted_tokens)
+    roomy = [
+        model
+        for model in models
+        if model not in step.history.fits
+        and chars / model.speed.prompt_chars_per_token + usual <= model.config.context_tokens
+    ]
+    return eligible.wanted(now, step, roomy)

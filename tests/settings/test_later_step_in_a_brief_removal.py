@@ -1,0 +1,40 @@
+"""A step needs a model that was briefly removed, and comes up only after a restart."""
+
+import time
+
+import pytest
+from support.machines import machines_in
+from support.open_bugs import open_bug
+from support.scripted_server import answering, reply
+
+pytestmark = [pytest.mark.heavy, pytest.mark.idle]
+
+
+def end_after_undoing(folder, *, restarts):
+    scripts = [reply(503, {})]
+    models = {"small": {"context_tokens": 4096}, "roomy": {"context_tokens": 128_000}}
+    with machines_in(folder, 1, models=models, answer=lambda _: scripts[-1]) as m:
+        steps = [{"prompt": "Write a checklist."}, {"instruction": "Check the text."}]
+        job_id = m.submit("n1", "word " * 50_000, steps=steps)
+        m.apply_file(m.file(["n1"], models=m.models[:1]))
+        time.sleep(1)
+        if restarts:
+            m.stop("n1")
+            m.start("n1")
+            m.wait_ready("n1")
+        scripts.append(answering("OK"))
+        time.sleep(6)
+        m.apply_file(m.file(["n1"]))
+        job = m.call("n1", f"/v1/jobs/{job_id}?wait=20", timeout_s=30)[1]
+        return job["status"], job["error"]
+
+
+@open_bug("J139", "context_exceeded")
+def test_a_later_step_waits_after_a_restart(tmp_path):
+    status, error = end_after_undoing(tmp_path, restarts=True)
+    assert (status, error) == ("completed", None), str(error)
+
+
+@pytest.mark.control
+def test_control_no_restart(tmp_path):
+    assert end_after_undoing(tmp_path, restarts=False) == ("completed", None)
