@@ -28,5 +28,5 @@ Our first try put the term into a session's serial, to recognise a report from b
 
 **Cost.** One more commit before each call's reply, and a read barrier before a session's first. Each node keeps up to 36,000 small records for a partition.
 
-**Limits.** Before `finalize` the log can hold no session, and only the limited search helps. A home that a `repartition` made asks the old one only while its term is young: 5 minutes, or the call's deadline up to an hour.
+**Limits.** Before `finalize` the log can hold no session, and only the limited search helps. W195 to W199 were found in this fix.
 A call that joined and was never reported, because its node died, counts as accepted after 10 s, so the session's time may count from it.

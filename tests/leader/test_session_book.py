@@ -7,7 +7,7 @@ import pytest
 
 from keelhaul.consensus.encoding import pieces_of
 from keelhaul.jobs.ledger import Ledger, LedgerImage
-from keelhaul.jobs.records import Entry
+from keelhaul.jobs.records import Entry, SessionSaved
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.saved_sessions import SavedSessions
 from keelhaul.jobs.sessions import MAX_CALLS, MAX_EARLIER_STEPS, EarlierStep, SessionCall
@@ -186,3 +186,30 @@ def test_a_flood_pushes_only_its_own_tenants_sessions_out_of_the_log():
     assert saved.find("t", "199")
     saved.expire(3601)
     assert not saved.image()
+
+
+def test_a_report_from_release_0_6_0_gives_the_deadline_that_its_own_call_offered():
+    def report(standing, counts):
+        sent = [standing.serial, counts, next(IDS) if counts else "", 0, "", {}]
+        book.report(0, "t", "s", msgspec.convert(sent, CallReport))
+
+    book = SessionBook()
+    plain, refused = [book.join(0, "t", "s", each, None) for each in (None, 1)]
+    report(plain, counts=True)
+    report(refused, counts=False)
+    refused, accepted = [book.join(0, "t", "s", 600, None) for _ in range(2)]
+    report(refused, counts=False)
+    report(accepted, counts=True)
+    assert call(book, 5, deadline_s=9000).deadline_s == 595
+
+
+def test_saved_sessions_know_what_they_take_in_a_checkpoint():
+    saved = SavedSessions({}, most=16)
+    for number in range(200):
+        latest = ((f"job_{number:040}", 255, 0.5),) * (number % 4)
+        record = SessionSaved(bytes([number // 2] * 16), "é" * 64, 1.5, 1.5, 1.5, 9.5, 256, latest)
+        saved.apply(record, 0.0)
+        size = len(msgspec.msgpack.encode(saved.image()))
+        assert size <= saved.size == SavedSessions(saved.image()).size < 1.2 * size
+    saved.expire(10)
+    assert saved.size == 0

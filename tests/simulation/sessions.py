@@ -66,7 +66,12 @@ class SessionWorkload(JobWorkload):
             return []
 
         return await session_calls.submit_call(
-            request, check_and_submit, [ask_home], read, SessionRecall(no_calls), in_time(RELAY_S)
+            request,
+            check_and_submit,
+            [ask_home],
+            read,
+            SessionRecall(no_calls, no_calls),
+            in_time(RELAY_S),
         )
 
     def _check_stamp(self, call, session):

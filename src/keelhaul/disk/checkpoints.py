@@ -50,7 +50,8 @@ class Checkpoints:
 
     @property
     def live_bytes(self) -> int:
-        return sum([shard.ledger.live_bytes for shard in self._replica.shards])
+        """What every checkpoint holds: the unfinished jobs and the saved sessions."""
+        return sum([s.ledger.live_bytes + s.ledger.sessions.size for s in self._replica.shards])
 
     def begin_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown, live = self._wal.segment_bytes, self.live_bytes

@@ -91,7 +91,7 @@ class NodeService(Generic[_Worker]):
         self.waiting: Waiting | None = None
         self.worker: _Worker | None = None
         self._intake = Intake(lambda: self.worker.load.turn_s if self.worker else 0.0)
-        self._recall = SessionRecall(self._latest_calls)
+        self._recall = SessionRecall(self._latest_calls, self._call_by_id)
         self._cpu_at_start = CpuQueue()
         self._secrets = SecretCheck(partial(self.reports, whole_cluster=True))
 
@@ -114,14 +114,17 @@ class NodeService(Generic[_Worker]):
         submit = partial(self._submit, key=key, follows=follows, context=context)
         return await submit_call(request, submit, homes, self.read, self._recall, context)
 
-    async def _latest_calls(self, tenant: str, session: str) -> list[Traced]:
-        def read(job: JobSummary) -> Awaitable[list[Traced]]:
-            partition, _ = self._locate(job.id, tenant)
-            return self._ask(partition, requests.ReadTraces([job.id], every_job=True), list[Traced])
+    async def _call_by_id(self, tenant: str, job_id: str) -> list[Traced]:
+        partition, _ = self._locate(job_id, tenant)
+        return await self._ask(
+            partition, requests.ReadTraces([job_id], every_job=True), list[Traced]
+        )
 
+    async def _latest_calls(self, tenant: str, session: str) -> list[Traced]:
         tag, since = session_tag(session), time.time() - KEPT_S
         jobs = await self.list_jobs(tenant, None, None, _CALLS_RECALLED, tag, None, since)
-        return list(chain.from_iterable(await all_of([*map(read, jobs)])))
+        calls = await all_of([self._call_by_id(tenant, job.id) for job in jobs])
+        return list(chain.from_iterable(calls))
 
     async def _submit(
         self, request: JobRequest, key: str | None, follows: int, context: RequestContext

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.eventloop.request_context import RequestContext
-from keelhaul.gateway.session_recall import PATIENCE_S, SessionRecall
+from keelhaul.gateway.session_recall import SessionRecall
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sessions import MAX_EARLIER_STEPS
@@ -53,7 +53,15 @@ async def submit_call(
             await home(ReportCall(tenant, name, CallReport.of(former.serial, request, {}, None)))
             if former.has_begun:
                 return replace(former, serial=standing.serial, is_contended=standing.is_contended)
-        return await recall.restore(tenant, name, standing)
+            if former.is_successor:
+                # Its jobs would bring back the session that has ended.
+                return replace(standing, may_lack_deadline=standing.is_contended)
+        return await search()
+
+    async def search() -> Standing:
+        return (
+            await recall.restore(tenant, name, standing) if standing.may_be_inherited else standing
+        )
 
     async def hear_of(calls: tuple[Unread, ...]) -> None:
         ended.clear()
@@ -71,6 +79,8 @@ async def submit_call(
         news = CallReport.of(standing.serial, request, ended, job_id)
         # The deadline in its stamp may be borrowed from a call that has since been refused.
         news = replace(news, deadline_s=deadline_s, elapsed_s=standing.elapsed_s)
+        if is_inherited:
+            news = replace(news, inherited_calls=standing.accepted_calls)
         # An accepted call waits until the home has saved it, through a fail-over if need be.
         patience_s = max(context.left_s, _REPORT_S) if news.counts else _REPORT_S
         with suppress(Problem, TimeoutError):
@@ -78,29 +88,27 @@ async def submit_call(
                 await homes[-1](ReportCall(tenant, name, news))
 
     async with context:
-        standing = await join(homes[-1])
-    may_lack_a_call = standing.is_contended and not standing.has_begun
+        standing = at_home = await join(homes[-1])
+    is_inherited = False
     try:
         async with context:
-            if standing.may_be_inherited:
-                standing, may_lack_a_call = await inherit(), True
-                if standing.has_begun:
-                    deadline_s = standing.deadline_s
+            standing = await (
+                search() if standing.has_begun or standing.is_successor else inherit()
+            )
+            if is_inherited := standing.has_begun and standing != at_home:
+                deadline_s = standing.deadline_s
             await hear_of(standing.unread)
         request = standing.stamp(request, ended)
         job, created = await submit(request)
     except Problem as problem:
         await report("" if problem.code == "outcome_unknown" else None)
         raise
-    if not created and may_lack_a_call:
-        # The node that took the first try may have died before it could report that.
-        if not standing.has_begun and context.left_s > PATIENCE_S:
-            standing = await recall.restore(tenant, name, standing)
-        if standing.has_begun:
-            deadline_s = standing.deadline_s
-            await report("")
-            return job, created
-    await report(job.id if created else None)
+    if not created and not is_inherited and standing.may_lack_deadline:
+        # The node that took the first try, or the home, may have died before that was saved.
+        found = await recall.restore_from(job.id, tenant, name, standing, context.left_s)
+        if found is not None:
+            standing, deadline_s, is_inherited = found, found.deadline_s, True
+    await report(job.id if created else "" if is_inherited else None)
     return job, created
 
 

@@ -15,16 +15,18 @@ from keelhaul.gateway.traffic import Traced
 from keelhaul.jobs.problem import Problem
 from keelhaul.leader.sessions import AFTER_DEADLINE_S, IDLE_S, Standing
 
-PATIENCE_S = 1.0
+_PATIENCE_S = 1.0
 # Each search lists jobs in every partition, and for a while every new session wants one. So a
 # process makes only this many in this time, or they would overload a cluster after a fail-over.
 _MOST_SEARCHES, _PERIOD_S = 100, 20.0
 
+_Calls = Callable[[str, str], Awaitable[list[Traced]]]
+
 
 class SessionRecall:
-    def __init__(self, latest_calls: Callable[[str, str], Awaitable[list[Traced]]]) -> None:
-        """`latest_calls` gives a few of a tenant's session, newest first."""
-        self._latest_calls = latest_calls
+    def __init__(self, latest_calls: _Calls, call_by_id: _Calls) -> None:
+        """Both take a tenant. `latest_calls` gives a few of a session's, newest first."""
+        self._latest_calls, self._call_by_id = latest_calls, call_by_id
         self._searched_at = deque[float](maxlen=_MOST_SEARCHES)
 
     async def restore(self, tenant: str, name: str, standing: Standing) -> Standing:
@@ -32,10 +34,25 @@ class SessionRecall:
         if len(searched_at) < _MOST_SEARCHES or now - searched_at[0] > _PERIOD_S:
             searched_at.append(now)
             with suppress(Problem, TimeoutError):
-                async with asyncio.timeout(PATIENCE_S):
+                async with asyncio.timeout(_PATIENCE_S):
                     calls = await self._latest_calls(tenant, name)
                 return resumed(standing, calls, time.time())
         return standing
+
+    async def restore_from(
+        self, job_id: str, tenant: str, name: str, standing: Standing, within_s: float
+    ) -> Standing | None:
+        """None unless that job has a deadline of the session's which still binds."""
+        with suppress(Problem, TimeoutError):
+            async with asyncio.timeout(within_s):
+                calls = await self._call_by_id(tenant, job_id)
+            # A repeat may name another session than its first try did.
+            own = [call for call in calls if call.session and call.session[0] == name]
+            if (found := resumed(replace(standing, has_begun=False), own, time.time())).has_begun:
+                # A home that saw the first try come has timed it with no wall clock.
+                is_timed = standing.has_begun or standing.is_contended
+                return replace(found, elapsed_s=standing.elapsed_s) if is_timed else found
+        return None
 
 
 def resumed(standing: Standing, calls: Sequence[Traced], now: float) -> Standing:

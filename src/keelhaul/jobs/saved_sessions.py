@@ -8,6 +8,7 @@ import msgspec
 from keelhaul.jobs.records import SessionSaved
 
 MOST_SESSIONS = 32_000
+_SESSION_BYTES, _CALL_BYTES = 100, 64
 # By key hash, in the order of their last calls. The time is the entry's, on the shard's clock.
 SessionsImage = dict[bytes, tuple[float, SessionSaved]]
 
@@ -19,6 +20,8 @@ def key_hash_of(tenant: str, name: str) -> bytes:
 class SavedSessions:
     def __init__(self, image: SessionsImage, most: int = MOST_SESSIONS) -> None:
         self._saved, self._most = dict(image), most
+        # The most that they take in a checkpoint.
+        self.size = sum([_size(record) for _, record in image.values()])
 
     def image(self) -> SessionsImage:
         return dict(self._saved)
@@ -27,7 +30,9 @@ class SavedSessions:
         return self._saved.get(key_hash_of(tenant, name))
 
     def apply(self, record: SessionSaved, time_s: float) -> None:
-        self._saved.pop(record.key_hash, None)
+        if record.key_hash in self._saved:
+            self._remove(record.key_hash)
+        self.size += _size(record)
         self._saved[record.key_hash] = time_s, record
         # The slack spreads the cost of a pass over many records.
         if len(self._saved) > self._most * 9 // 8:
@@ -37,7 +42,10 @@ class SavedSessions:
     def expire(self, time_s: float) -> None:
         over = [key for key, (at, record) in self._saved.items() if time_s - at > record.lasts_s]
         for key_hash in over:
-            del self._saved[key_hash]
+            self._remove(key_hash)
+
+    def _remove(self, key_hash: bytes) -> None:
+        self.size -= _size(self._saved.pop(key_hash)[1])
 
     def _trim(self) -> None:
         """The tenants that have most lose those that were called longest ago."""
@@ -49,4 +57,8 @@ class SavedSessions:
             share = min(len(own), room // (len(by_tenant) - place))
             room -= share
             for key_hash in own[share:]:
-                del self._saved[key_hash]
+                self._remove(key_hash)
+
+
+def _size(record: SessionSaved) -> int:
+    return _SESSION_BYTES + len(record.tenant.encode()) + _CALL_BYTES * len(record.latest)

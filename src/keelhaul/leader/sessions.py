@@ -33,6 +33,8 @@ _REPORT_S = 10.0
 LEAST_DEADLINE_S = 0.001
 # A serial begins with a digest of its term, since terms can be too large to fit beside a count.
 _SERIALS_PER_TERM, _TERM_DIGESTS = 1 << 36, 134_217_689
+# The deadline in a report from release 0.6.0, which gives one only when the call joins.
+_AS_OFFERED = -1.0
 
 
 class Unread(msgspec.Struct, frozen=True, array_like=True):
@@ -51,8 +53,8 @@ class Ended(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Standing(msgspec.Struct, frozen=True, array_like=True):
-    # Tells the session from a later one with the same id. If it is 0 the call has not joined,
-    # because the session has been quiet for so long that it may be over.
+    # Names the call in its report. If it is 0 the call has not joined, because the session has
+    # been quiet for so long that it may be over.
     serial: int
     unread: tuple[Unread, ...]
     deadline_s: float | None = None
@@ -61,8 +63,14 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     # Whether another call is on its way to being accepted.
     is_contended: bool = False
     earlier: tuple[EarlierStep, ...] = ()
-    # Whether it is new to this leader, and may have begun under an earlier one.
+    # Whether its jobs are worth a search: it may have begun under an earlier leader, or a call
+    # that gave it a deadline was never reported.
     may_be_inherited: bool = False
+    # Whether the home has no deadline for it, though a job may.
+    may_lack_deadline: bool = False
+    # Whether an earlier session of its name is known to have ended.
+    is_successor: bool = False
+    accepted_calls: int = 0
 
     def idle_s(self, ended: Mapping[str, Ended]) -> float:
         """`ended` lacks the unread calls that still run."""
@@ -113,8 +121,10 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
     kind: str
     ended: dict[str, Ended]
     # The deadline that the call gave or recalled. Only one that counts gives it to the session.
-    deadline_s: float | None = None
+    deadline_s: float | None = _AS_OFFERED
     elapsed_s: float = 0.0
+    # Those that the session made at a former home.
+    inherited_calls: int = 0
 
     @classmethod
     def of(
@@ -129,6 +139,7 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
 
 @dataclass(slots=True)
 class _Session:
+    # Its calls have higher serials, and those of an earlier session of its name lower ones.
     serial: int
     began_at: float
     called_at: float
@@ -138,6 +149,8 @@ class _Session:
     calls: int = 0
     # Those of them that are yet to be reported.
     pending: int = 0
+    # By serial: the deadlines of the calls that were not reported, however long ago they came.
+    offers: dict[int, float] = field(default_factory=dict)
     # Each with when it was accepted, in the place of its age.
     unread: list[Unread] = field(default_factory=list)
     earlier: tuple[EarlierStep, ...] = ()
@@ -150,6 +163,10 @@ class _Session:
 
     def has_lapsed(self, now: float) -> bool:
         return now > self.lapses_at
+
+    @property
+    def is_owed_deadline(self) -> bool:
+        return self.deadline_s is None and bool(self.offers)
 
     @property
     def lapses_at(self) -> float:
@@ -227,7 +244,10 @@ class SessionBook:
         if session is not None and now - session.called_at > IDLE_S:
             if idle_s is None:
                 return Standing(0, session.unread_at(now))
-            session = None if idle_s > IDLE_S else session
+            if idle_s > IDLE_S:
+                # A call that was never reported may still run, and only its job can tell.
+                is_known = session.is_successor or not session.is_owed_deadline
+                session = None
         session = session or _Session(next(self._serials), now, now, is_successor=is_known)
         self._remove(tenant, name)
         if now - session.called_at > _REPORT_S:
@@ -237,16 +257,25 @@ class SessionBook:
         has_begun = session.calls > session.pending
         lasts_s = IDLE_S if deadline_s is None else min(deadline_s + AFTER_DEADLINE_S, KEPT_S)
         is_term_young = now - self._term_began_at < max(lasts_s, IDLE_S)
+        is_owed_deadline = session.is_owed_deadline
+        is_in_doubt = (is_term_young and not has_begun) or (
+            is_owed_deadline and not session.pending
+        )
         standing = Standing(
-            session.serial,
+            next(self._serials),
             session.unread_at(now),
             session.deadline_s or session.offered_deadline_s,
             now - session.began_at,
             has_begun,
             session.pending > 0,
             session.earlier,
-            is_term_young and not has_begun and not session.is_successor,
+            may_be_inherited=is_in_doubt and not session.is_successor,
+            may_lack_deadline=is_owed_deadline or not (session.deadline_s or session.is_successor),
+            is_successor=session.is_successor,
+            accepted_calls=session.calls - session.pending,
         )
+        if deadline_s is not None and session.deadline_s is None:
+            session.offers[standing.serial] = deadline_s
         session.calls, session.pending = session.calls + 1, session.pending + 1
         session.called_at = now
         self._add(now, tenant, name, session)
@@ -256,9 +285,12 @@ class SessionBook:
         session = self._find(tenant, name)
         if session is not None and any(each.job_id == report.job_id for each in session.unread):
             return
-        if session is None or session.serial != report.serial:
-            is_of_this_term = report.serial // _SERIALS_PER_TERM == self._term % _TERM_DIGESTS
+        is_of_this_term = report.serial // _SERIALS_PER_TERM == self._term % _TERM_DIGESTS
+        if session is None or not is_of_this_term or report.serial < session.serial:
             if not report.counts or (session is not None and is_of_this_term):
+                return
+            if report.deadline_s == _AS_OFFERED:
+                # Its offer is lost, and a session that has begun is not looked for in its jobs.
                 return
             # The call was accepted, and the leader that it joined under has gone or forgotten it.
             if session is None or session.is_over(now):
@@ -266,13 +298,16 @@ class SessionBook:
             session.calls, session.pending = session.calls + 1, session.pending + 1
             session.called_at = now
         self._remove(tenant, name)
+        offer_s = session.offers.pop(report.serial, None)
+        deadline_s = offer_s if report.deadline_s == _AS_OFFERED else report.deadline_s
         if report.counts:
             session.began_at = min(session.began_at, now - report.elapsed_s)
-            session.deadline_s = session.deadline_s or report.deadline_s
+            session.deadline_s = session.deadline_s or deadline_s
+            session.calls = max(session.calls, report.inherited_calls + session.pending)
         else:
             if session.calls == session.pending:
                 session.began_at = now
-            if session.offered_deadline_s == report.deadline_s:
+            if session.offered_deadline_s == deadline_s:
                 session.offered_deadline_s = None
             session.calls -= 1
         session.pending = max(session.pending - 1, 0)

@@ -1,0 +1,165 @@
+"""A session's calls and their homes, on a virtual clock."""
+
+import asyncio
+from functools import partial
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from support.virtual_loop import VirtualLoop
+
+from keelhaul.consensus.shard import Reboot
+from keelhaul.eventloop.request_context import in_time
+from keelhaul.gateway import session_home, session_recall
+from keelhaul.gateway.session_calls import submit_call
+from keelhaul.gateway.traffic import Traced
+from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.sessions import MAX_CALLS, SessionCall
+from keelhaul.peers.protocol import AFTER_0_6
+from keelhaul.peers.requests import JoinSession
+
+
+class Calls:
+    """One session's. Their jobs never end, and no search finds them unless `finds_jobs`."""
+
+    def __init__(self, loop):
+        self.loop, self.wall_offset_s = loop, 0
+        self.homes, self.shards, self.jobs = [], [], {}
+        self.loses_reports = self.finds_jobs = False
+        self.repartition()
+
+    def wall_time(self):
+        return self.loop.now + self.wall_offset_s
+
+    def repartition(self):
+        async def add():
+            home = session_home.SessionHome(SimpleNamespace(shards=[shard]))
+            self.homes.append(partial(self._ask, home, shard))
+            # The home's term begins with the first call of any session.
+            await self.homes[-1](JoinSession("t", "other", None, None))
+
+        shard = SimpleNamespace(
+            term=1, ledger=Ledger(), clock=float, reboot=None, committed_protocol=AFTER_0_6
+        )
+        self.shards.append(shard)
+        self.loop.run_until_complete(add())
+
+    def call(self, deadline_s=None, key=None, name="s"):
+        """Returns the job's deadline."""
+        key = key or str(len(self.jobs))
+
+        async def submit(stamped):
+            if created := key not in self.jobs:
+                self.jobs[key] = stamped, self.wall_time()
+            return SimpleNamespace(id=key), created
+
+        async def read(job_id, tenant):
+            return SimpleNamespace(ended=False)
+
+        async def run():
+            session = SessionCall(name, deadline_s, shares_deadline=True)
+            request = JobRequest("", (StepRequest(),), session=session)
+            recall = session_recall.SessionRecall(self._latest, self._by_id)
+            await submit_call(request, submit, self.homes, read, recall, in_time())
+
+        self.loop.run_until_complete(run())
+        return self.jobs[key][0].deadline_s
+
+    async def _ask(self, home, shard, request):
+        if isinstance(request, JoinSession):
+            return msgspec.to_builtins(await home.join(request, partial(asyncio.sleep, 0)))
+        if not self.loses_reports and (saved := home.report(request)):
+            shard.ledger.sessions.apply(saved, self.loop.now)
+        return None
+
+    async def _latest(self, tenant, name):
+        return await self._by_id(tenant, [*self.jobs][-1]) if self.finds_jobs else []
+
+    async def _by_id(self, tenant, job_id):
+        request, created_at = self.jobs[job_id]
+        call, trace = request.session, SimpleNamespace(created_at=created_at, outcome="running")
+        session = call.deadline_s and (call.id, call.deadline_s)
+        return [Traced(trace, session, call.has_begun, call.elapsed_s)]
+
+
+@pytest.fixture
+def calls(monkeypatch):
+    calls = Calls(loop := VirtualLoop())
+    for module in session_home, session_recall:
+        clocks = SimpleNamespace(time=calls.wall_time, monotonic=loop.time)
+        monkeypatch.setattr(module, "time", clocks)
+    yield calls
+    loop.close()
+
+
+def unreported(calls, after_s):
+    calls.loses_reports = True
+    calls.call(600, "first")
+    calls.loses_reports = False
+    calls.loop.now += after_s
+
+
+@pytest.mark.parametrize("after_s", [3, 11, 400])
+@pytest.mark.parametrize("fail_overs", [0, 1])
+def test_the_repeat_of_an_unreported_call_gives_the_session_its_deadline(
+    calls, after_s, fail_overs
+):
+    unreported(calls, after_s)
+    calls.shards[0].term += fail_overs
+    calls.call(600, "first")
+    assert calls.call(9000) == 600 - after_s
+
+
+def test_an_unreported_call_that_is_never_repeated_is_looked_for(calls):
+    unreported(calls, 11)
+    calls.finds_jobs = True
+    assert calls.call(9000) == 589
+    calls.finds_jobs = False
+    assert calls.call() == 589
+
+
+def test_a_repeat_gives_another_session_no_deadline(calls):
+    calls.call(600, "first")
+    calls.call(30, "first", name="next")
+    assert calls.call(name="next") is None
+
+
+def test_a_repeat_does_not_bring_back_a_session_that_has_ended(calls):
+    for _ in range(MAX_CALLS):
+        calls.call(600)
+    calls.call(600, "0")
+    assert calls.call(9000) == 9000
+
+
+def test_a_call_of_five_minutes_spans_a_repartition(calls):
+    calls.call(1800)
+    calls.repartition()
+    calls.loop.now += 305
+    assert [calls.call(), calls.call(9000), calls.call(30, name="next")] == [1495, 1495, 30]
+
+
+@pytest.mark.parametrize("before", [1, 200, MAX_CALLS - 1, MAX_CALLS])
+def test_calls_at_a_former_home_count_toward_the_last(calls, before):
+    given = [calls.call(600) for _ in range(before)]
+    calls.repartition()
+    calls.finds_jobs = True
+    given += [calls.call(9000) for _ in range(MAX_CALLS + 2 - before)]
+    assert given == [600] * MAX_CALLS + [9000] * 2
+
+
+@pytest.mark.parametrize(
+    ("reboot", "left_s"),
+    [
+        pytest.param(None, 90, id="no reboot"),
+        pytest.param(Reboot(55, 54), 90, id="the others ran on"),
+        pytest.param(Reboot(20, 500), 90, id="all were off before the session"),
+        pytest.param(Reboot(50, 230), 100, id="all were off until it was over"),
+    ],
+)
+def test_wall_clocks_count_only_if_every_machine_was_off(calls, reboot, left_s):
+    calls.loop.now = 50
+    calls.call(100)
+    calls.loop.now, calls.wall_offset_s = 60, 180
+    calls.shards[0].term, calls.shards[0].reboot = 2, reboot
+    assert calls.call(100) == left_s
