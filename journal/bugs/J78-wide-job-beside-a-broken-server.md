@@ -6,7 +6,7 @@
 
 **Cause.** All items were one witness. A waiting item shunned the server for only 5 s, and then took its free slot again.
 
-**Fix.** Once any of a job's steps has an answer, each is a witness. A step shuns a server that failed it until that has worked, if it has another.
+**Fix.** Once any of a job's steps has an answer, each is a witness. A step shuns a server that failed it until that has worked, if it has another. [J127](J127-step-shuns-a-sound-server.md) and [J128](J128-bad-items-take-a-paid-model.md) narrowed both rules.
 
 **Tests.** `tests/executor/test_wide_job_beside_a_broken_server.py`.
 

@@ -14,15 +14,14 @@ from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.pool.breaker import WITNESSES
 from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, MAX_CRASHES, REJECTION_WINDOW_S, Loss
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.step_history import MAX_FAILURES
+from keelhaul.routing.pool.step_history import LAST_ATTEMPTS, MAX_FAILURES
 from keelhaul.routing.pool.work import OUTAGE_GRACE_S, SILENCE_S, Run, Step
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.state import RouterState
 
 # How many of the servers that the step has not been to are asked. All of them are asked once, when
-# it has only this many attempts left and none is known to work.
+# it has only its last attempts left and none is known to work.
 UNTRIED_ASKED = 4
-LAST_ATTEMPTS = 2
 
 
 @dataclass(slots=True)

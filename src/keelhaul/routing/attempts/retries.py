@@ -16,7 +16,7 @@ from keelhaul.routing.pool.crashes import (
     is_poison,
 )
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.step_history import MAX_FAILURES
+from keelhaul.routing.pool.step_history import MAX_FAILURES, SHUN_S
 from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Run, Step
 from keelhaul.routing.server_choice import eligible, fitting
 from keelhaul.routing.server_health import blame
@@ -24,7 +24,6 @@ from keelhaul.routing.state import RouterState
 
 FIRST_BACKOFF_S = 0.1
 LONGEST_BACKOFF_S = 4.0
-SHUN_S = 5.0
 # A suspect waits for a server that has just shown life, so this many of each model are probed.
 PROBED_FOR_SUSPECT = 2
 MESSAGE_CHARS = 300

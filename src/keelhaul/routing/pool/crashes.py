@@ -70,8 +70,13 @@ def is_poison(crashes: Sequence[Loss]) -> bool:
     if not all(crash.alone for crash in crashes[ISOLATING_CRASHES - MAX_CRASHES :]):
         return False
     latest = crashes[1 - MAX_CRASHES :]
-    ages, chars = [crash.age_s for crash in latest], [crash.streamed_chars for crash in latest]
-    return max(ages) <= _latest_age_s(min(ages)) or max(chars) <= _CHARS_SPREAD * min(chars)
+    chars = [crash.streamed_chars for crash in latest]
+    return have_like_ages(latest) or max(chars) <= _CHARS_SPREAD * min(chars)
+
+
+def have_like_ages(losses: Sequence[Loss]) -> bool:
+    ages = [loss.age_s for loss in losses]
+    return max(ages) <= _latest_age_s(min(ages))
 
 
 def is_past(crashes: Sequence[Loss], age_s: float, streamed_chars: int) -> bool:

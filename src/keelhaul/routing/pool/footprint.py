@@ -13,9 +13,11 @@ from keelhaul.routing.pool.crashes import (
     CRASH_WINDOW_S,
     ISOLATING_CRASHES,
     MAX_CRASHES,
+    REJECTION_WINDOW_S,
     SILENCE_WINDOW_S,
     VERDICT_S,
     Loss,
+    have_like_ages,
     is_past,
     is_poison,
 )
@@ -33,12 +35,15 @@ MOST_HARMED = SPREAD + ISOLATING_CRASHES
 class Footprint:
     def __init__(self) -> None:
         self.runs: dict[Server, list[Run]] = {}
-        self.has_answer = self.has_loss = False
+        self.answered_by: set[Server] = set()
+        self.has_loss = False
         # While control requests look into its losses, it reaches no further server.
         self.examined_until = -math.inf
         # Each server's latest loss, and the crashes, since a request last got past their point.
         self.lost_on: dict[Server, Loss] = {}
         self._crashes: list[tuple[Server, Loss]] = []
+        # Whether it has gone to a further server since those losses began.
+        self._has_moved = False
         self._reviewed_at = -math.inf
 
     @property
@@ -54,12 +59,18 @@ class Footprint:
         """Whether its steps were twice retried after a crash, only to meet another like it."""
         if not is_poison(crashes := self.crashes):
             return False
+        latest = crashes[1 - MAX_CRASHES :]
+        # So many steps meet many restarts, and that none had text yet shows no likeness.
+        if not (latest[-1].streamed_chars or have_like_ages(latest)):
+            return False
         return all(
             crashes[-n].at - crashes[-n].age_s > crashes[-n - 1].at
             for n in range(1, ISOLATING_CRASHES + 1)
         )
 
     def note_start(self, run: Run) -> None:
+        if self.lost_on and run.host not in self.runs and run.host not in self.lost_on:
+            self._has_moved = True
         self.runs.setdefault(run.host, []).append(run)
 
     def note_end(self, run: Run) -> None:
@@ -67,8 +78,8 @@ class Footprint:
         if not self.runs[run.host]:
             del self.runs[run.host]
 
-    def note_answer(self) -> None:
-        self.has_answer = True
+    def note_answer(self, server: Server) -> None:
+        self.answered_by.add(server)
         self._acquit()
 
     def note_loss(self, server: Server, loss: Loss) -> None:
@@ -98,14 +109,30 @@ class Footprint:
             return True
         if self.runs.keys() - doubted - {host for host in crashed if host.down_at is not None}:
             return False
-        return len(harmed) < MOST_HARMED or server in crashed or self._met_an_outage(server, harmed)
+        if len(harmed) < MOST_HARMED or server in crashed:
+            return True
+        return self._is_owed_a_try(server, harmed) or self._met_an_outage(server, harmed)
+
+    def _is_owed_a_try(self, server: Server, harmed: set[Server]) -> bool:
+        """Whether it gets one more server, since waiting for its own would settle nothing."""
+        windows = {self.lost_on[host].window_s for host in harmed}
+        if windows == {SILENCE_WINDOW_S} and not self._has_moved:
+            # A hung server that answers probes may never be restarted.
+            return True
+        model, *others = {host.model for host in harmed}
+        if others or server.model is model:
+            return False
+        return windows == {REJECTION_WINDOW_S} or all(
+            host in harmed or not host.counted_slots for host in model.servers
+        )
 
     def _met_an_outage(self, server: Server, harmed: set[Server]) -> bool:
         """Whether servers that it never reached have failed too, or others have been added."""
         since = min(self.lost_on[host].at for host in harmed)
         return server.joined_at > since or any(
             other.failed_at > since - CRASH_WINDOW_S
-            for other in server.model.servers
+            for model in {host.model for host in (server, *harmed)}
+            for other in model.servers
             if other not in self.lost_on
         )
 
@@ -125,3 +152,4 @@ class Footprint:
     def _acquit(self) -> None:
         self.lost_on.clear()
         self._crashes.clear()
+        self._has_moved = False

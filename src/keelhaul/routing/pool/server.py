@@ -155,10 +155,11 @@ class Server:
         return max(self.breaker.worked_at, self.controlled_at) >= at
 
     def is_shunned_by(self, now: float, step: Step) -> bool:
-        """Time alone does not show that a server has recovered, and a step has few attempts."""
         if step.history.avoided.get(self, now) > now:
             return True
         failed_at = step.history.failed_at.get(self, -math.inf)
+        if now - failed_at > step.history.longest_shun_s:
+            return False
         return not (self.has_worked_since(failed_at) or step.awaits_verdicts(now))
 
     def request_s(self, now: float) -> float:
@@ -240,14 +241,15 @@ class Server:
             heard = [other for other in self.runs if other.last_heard_at is not None]
             streaming = {r.step.job.tenant for r in heard if r.silent_s(now) < SILENCE_S}
         breaker.failure = failure
-        breaker.strike(now, run.step.job.tenant, witness or _witness(run.step.job), streaming, rng)
+        witness = witness or _witness(run.step.job, self)
+        breaker.strike(now, run.step.job.tenant, witness, streaming, rng)
         # A server whose streams end badly has not recovered just because it starts another.
         is_refusal = run.last_heard_at is None or failure.fault is Fault.REJECTED
         breaker.clearable_at = now + breaker.canary_gap_s if is_refusal else math.inf
         self.model.recount(self)
 
     def forgive(self, job: RoutedJob) -> None:
-        for witness in job.task.id, _witness(job):
+        for witness in job.task.id, (job.task.id, job.step_id):
             self.breaker.forgive(job.tenant, witness)
         self._restore()
 
@@ -327,7 +329,11 @@ class Server:
             self.model.recount(self)
 
 
-def _witness(job: RoutedJob) -> object:
-    """Parallel steps count apart once an answer has shown that what they share is sound."""
-    is_sound = job.footprint is not None and job.footprint.has_answer
-    return (job.task.id, job.step_id) if is_sound else job.task.id
+def _witness(job: RoutedJob, server: Server) -> object:
+    """Parallel steps count apart only where the model's other servers alone have answered them.
+
+    So a job's bad items always leave one of the model's servers in service.
+    """
+    answered_by = job.footprint.answered_by if job.footprint else set()
+    is_outdone = server not in answered_by and any(s.model is server.model for s in answered_by)
+    return (job.task.id, job.step_id) if is_outdone else job.task.id

@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 
 DEFAULT_MAX_TOKENS = 8192
 MAX_FAILURES = 8
+# This many of them are kept for servers that are likely to work.
+LAST_ATTEMPTS = 2
+SHUN_S = 5.0
 
 
 class StepHistory(msgspec.Struct, eq=False):
@@ -83,3 +86,10 @@ class StepHistory(msgspec.Struct, eq=False):
     default_tokens: int = DEFAULT_MAX_TOKENS
     first_full_cache_at: float = math.inf
     has_guessed_limit: bool = False
+
+    @property
+    def longest_shun_s(self) -> float:
+        """How long it keeps from a server that has failed it and done no work since."""
+        if self.spent >= MAX_FAILURES - LAST_ATTEMPTS:
+            return math.inf
+        return SHUN_S * 2.0 ** max(self.spent - 1, 0)

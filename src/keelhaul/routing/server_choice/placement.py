@@ -70,8 +70,8 @@ def _candidates(now: float, step: Step, choice: Choice, rng: Random) -> dict[Ser
     model, prefix = choice.model, step.job.prefix
     if step.is_choosy:
         servers = _open_for_retry(now, step, choice)
-        return _costs(now, step, choice, _sample(_packed(step, servers) or servers, rng))
-    if step.job.footprint is not None and (servers := _packed(step, model.open)):
+        return _costs(now, step, choice, _sample(_packed(now, step, servers) or servers, rng))
+    if step.job.footprint is not None and (servers := _packed(now, step, model.open)):
         return _costs(now, step, choice, _sample(servers, rng))
     if prefix is None:
         return _costs(now, step, choice, _sample(model.open, rng))
@@ -86,7 +86,7 @@ def _candidates(now: float, step: Step, choice: Choice, rng: Random) -> dict[Ser
     )
 
 
-def _packed(step: Step, servers: list[Server]) -> list[Server]:
+def _packed(now: float, step: Step, servers: list[Server]) -> list[Server]:
     """Those of the free servers that keep the step's job on the fewest, if it has spread enough."""
     footprint = step.job.footprint
     if footprint is None or not footprint.is_spread:
@@ -94,6 +94,9 @@ def _packed(step: Step, servers: list[Server]) -> list[Server]:
     if sum([len(model.servers) for model in step.job.permits.models]) <= MAX_CRASHES:
         return []
     sound = [s for s in servers if s.slowness <= TOO_SLOW_FOR_HASTE and not s.breaker.strikes]
+    if any(run.stalled for run in step.runs):
+        # A server where the job's other steps are silent too may be just as hung.
+        sound = [s for s in sound if s not in footprint.runs or s.is_streaming(now - SILENCE_S)]
     if reached := [server for server in sound if server in footprint.runs]:
         return reached
     free = {server: server.slots - server.occupied - len(server.runs) for server in sound}

@@ -103,7 +103,7 @@ def note_answer(state: RouterState, now: float, run: Run) -> None:
     step = run.step
     run.host.succeed(run.answered_at(now), run)
     if run.footprint is not None:
-        run.footprint.note_answer()
+        run.footprint.note_answer(run.host)
     for server, (rejected_at, failure) in step.history.rejections.items():
         # Another model's answer shows only that this one is too weak for the demand.
         is_comparable = server.model is run.host.model or not failure.misses_demand
@@ -133,7 +133,9 @@ def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
         losses[step].alone = repeaters <= {step.suspect}
         suspect(now, step, losses[step])
         step.history.avoided.setdefault(server, now)
-    for footprint, step in {step.job.footprint: step for step in suspects}.items():
+    # A job's oldest request stands for it, since the server bore the job's input for that long.
+    newest_first = sorted(suspects, key=lambda step: losses[step].age_s - losses[step].at)
+    for footprint, step in {step.job.footprint: step for step in newest_first}.items():
         if footprint is not None:
             footprint.note_crash(server, losses[step])
     return suspects
