@@ -56,3 +56,29 @@ def test_large_prompts_share_a_limit_and_give_their_room_back(monkeypatch):
         assert len(executor.attempts) == 5 + 41 + 20
         partition.run(5, answering=True)
         assert {partition.state(job).status for job in jobs} == {"completed"}
+
+
+def test_a_job_at_its_own_limit_sizes_only_the_prompts_that_it_starts(monkeypatch):
+    monkeypatch.setattr("keelhaul.executor.run._BRANCHES_BYTES", 70_000)
+    sized = []
+    monkeypatch.setattr(branching, "_prompt_bytes", lambda _, step: sized.append(step) or 0)
+    partition = ScriptedPartition(pool((4, 128)))
+    executor = partition.add_executor()
+    job = partition.submit("word " * 4200, step=WIDE)
+    assert len(executor.attempts) == 3
+    partition.run(5, answering=True)
+    assert partition.state(job).status == "completed"
+    assert sized and len(sized) == len(set(sized))
+
+
+def test_large_prompts_for_one_model_leave_room_for_those_for_another(monkeypatch):
+    monkeypatch.setattr(branching, "_PROMPT_BYTES", 1 << 20)
+    monkeypatch.setattr(branching, "_SMALL_PROMPT_BYTES", 1000)
+    partition = ScriptedPartition(pool((4, 128), (4, 128)))
+    executor = partition.add_executor()
+    first, second = (StepRequest(models=(name,), for_each=WIDE.for_each) for name in ("m0", "m1"))
+    for _ in range(5):
+        partition.submit("word " * 4200, step=first)
+    before = len(executor.attempts)
+    partition.submit("word " * 4200, step=second)
+    assert len(executor.attempts) > before + 5

@@ -7,7 +7,7 @@ and the router's time. Past the limit a job still runs a step at a time, and wid
 from collections.abc import Hashable
 
 from keelhaul.admission.fair_share import FairShare
-from keelhaul.executor.run import MOST_BRANCHES, Branch, RunningJob
+from keelhaul.executor.run import Branch, RunningJob
 from keelhaul.jobs.step_ids import StepId, index_of
 
 # A few times what an executor's slots can run. Background jobs have as many again.
@@ -17,7 +17,7 @@ _LIMIT = 10_000
 _HELD_FOR_EACH_SPARED = 4
 # What a new holder gets once the limit is reached.
 _FEW = 3
-# Each request has its own copy of its prompt. One tenant may have 80% of the first amount. The
+# Each request has its own copy of its prompt. One holder may have 80% of the first amount. The
 # limit on branches sees to prompts under the second.
 _PROMPT_BYTES, _SMALL_PROMPT_BYTES = 320 << 20, 32 << 10
 
@@ -36,8 +36,8 @@ class Branching:
     def widen(self, now: float, run: RunningJob) -> list[Branch]:
         """Give branches to as many of its ready steps as there is room for, and return those."""
         share, room = self._share_of(run), 0
-        wanted = min(len(run.unstarted), MOST_BRANCHES - len(run.branches))
-        if wanted and not run.counted_branches:
+        wanted = min(len(run.unstarted), run.most_branches - len(run.branches))
+        if wanted > 0 and not run.counted_branches:
             run.branch_holder = _holder(run, share)
         wanted = min(wanted, _FEW) if share.used >= share.limit else wanted
         while room < wanted:
@@ -58,15 +58,16 @@ class Branching:
             run.counted_branches = further
         if run.counted_prompts:
             for step in run.counted_prompts.keys() - run.branches.keys():
-                self._prompts[run.is_background].add(run.tenant, -run.counted_prompts.pop(step))
+                holder, size = run.counted_prompts.pop(step)
+                self._prompts[run.is_background].add(holder, -size)
 
     def _count_prompt(self, run: RunningJob, step: StepId) -> bool:
         """False if there is no room for it."""
         if (size := _prompt_bytes(run, step) - _SMALL_PROMPT_BYTES) > 0:
-            if not (share := self._prompts[run.is_background]).has_room(run.tenant, size):
+            if not (share := self._prompts[run.is_background]).has_room(run.branch_holder, size):
                 return False
-            share.add(run.tenant, size)
-            run.counted_prompts[step] = size
+            share.add(run.branch_holder, size)
+            run.counted_prompts[step] = run.branch_holder, size
         return True
 
     def _share_of(self, run: RunningJob) -> FairShare:

@@ -26,7 +26,7 @@ from keelhaul.routing.interface import Attempt, Task
 # A step that has a draft would lose it in a move, so the router gets this long to commit it.
 _DRAFT_KEPT_S = 2.0
 # Each request has a copy of its job's text, so a large job runs fewer steps at once.
-MOST_BRANCHES, _BRANCHES_BYTES = 512, 256 << 20
+_MOST_BRANCHES, _BRANCHES_BYTES = 512, 256 << 20
 # A failed job's record holds these.
 _MOST_SPANS = 128
 
@@ -82,7 +82,7 @@ class RunningJob:
     # See `Branching`.
     counted_branches: int = 0
     branch_holder: Hashable = None
-    counted_prompts: dict[StepId, int] = field(default_factory=dict)
+    counted_prompts: dict[StepId, tuple[Hashable, int]] = field(default_factory=dict)
     # The failures that its steps have had on other executors.
     inherited: dict[StepId, RetrySpent] = field(default_factory=dict)
     # The branches whose outputs the leader has yet to confirm, by attempt.
@@ -167,12 +167,14 @@ class RunningJob:
         """For a router to learn from."""
         return Task(self.id, self.request, self.accepted_at, self.progress)
 
-    def branch_out(self, now: float, most: int = MOST_BRANCHES) -> list[Branch]:
+    @property
+    def most_branches(self) -> int:
+        size = max(self.request_bytes + self.shown_bytes, 1)
+        return min(max(_BRANCHES_BYTES // size, 1), _MOST_BRANCHES)
+
+    def branch_out(self, now: float, most: int) -> list[Branch]:
         """Give branches to the ready steps that have none, and return those."""
         branches = list[Branch]()
-        if len(self.branches) + len(self.unstarted) > 1:
-            size = self.request_bytes + self.shown_bytes
-            most = min(most, max(_BRANCHES_BYTES // max(size, 1), 1))
         while self.unstarted and len(self.branches) < most:
             step = self.unstarted.popleft()
             self.branches[step] = branch = Branch(

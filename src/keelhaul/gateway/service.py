@@ -155,7 +155,11 @@ class NodeService(Generic[_Worker]):
         refusal = budget_refusal(request, self.config, funds) if funds.balances else None
         if self._secrets.is_needed(self.config):
             refusal = await self._secrets.refusal(request) or refusal
-        if refusal is None and self.cpu.are_reads_at_risk(tenant):
+        if (
+            refusal is None
+            and not request.continues_a_session
+            and self.cpu.are_reads_at_risk(tenant)
+        ):
             refusal = _READS_FIRST
         try:
             async with context:
