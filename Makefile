@@ -20,23 +20,23 @@ test: install
 $(KINDS): test-%: install
 	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m '$* and not heavy' $(ARGS)
 
-# Each of these tests gets four cores to itself, on a machine that has them.
-ON_FOUR_CORES = $(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadgroup
+# Each of these tests gets three cores to itself, on a machine that has them.
+ON_THREE_CORES = $(BIN)/pytest -n $$(( $$(nproc) / 3 )) --dist loadgroup
 
 test-upgrade: install
-	$(ON_FOUR_CORES) -m 'upgrade and not control' $(ARGS)
+	$(ON_THREE_CORES) -m 'upgrade and not control' $(ARGS)
 
 test-heavy: test-busy test-idle
 
 # Exit code 5 means that ARGS chose none of that half's tests.
 test-busy: install
-	$(ON_FOUR_CORES) -m 'heavy and not idle and not control' $(ARGS) || [ $$? = 5 ]
+	$(ON_THREE_CORES) -m 'heavy and not idle and not control' $(ARGS) || [ $$? = 5 ]
 
 test-idle: install
 	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m 'idle and not control' $(ARGS) || [ $$? = 5 ]
 
 test-controls: install
-	$(ON_FOUR_CORES) -m control $(ARGS)
+	$(ON_THREE_CORES) -m control $(ARGS)
 
 lint: install
 	$(BIN)/ruff check .

@@ -16,8 +16,9 @@ for patch in "$@"; do
   PYTHONPATH=$copy/src "$python" -m keelhaul chaos --seed 1 --out "$copy/run" "${options[@]}" \
     > "$copy/output" 2>&1
   broken=$(sed -n 's/^BROKEN \(.*\), \(.*\) times/\1 (\2)/p' "$copy/output" | paste -sd' ')
+  silent=$(for check in $expected; do [[ $broken == *"$check "* ]] || echo "$check"; done)
   # A patch that merely stops the nodes from working breaks every check, and shows nothing.
-  if [[ $broken == *"$expected "* && $broken != *did_work* ]]; then
+  if [[ -z $silent && $broken != *did_work* ]]; then
     echo "caught $(basename "$patch" .patch): $broken"
   else
     echo "MISSED $(basename "$patch" .patch): $broken"

@@ -281,6 +281,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W189](W189-no-ending-passes-for-stop.md): half an answer, or a refusal, was committed as whole
 - [W190](W190-references-in-two-scopes.md): a schema's verdict was taken from another scope
 - [W194](W194-one-key-two-jobs-with-a-bucket.md): with a bucket, a recovery can give one key two jobs
+- [W195](W195-session-through-an-old-node.md): during an upgrade, a call through a node of 0.6.0 gave its session no deadline
+- [W196](W196-sessions-and-wall-clocks.md): after a fail-over, a wall clock's error was taken off each session's deadline
+- [W197](W197-unreported-first-call.md): a session lost its deadline if a node died between its first job's commit and its own
+- [W198](W198-sessions-across-a-repartition.md): a `repartition` revived an ended session, or lost a deadline
+- [W199](W199-first-call-on-slow-links.md): on very slow links, a session's first call runs out of time (open)
 
 ## Leaks
 
@@ -400,6 +405,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [S153](S153-other-refusals-lift-the-limit.md): other wordings of a refused `max_tokens` lifted every later limit
 - [S154](S154-recovery-loosens-workflows.md): a recovery ignored its file's limits on workflows, and its drains
 - [S155](S155-dense-text-with-a-cache-passes-a-budget.md): dense text with a cache that was counted apart passed a budget
+- [S156](S156-trial-passes-a-steps-limit.md): a recovery or an old file opened a limited step to a trial
+- [S157](S157-step-with-a-prompt-loses-its-limit.md): a nameless step with a `prompt` lost its limit
+- [S158](S158-old-file-enlarges-a-trial.md): an old file enlarged a trial of a `listed_only` model
 
 ## The cluster
 
@@ -563,6 +571,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C161](C161-burst-of-outputs.md): a burst of outputs on narrow links stopped the cluster
 - [C162](C162-many-tenants-pass-the-limit-on-branches.md): many tenants together passed the limit on branches
 - [C163](C163-timing-through-a-runner.md): reads of `/timing` through a runner escaped their tenant's share of CPU
+- [C164](C164-a-large-job-with-items-froze-its-node.md): a large job with items froze its node
+- [C165](C165-timing-waited-for-another-tenant.md): a read of `/timing` waited for another tenant's turn
+- [C166](C166-reads-went-before-begun-sessions.md): a crowd of readers got calls of begun sessions refused
+- [C167](C167-one-models-queue-narrowed-jobs-for-another.md): a queue for one model made items for another run one at a time
 
 ## Jobs and routing
 
@@ -685,6 +697,17 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J122](J122-gateway-id-after-an-upgrade.md): after the upgrade from 0.6.0, an unchanged gateway seems to have changed its model
 - [J123](J123-pleas-for-more-tokens-misread.md): errors that spoke of a higher `max_tokens` were misread
 - [J124](J124-nullable-beside-a-union.md): a null argument was refused despite `nullable`
+- [J125](J125-wide-job-stays-on-a-dead-model.md): a wide job timed out beside an idle model
+- [J126](J126-rolling-restart-fails-a-wide-job.md): a rolling restart of model servers fails a wide job (partly open)
+- [J127](J127-step-shuns-a-sound-server.md): a step waited beside an idle, sound server
+- [J128](J128-bad-items-take-a-paid-model.md): one job's bad items took a paid model out of service
+- [J129](J129-wide-job-stays-on-hung-servers.md): a wide job stayed on its hung servers
+- [J130](J130-wide-job-held-by-stream-400s.md): a 400 in a stream held a wide job for 6 s
+- [J135](J135-image-and-held-money.md): a live chat with an image failed while money was only held
+- [J136](J136-image-hides-a-long-text.md): one small image turned `busy` into a wait for the whole time-out
+- [J137](J137-recovery-drops-a-sound-workflow.md): a recovery dropped a workflow whose model the log and the file both permit
+- [J138](J138-busy-with-the-budget-unspent.md): `busy` with 99% of the budget left, or for indented text that a free model holds
+- [J139](J139-later-step-in-a-brief-removal.md): a long step that first comes up after a restart fails during a model's brief removal
 
 ## Other faults
 
@@ -825,6 +848,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B149](B149-names-of-servers-in-a-mixed-cluster.md): beside 0.6.0, a tenant sees different names of servers at one version
 - [B150](B150-deletions-fill-a-full-follower.md): deletions filled a full follower's disk
 - [K24](K24-slow-schemas.md): other tenants' slow schemas delayed a trivial check
+- [B151](B151-operators-jobs-get-no-share.md): the only tenant spent the whole budget, and left none for the operator's jobs
 
 ## Tests
 
@@ -846,3 +870,5 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T14](T14-checker-excused-too-much.md): the promise checker excused events that no promise excuses
 - [T15](T15-tests-loosened-after-they-failed.md): tests were loosened after they failed, or passed by asserting a loss
 - [T16](T16-the-manual-contradicted-itself.md): pages of the manual contradicted each other
+- [T17](T17-checker-crashes-on-busy.md): the promise checker crashed at a `busy` for a request with no job
+- [T18](T18-no-fencing-still-needs-luck.md): the planted bug `no-fencing` still needed luck
