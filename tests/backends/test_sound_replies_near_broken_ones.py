@@ -82,9 +82,10 @@ def ending_after_an_upgrade(folder, opening_id, **fields):
 
 
 @pytest.mark.heavy
-@open_bug("J122", "expected an answer")
+@open_bug("J122", "got {'failed: unusable_output': 1}")
 def test_a_gateway_that_opens_under_the_asked_id_survives_the_upgrade(tmp_path):
-    assert ending_after_an_upgrade(tmp_path, "large") == {"Hi.": 1}, "expected an answer"
+    ended = ending_after_an_upgrade(tmp_path, "large")
+    assert ended == {"Hi.": 1}, f"expected an answer, got {dict(ended)}"
 
 
 @pytest.mark.heavy
@@ -140,9 +141,10 @@ def second_ending_behind_a_proxy(folder, **fields):
         return endings([site.run_job("Two?", system=system)])
 
 
-@open_bug("J121", "expected an answer")
+@open_bug("J121", "got {'failed: context_exceeded': 1}")
 def test_a_cached_system_prompt_is_no_cut(tmp_path):
-    assert second_ending_behind_a_proxy(tmp_path) == {"Fine": 1}, "expected an answer"
+    ended = second_ending_behind_a_proxy(tmp_path)
+    assert ended == {"Fine": 1}, f"expected an answer, got {dict(ended)}"
 
 
 def test_control_low_counts_are_vouched_for(tmp_path):

@@ -48,10 +48,11 @@ def roll_back_two_of_four(tmp_path, *, is_paused):
         m.start("n1")
         within(20, lambda: m.is_ready(*ALL))
         found = {node: statuses(m, node, jobs) for node in ALL[1:]}
-        assert not denied and all(each == {200} for each in found.values()), (
+        assert not denied and all(404 not in each for each in found.values()), (
             f"a job was denied: {found}. Without n1, n2 said: {said} Now n1 says: "
             f"{why_unready(m, 'n1')}"
         )
+        assert all(each == {200} for each in found.values()), found
 
 
 @open_bug("L124", "a job was denied", always=False)

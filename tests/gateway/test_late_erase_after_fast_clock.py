@@ -1,31 +1,15 @@
 """A late try of a tag's erasure "spares jobs created after the 428" (docs/api.md)."""
 
-from pathlib import Path
-
-import pytest
 from support.machines import Machines
 from support.waiting import within
+from support.wall_clocks import start_with_clocks
 
 NODES = ["n1", "n2", "n3"]
 
 
 def check(folder, offset):
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
-    if library is None:
-        pytest.skip("needs libfaketime")
     with Machines(folder) as m:
-        file = m.file(NODES)
-        for node in NODES:
-            (clock := folder / f"clock-{node}").write_text("+0")
-            env = {
-                "LD_PRELOAD": str(library),
-                "FAKETIME_TIMESTAMP_FILE": str(clock),
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-            }
-            m.start(node, file=file, env=env)
-        m.wait_ready(*NODES)
+        start_with_clocks(m, NODES)
         clock = folder / f"clock-{m.leader()}"
 
         def set_clock(value):

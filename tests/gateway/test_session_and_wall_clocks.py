@@ -1,11 +1,10 @@
 """The fault model assumes only that monotonic clocks run at one rate (docs/guarantees.md)."""
 
-from pathlib import Path
-
 import pytest
 from support.job_calls import accept
 from support.machines import Machines
 from support.waiting import within
+from support.wall_clocks import start_with_clocks
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 NODES, STEPS = ["n1", "n2", "n3"], [{"instruction": "Answer."}]
@@ -13,21 +12,8 @@ HEADERS = {"Keelhaul-Session": "s", "Keelhaul-Deadline": "100"}
 
 
 def story(folder, offset):
-    if (library := next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)) is None:
-        pytest.skip("needs libfaketime")
     with Machines(folder) as m:
-        file = m.file(NODES)
-        for node in NODES:
-            (clock := folder / f"clock-{node}").write_text("+0")
-            env = {
-                "LD_PRELOAD": str(library),
-                "FAKETIME_TIMESTAMP_FILE": str(clock),
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-            }
-            m.start(node, file=file, env=env)
-        m.wait_ready(*NODES)
+        start_with_clocks(m, NODES)
         leader = m.leader()
         door = next(node for node in NODES if node != leader)
         (new := folder / "clock").write_text(offset)

@@ -19,7 +19,7 @@ def check(folder, member):
         step = {"needs": ["little"], "prompt": "Hi", "for_each": {"items": [1]}, "skip_if": test}
         body = {"after": 2, "steps": [step] * 254, "close": True}
         threading.Thread(target=m.call, args=("n1", f"{path}/steps", body)).start()
-        silences, failed = m.survey(8)
+        silences, failed = m.survey(30)
         began = time.monotonic()
         status, job = m.call("n1", path, timeout_s=30)
         read_s = time.monotonic() - began

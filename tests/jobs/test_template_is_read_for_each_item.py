@@ -23,7 +23,7 @@ def check(folder, prompt):
         step = {"prompt": prompt, "for_each": {"items": list(range(256))}, "models": ["a"]}
         with repeating(chat, 1, 0.2) as chats:
             assert site.send("x", ACME, step=step)[0] == 202
-            time.sleep(6)
+            time.sleep(15)
     slowest_s, statuses = max(end - start for start, end, _ in chats), {s for *_, s in chats}
     assert slowest_s < 3 and statuses == {200}, f"a chat took {slowest_s:.1f} s, got {statuses}"
 

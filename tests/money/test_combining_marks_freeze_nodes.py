@@ -19,7 +19,7 @@ def check(folder, nodes, path, body):
         m.start(*nodes, file=m.file(nodes, models=models))
         m.wait_ready(*nodes)
         threading.Thread(target=m.call, args=("n1", path, body)).start()
-        silences, failed = m.survey(8)
+        silences, failed = m.survey(20)
     failed = [dict(Counter(each)) for each in failed]
     assert max(silences) < 5 and not any(failed), f"silent for {silences} s, chats: {failed}"
 

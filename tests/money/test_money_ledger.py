@@ -144,7 +144,9 @@ def test_spending_under_an_earlier_id_follows_a_later_rename():
         books.models = [replace(PAID, id=2, name=name)]
         books.take(Purse(2).report())
     assert not books.grants(Purse(3), 2000) and books.grants(Purse(4), 1000)
-    books.clock_s = 2 * DAY_S + 1200
+    books.clock_s = 2 * DAY_S
+    assert books.balance("renamed again").spent == UNITS, "only the open request still counts"
+    books.clock_s += 1200
     books.take(Purse(5).report())
     assert not books.body
 

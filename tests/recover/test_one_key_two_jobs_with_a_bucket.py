@@ -33,7 +33,8 @@ def run(tmp_path, *, is_offloaded):
             shutil.rmtree(m.folder("n1") / "worker-0")
             recover(m, "n1", tmp_path / "backup-n1")
             found = [patiently(m, "n1", f"/v1/jobs/{each}")[0] for each in (old, new)]
-            assert (found, m.post("n1", "Second.", key)[0]) == ([404, 200], 200), "two jobs"
+            assert found != [200, 200], "two jobs"
+            assert (found, m.post("n1", "Second.", key)[0]) == ([404, 200], 200)
 
 
 @open_bug("W194", "two jobs")

@@ -27,7 +27,8 @@ def crash_servers(job, *, after_text, slots=4):
                 partition.dead.add(attempt.server)
                 executor.failed(partition.now, attempt, Failure(Fault.DISCONNECTED, "reset"))
         partition.run(0.1)
-    assert 2 <= len(partition.dead) <= 5, f"it crashed {len(partition.dead)} servers"
+    assert len(partition.dead) >= 2
+    assert len(partition.dead) <= 5, f"it crashed {len(partition.dead)} servers"
 
 
 @pytest.mark.parametrize("job", JOBS)
