@@ -163,3 +163,26 @@ def test_wall_clocks_count_only_if_every_machine_was_off(calls, reboot, left_s):
     calls.loop.now, calls.wall_offset_s = 60, 180
     calls.shards[0].term, calls.shards[0].reboot = 2, reboot
     assert calls.call(100) == left_s
+
+
+@pytest.mark.parametrize("later_repartitions", [0, 1])
+def test_an_unreported_call_at_a_new_home_does_not_hide_the_old_one(calls, later_repartitions):
+    calls.call(100)
+    calls.repartition()
+    unreported(calls, 11)
+    for _ in range(later_repartitions):
+        calls.repartition()
+    assert [calls.call(), calls.call(9000)] == [89, 89]
+
+
+@pytest.mark.parametrize(("later_calls", "left_s"), [(0, 70), (1, 90)])
+def test_the_mark_of_an_outage_ages_only_the_record_that_it_copies(calls, later_calls, left_s):
+    calls.call(100)
+    sessions = calls.shards[0].ledger.sessions
+    [(_, saved)] = sessions.image().values()
+    for _ in range(later_calls):
+        calls.call()
+    sessions.apply(msgspec.structs.replace(saved, spans_outage=True), calls.loop.now + 5)
+    calls.loop.now += 10
+    calls.shards[0].term, calls.wall_offset_s = 2, 20
+    assert calls.call() == left_s

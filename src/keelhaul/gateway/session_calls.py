@@ -48,15 +48,20 @@ async def submit_call(
         return await join(home, found.idle_s(ended))
 
     async def inherit() -> Standing:
+        found = standing
         for home in reversed(homes[:-1]):
             former = await join(home)
             await home(ReportCall(tenant, name, CallReport.of(former.serial, request, {}, None)))
             if former.has_begun:
-                return replace(former, serial=standing.serial, is_contended=standing.is_contended)
-            if former.is_successor:
+                found = replace(former, serial=standing.serial, is_contended=standing.is_contended)
+                if former.is_successor or not former.is_presumed:
+                    return found
+            elif former.is_successor:
+                if found.has_begun:
+                    return await search() if found is standing else found
                 # Its jobs would bring back the session that has ended.
                 return replace(standing, may_lack_deadline=standing.is_contended)
-        return await search()
+        return await (recall.restore(tenant, name, found) if found.is_presumed else search())
 
     async def search() -> Standing:
         return (
@@ -92,9 +97,8 @@ async def submit_call(
     is_inherited = False
     try:
         async with context:
-            standing = await (
-                search() if standing.has_begun or standing.is_successor else inherit()
-            )
+            is_known = standing.is_successor or (standing.has_begun and not standing.is_presumed)
+            standing = await (search() if is_known else inherit())
             if is_inherited := standing.has_begun and standing != at_home:
                 deadline_s = standing.deadline_s
             await hear_of(standing.unread)

@@ -4,17 +4,16 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
-from keelhaul.consensus.shard import Shard
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.records import SessionSaved
 from keelhaul.leader.sessions import SessionBook, Standing
+from keelhaul.leader.timekeeping import has_clock_stopped
 from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import JoinSession, ReportCall
 
 # How long a call waits to hear whether another was accepted, and how often it looks.
 _VERDICT_S, _LOOK_S = 6.0, 0.02
-_ROUNDING_S = 0.001
 
 
 class SessionHome:
@@ -49,15 +48,7 @@ class SessionHome:
         if (found := shard.ledger.sessions.find(tenant, name)) is not None:
             time_s, saved = found
             age_s = max(shard.clock(now) - time_s, 0.0)
-            if _has_clock_stopped(shard, since_s=time_s):
+            if saved.spans_outage or has_clock_stopped(shard, since_s=time_s):
                 age_s = max(age_s, time.time() - saved.saved_at)
             self._book.restore(now, name, saved, age_s)
         return self._book
-
-
-def _has_clock_stopped(shard: Shard, since_s: float) -> bool:
-    """It stops while every machine is off. Only then are wall clocks, which may differ, of use."""
-    if shard.reboot is None:
-        return False
-    resumed_s = shard.clock(shard.reboot.started_at) + _ROUNDING_S
-    return since_s <= resumed_s < shard.reboot.expected_clock_s

@@ -200,6 +200,8 @@ class SessionSaved(_Record, frozen=True, tag=9):
     calls: int
     # The latest calls: each one's job, depth and age in seconds.
     latest: tuple[tuple[str, int, float], ...]
+    # Set in a copy of an earlier record, to say that the shard's clock has since stood still.
+    spans_outage: bool = False
 
 
 class Expired(_Record, frozen=True, tag=6):

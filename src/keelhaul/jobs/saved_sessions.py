@@ -4,6 +4,7 @@ import hashlib
 from collections import defaultdict
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.jobs.records import SessionSaved
 
@@ -30,6 +31,12 @@ class SavedSessions:
         return self._saved.get(key_hash_of(tenant, name))
 
     def apply(self, record: SessionSaved, time_s: float) -> None:
+        if record.spans_outage:
+            found = self._saved.get(record.key_hash)
+            # A later call may have been saved while the copy was on its way.
+            if found is not None and replace(found[1], spans_outage=True) == record:
+                self._saved[record.key_hash] = found[0], record
+            return
         if record.key_hash in self._saved:
             self._remove(record.key_hash)
         self.size += _size(record)

@@ -71,6 +71,8 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     # Whether an earlier session of its name is known to have ended.
     is_successor: bool = False
     accepted_calls: int = 0
+    # Whether it has begun only by calls that were never reported, and so brought nothing along.
+    is_presumed: bool = False
 
     def idle_s(self, ended: Mapping[str, Ended]) -> float:
         """`ended` lacks the unread calls that still run."""
@@ -157,6 +159,7 @@ class _Session:
     size: int = _SESSION_BYTES
     # Whether this leader saw an earlier session of its name end, whose jobs say nothing of it.
     is_successor: bool = False
+    has_reported_call: bool = False
 
     def is_over(self, now: float) -> bool:
         return self.has_lapsed(now) or self.calls >= MAX_CALLS
@@ -219,7 +222,7 @@ class SessionBook:
         if self._find(saved.tenant, name) is None:
             then = now - age_s
             session = _Session(next(self._serials), then - saved.elapsed_s, then, saved.deadline_s)
-            session.calls = saved.calls
+            session.calls, session.has_reported_call = saved.calls, True
             session.unread = [Unread(job, depth, "", then - s) for job, depth, s in saved.latest]
             self._add(now, saved.tenant, name, session)
 
@@ -273,6 +276,7 @@ class SessionBook:
             may_lack_deadline=is_owed_deadline or not (session.deadline_s or session.is_successor),
             is_successor=session.is_successor,
             accepted_calls=session.calls - session.pending,
+            is_presumed=has_begun and not session.has_reported_call,
         )
         if deadline_s is not None and session.deadline_s is None:
             session.offers[standing.serial] = deadline_s
@@ -301,6 +305,7 @@ class SessionBook:
         offer_s = session.offers.pop(report.serial, None)
         deadline_s = offer_s if report.deadline_s == _AS_OFFERED else report.deadline_s
         if report.counts:
+            session.has_reported_call = True
             session.began_at = min(session.began_at, now - report.elapsed_s)
             session.deadline_s = session.deadline_s or deadline_s
             session.calls = max(session.calls, report.inherited_calls + session.pending)
