@@ -180,3 +180,4 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Rechecking the wrong results on running clusters](rechecking-wrong-results.md)
 - [What the first fixes after 0.6.0 cost the main job](cost-of-the-fixes-after-0.6.0.md)
 - [The promise check of the first fixes after 0.6.0, and its leads](check-of-the-fixes-after-0.6.0.md)
+- [Leads from the testers of overload, budgets, blame and sessions](leads-after-the-overload-fixes.md)

@@ -18,3 +18,15 @@ give no miss rate or job time. They use no bucket, so the reading back of upload
 
 On a virtual clock, `keelhaul bench routing @f6b6b4c1 ours --alone --rows scored,surge,overload --worlds 0-3 --family tuning` gave
 the same misses for both, in one run: 19.3%, 30.6% and 42.8%.
+
+## With the fixes of overload
+
+The same method on 9dd404c1, with 20 s each of warm-up and measuring. The host took CPU from the first run of 0.6.0.
+
+| | 0.6.0 | fixed |
+| --- | --- | --- |
+| CPU a step, ms | 7.42, 6.72, 6.44 | 7.00, 7.05, 6.84 |
+| Acknowledgement p99, ms | 140, 87, 78 | 88, 80, 80 |
+| Failed or refused jobs | 0, 0, 0 | 0, 0, 0 |
+
+In the two undisturbed pairs a step cost 5 and 6% more CPU. The mock servers, which had not changed, differed by up to 7% in those pairs, so this may be noise.
