@@ -121,7 +121,8 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def indentation_chars(text: str) -> int:
-    return sum([len(run) * text.count(run) for run in ("    ", "\t\t")])
+    """Leaves out each line's first level, since indentation of any depth takes a token."""
+    return sum([len(run) * (text.count(run) - text.count("\n" + run)) for run in ("    ", "\t\t")])
 
 
 def last_user_message(messages: Sequence[Message]) -> Message:

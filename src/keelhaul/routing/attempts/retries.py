@@ -107,6 +107,10 @@ class Retries:
             is_excused |= has_moved and now - step.history.first_denied_at < OUTAGE_GRACE_S
         elif fault is Fault.WRONG_MODEL:
             is_excused = not is_considered or bool(eligible.untried_servers(step, run.choice.model))
+        elif fault is Fault.BROKEN and (footprint := step.job.footprint) is not None:
+            # One job cannot make a server `failing` for others, but it gets the same grace.
+            footprint.note_error(run.host, step.job.step_id)
+            is_excused |= has_grace and footprint.has_seen_break(run.host)
         if fault in _CODES and not is_excused:
             # At the start of an outage, failures are counted before their servers are known to be
             # failing. Those failures are taken back here.

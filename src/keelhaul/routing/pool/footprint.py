@@ -30,12 +30,15 @@ if TYPE_CHECKING:
 SPREAD = 3
 # Servers that crash together may have met one outage, so it takes two more to show the cause.
 MOST_HARMED = SPREAD + ISOLATING_CRASHES
+# Fewer steps that fail in a row are more likely bad items than a server's outage.
+OUTAGE_STEPS = 4
 
 
 class Footprint:
     def __init__(self) -> None:
         self.runs: dict[Server, list[Run]] = {}
-        self.answered_by: set[Server] = set()
+        # The servers that have answered it, each with a few steps that it has failed since.
+        self.answered_by: dict[Server, set[object]] = {}
         self.has_loss = False
         # While control requests look into its losses, it reaches no further server.
         self.examined_until = -math.inf
@@ -79,8 +82,17 @@ class Footprint:
             del self.runs[run.host]
 
     def note_answer(self, server: Server) -> None:
-        self.answered_by.add(server)
+        self.answered_by[server] = set()
         self._acquit()
+
+    def note_error(self, server: Server, step_id: object) -> None:
+        if (failed := self.answered_by.get(server)) is not None and len(failed) < OUTAGE_STEPS:
+            failed.add(step_id)
+
+    def has_seen_break(self, server: Server) -> bool:
+        """Whether a server that answered the job now fails step after step, and serves nobody."""
+        failed = len(self.answered_by.get(server, ()))
+        return min(failed, server.breaker.failures_in_a_row) >= OUTAGE_STEPS
 
     def note_loss(self, server: Server, loss: Loss) -> None:
         self.has_loss, self.lost_on[server] = True, loss

@@ -334,6 +334,6 @@ def _witness(job: RoutedJob, server: Server) -> object:
 
     So a job's bad items always leave one of the model's servers in service.
     """
-    answered_by = job.footprint.answered_by if job.footprint else set()
+    answered_by = job.footprint.answered_by if job.footprint else {}
     is_outdone = server not in answered_by and any(s.model is server.model for s in answered_by)
     return (job.task.id, job.step_id) if is_outdone else job.task.id
