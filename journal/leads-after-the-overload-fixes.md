@@ -29,9 +29,18 @@ Independent testers (models) saw each of these once, or only read it. None has a
 - One tenant's thousand fan-outs at one moment froze a node for 1 to 2 s.
 - Any refused append may lower its tenant's limit for new jobs, not only one that lacked memory (J119).
 - In the plan `overload`, about half the slots were twice idle while background jobs waited.
-- In `leaders`, a read lost its connection 0.5 s after its node's SIGTERM. The manual allows that only after 1 s.
 
-## The checker
+## The promise check
 
-It flags tokens that are reserved on a silent paid server. The tester of the promises traced that to requests that wait for their money, and so have not reached the server.
+One tester ran 13 plans on 9dd404c1 to f946e39b, and checked each record again with its own checker. None lost a job, changed an output or read backward.
+
+| plan (seed) | flags |
+| --- | --- |
+| `bucket` (85699218), `recoveries` (152528813), `repartition` (486484566), `damage` (110854648), `paid` (750476824), `servers` (122065587) | None. |
+| `twelve-five` (989475004), `outages` (356318118), `rough-growth` (665373987), `overloaded-sessions` (747645631) | A node that woke said `busy` to a malformed request, which [crashed one check](bugs/T17-checker-crashes-on-busy.md). |
+| `paid` (574888584) | Ten replies of 503 or 504 on full cores (C82). |
+| `leaders` (879574012), `crashes` (863185816) | A stopping node dropped the request after a stream (B108). |
+| `overload` (859745724) | Seven background jobs were refused, and five outlasted the recorder's patience. |
+
+In `paid` and `rough-growth` the checker also flags tokens that are reserved on a silent paid server. The tester of the promises traced that to requests that wait for their money, and so have not reached the server.
 The checker has no excuse for it yet, since one needs a review.

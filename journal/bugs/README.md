@@ -286,6 +286,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W197](W197-unreported-first-call.md): a session lost its deadline if a node died between its first job's commit and its own
 - [W198](W198-sessions-across-a-repartition.md): a `repartition` revived an ended session, or lost a deadline
 - [W199](W199-first-call-on-slow-links.md): on very slow links, a session's first call runs out of time (open)
+- [W201](W201-lost-call-at-a-new-home.md): a session lost its deadline if the node of its first call at a new home died
+- [W202](W202-restart-after-an-outage.md): a restart after a boot gave a session back the whole outage
 
 ## Leaks
 
@@ -708,6 +710,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J137](J137-recovery-drops-a-sound-workflow.md): a recovery dropped a workflow whose model the log and the file both permit
 - [J138](J138-busy-with-the-budget-unspent.md): `busy` with 99% of the budget left, or for indented text that a free model holds
 - [J139](J139-later-step-in-a-brief-removal.md): a long step that first comes up after a restart fails during a model's brief removal
+- [J140](J140-brief-outage-fails-a-wide-job.md): five seconds of 500s failed a sound wide job
+- [J141](J141-indented-json-waits-for-money.md): indented JSON turned `busy` into a wait for the whole time-out
 
 ## Other faults
 
