@@ -22,11 +22,18 @@ from keelhaul.jobs.problem import Lag, Problem, conflict, in_doubt, invalid, una
 from keelhaul.jobs.records import Document
 from keelhaul.leader.protocol import Profile
 from keelhaul.peers.requests import Amend, ReadDocuments, Request
-from keelhaul.settings.changes import applied
+from keelhaul.settings.changes import applied, with_fingerprints_of
 from keelhaul.settings.copy import Copy, News, Refusal, known
 from keelhaul.settings.keys import Keyring, hashed_keys
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, unpack_settings
-from keelhaul.settings.secrets import as_config, declared_models, in_force, normalized, own_entries
+from keelhaul.settings.secrets import (
+    as_config,
+    declared,
+    declared_models,
+    in_force,
+    normalized,
+    own_entries,
+)
 
 _log = logging.getLogger(__name__)
 _ASK_S, _ASK_AT_FIRST_S = 0.25, 0.05
@@ -67,6 +74,8 @@ class ClusterSettings:
         self.starting: Callable[[], str] = str
         # Called after `apply` and a node's reload, even if those change nothing.
         self.on_operators_word: Callable[[], None] = lambda: None
+        # Whether the upgrade from 0.6.0 is finalized, which the settings may not say yet.
+        self.is_finalized: Callable[[], bool] = lambda: False
         self._profile, self._is_exposed, self._on_change = profile, is_exposed, on_change
         self._copy = Copy()
         self._own_entries: dict[int, Model] = {}
@@ -212,6 +221,12 @@ class ClusterSettings:
         async with self._changing:
             await self.amend(SETTINGS, body)
 
+    async def commit_fingerprints(self) -> None:
+        """Does so once, after the upgrade from 0.6.0 is finalized."""
+        if self.committed is not None and not self.committed.is_past_0_6 and self.is_finalized():
+            own = declared(self.file, self.committed.salt)
+            await self.change(lambda old: with_fingerprints_of(old, own))
+
     async def apply(self, wanted: WantedSettings) -> None:
         entries, version = normalized(wanted.entries), wanted.version
 
@@ -229,6 +244,7 @@ class ClusterSettings:
 
         try:
             self.check(entries)
+            await self.commit_fingerprints()
             await self.change(change)
         except ConfigError as error:
             raise invalid(f"{error}. Nothing was applied.") from None

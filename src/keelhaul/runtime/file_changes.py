@@ -95,6 +95,7 @@ class FileChanges:
         self._last: _LastRead | None = None
         self._has_work = asyncio.Event()
         settings.pending = _STARTING
+        settings.is_finalized = lambda: has_reached(AFTER_0_6)
 
     async def run(self) -> None:
         """Works until cancelled."""
@@ -151,9 +152,7 @@ class FileChanges:
             await self._wait_for_another_file(f"Mend this node's file, and reload it: {error}.")
         if settings.committed is None:
             return
-        if not settings.committed.is_past_0_6 and self._has_reached(AFTER_0_6):
-            own = declared(file, settings.committed.salt)
-            await settings.change(lambda old: changes.with_fingerprints_of(old, own))
+        await settings.commit_fingerprints()
         if settings.committed is not None and self._handled is not file:
             await self._commit_changes(file, settings.committed)
 
