@@ -288,6 +288,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W199](W199-first-call-on-slow-links.md): on very slow links, a session's first call runs out of time (open)
 - [W201](W201-lost-call-at-a-new-home.md): a session lost its deadline if the node of its first call at a new home died
 - [W202](W202-restart-after-an-outage.md): a restart after a boot gave a session back the whole outage
+- [W200](W200-trust-outlives-a-rollback.md): after a rollback, `vouched_for` stays in force though no file has it
 
 ## Leaks
 
@@ -712,6 +713,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J139](J139-later-step-in-a-brief-removal.md): a long step that first comes up after a restart fails during a model's brief removal
 - [J140](J140-brief-outage-fails-a-wide-job.md): five seconds of 500s failed a sound wide job
 - [J141](J141-indented-json-waits-for-money.md): indented JSON turned `busy` into a wait for the whole time-out
+- [J103](J103-apply-just-after-finalize.md): an `apply` just after `finalize` loses its servers' fingerprints
 
 ## Other faults
 
