@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.reconfiguring import change_to
 from support.waiting import within
 
@@ -45,7 +44,6 @@ def runner_after(tmp_path, *, move):
         return m.call("r1", "/readyz"), statuses_of_submits(m, "r1", 40)
 
 
-@open_bug("C108", "20 s after `Done`, expected a ready runner and 40 times")
 def test_a_runner_serves_after_a_move_and_a_growth(tmp_path):
     ready, submits = runner_after(tmp_path, move=True)
     assert (ready[0], submits) == (200, {(202, ""): 40}), (

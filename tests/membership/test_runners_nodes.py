@@ -20,3 +20,10 @@ async def test_a_runner_looks_for_the_nodes_of_its_file_but_asks_no_removed_one(
     for name in "ab":
         uplink.hear(name, shrunk)
     assert list(uplink._links(is_own=False)) == ["c"]
+
+
+async def test_a_partition_that_reaches_no_majority_dials_the_members_that_another_knows():
+    guest = Guest(Profile("r", 0, is_runner=True), 1, has_executor=False, layout=None)
+    uplink = Uplink(guest, lambda: Config((Node("a", "a:7400", "a:7500"),), ()), None, AsyncMock())
+    uplink.best_book = lambda: AddressBook(8, {"a": "new:7500", "x": "x:7500"}, frozenset("a"))
+    assert set(uplink._addresses().values()) == {(("a", 7501), ("new", 7501)), (("x", 7501),)}

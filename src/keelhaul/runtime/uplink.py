@@ -49,6 +49,8 @@ class Uplink:
         self.mesh = Mesh(self._addresses, lambda: _encode(guest), peer_security(config), self)
         # Whether this process must ask other nodes what its own cannot tell it.
         self.needs_others: Callable[[], bool] = bool
+        # The newest that this process has heard from any partition.
+        self.best_book: Callable[[], AddressBook] = AddressBook
         # Set once this process has had a watcher, and once it keeps the partition.
         self.feed: DraftFeed | None = None
         self.to_own_guest: Callable[[Drafts], None] | None = None
@@ -87,6 +89,11 @@ class Uplink:
     def own(self) -> Members | None:
         """What this process's own node last said."""
         return self._told.get(self._machine)
+
+    @property
+    def book(self) -> AddressBook:
+        """The newest that any copy of this partition has sent."""
+        return self._newest
 
     @property
     def is_removed(self) -> bool:
@@ -296,9 +303,10 @@ class Uplink:
         is_leaving = own is not None and own.is_leaving
         needs_others = self._executor is not None or is_leaving or self.needs_others()
         if self._guest.profile.is_runner or needs_others:
-            # The file may be newer than anything that this process has heard.
+            # The file or another partition may know better. An added one has heard nothing yet.
             if 2 * len(newest.peers.keys() & self._told.keys()) <= len(newest.peers):
-                nodes |= listed
+                nodes |= listed | newest.addresses(config)
+                newest = max(newest, self.best_book(), key=lambda book: book.version)
             nodes |= newest.addresses(config)
         elif address := newest.addresses(config).get(self._own_leader):
             nodes[self._own_leader] = address

@@ -35,6 +35,7 @@ from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
 from keelhaul.leader.sizing import partitions_served
 from keelhaul.leader.slots import shares_slots
+from keelhaul.membership.address_book import AddressBook
 from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
@@ -382,7 +383,12 @@ class Worker:
         profile, executor = self.profile, self.executors.get(number)
         guest = Guest(profile, number, executor is not None, self.layout)
         report: Callable[[], Awaitable[object]] = partial(self.report, number)
-        return Uplink(guest, self._config, executor, report, is_kept_here=number in self.kept)
+        uplink = Uplink(guest, self._config, executor, report, is_kept_here=number in self.kept)
+        uplink.best_book = self._best_book
+        return uplink
+
+    def _best_book(self) -> AddressBook:
+        return max((each.book for each in self.uplinks.values()), key=lambda book: book.version)
 
 
 async def _pass_on(caller: Caller, request: Request, result: type[_T], wait_s: float) -> _T:
