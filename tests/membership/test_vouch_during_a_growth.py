@@ -9,7 +9,6 @@ import time
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -39,7 +38,6 @@ def unready_after_a_vouch(tmp_path, *, misses_the_growth):
         return [reply.get("detail") for status, reply in replies if status != 200]
 
 
-@open_bug("C112", "expected both nodes ready within 40 s of the vouch, got", always=False)
 def test_a_vouch_covers_the_partitions_that_a_node_has_yet_to_open(tmp_path):
     unready = unready_after_a_vouch(tmp_path, misses_the_growth=True)
     assert not unready, f"expected both nodes ready within 40 s of the vouch, got {unready}"

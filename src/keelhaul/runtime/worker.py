@@ -165,6 +165,8 @@ class Worker:
             await asyncio.sleep(_POLL_S)
         told = self.uplinks[0].own
         is_new = told is not None and own.identity.current.was_added_under(number, told.token)
+        # A current disk that lacked this partition at the start has had no earlier start in it.
+        is_new |= bool(vouched_for) and not vouched
         suspects: frozenset[str] | None = None
         while True:
             disk = await open_once_there_is_room(
