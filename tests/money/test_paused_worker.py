@@ -21,7 +21,6 @@ from pathlib import Path
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, delta, finish, streamed, usage
 from support.waiting import within
 
@@ -131,7 +130,6 @@ def removal(tmp_path, whole_node):
         return done.stdout + done.stderr
 
 
-@open_bug("J81", "expected `Done`, got", always=False)
 def test_a_node_with_one_paused_worker_can_be_removed(tmp_path):
     said = removal(tmp_path, whole_node=False)
     assert "Done" in said, f"expected `Done`, got {said}"

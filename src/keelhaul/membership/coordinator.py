@@ -41,7 +41,7 @@ class Coordinator:
         confirm: Callable[[int], Awaitable[None]],
         pump: Callable[[], None],
     ) -> None:
-        """`tell_partitions` passes a membership to this node's other partitions, and returns their
+        """`tell_partitions` passes a membership to the other partitions, and returns their
         progress if all answer. `confirm` returns once this replica of a shard is current.
         `guests` gives the link of each process that works for this partition, with its machine.
         """

@@ -137,9 +137,9 @@ class Worker:
             tasks.create_task(self._settings.follow(self.layout.id, self))
             tasks.create_task(self._server_ids.run())
             tasks.create_task(self._record_vitals())
-            ask_leader = partial(self._tell_first_leader, result=UsageNews)
+            ask_leader = partial(self._ask_any_node, 0, result=UsageNews)
             tasks.create_task(self._metering.run(self._tokens_used, ask_leader))
-            tasks.create_task(self._spending.run(partial(self._tell_first_leader, result=Receipt)))
+            tasks.create_task(self._spending.run(partial(self._ask_any_node, 0, result=Receipt)))
             if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             while True:
@@ -240,11 +240,11 @@ class Worker:
             request = replace(request, wait_s=wait_s)
         return await _pass_on(uplink.to_others, request, result, wait_s)
 
-    async def _tell_first_leader(self, request: ForLeader, result: type[_T]) -> _T:
+    async def _ask_any_node(self, number: int, request: Request, result: type[_T]) -> _T:
         """For this process's own work, which goes on while its node can serve no client."""
-        if (uplink := self.uplinks[0]).is_adrift:
+        if (uplink := self.uplinks[number]).is_adrift:
             return await _pass_on(uplink.to_others, request, result, 0.0)
-        return await self.ask(0, request, result)
+        return await self.ask(number, request, result)
 
     async def _ask_as_usual(
         self, number: int, request: Request, result: type[_T], wait_s: float
@@ -325,7 +325,7 @@ class Worker:
         self._recount(known := Generations.of(self.layout.partitions, membership))
         news, others = LearnMembership(membership), range(1, known.opened)
         try:
-            return await asyncio.gather(*(self.ask(number, news, Progress) for number in others))
+            return await asyncio.gather(*(self._ask_any_node(n, news, Progress) for n in others))
         except Problem:
             return None
 
@@ -386,7 +386,7 @@ class Worker:
         guest = Guest(profile, number, executor is not None, self.layout)
         report: Callable[[], Awaitable[object]] = partial(self.report, number)
         uplink = Uplink(guest, self._config, executor, report, is_kept_here=number in self.kept)
-        uplink.best_book = self._best_book
+        uplink.best_book, uplink.needs_others = self._best_book, lambda: uplink.is_adrift
         return uplink
 
     def _best_book(self) -> AddressBook:
