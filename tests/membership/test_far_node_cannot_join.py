@@ -4,7 +4,6 @@ import time
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.reconfiguring import voters
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -24,7 +23,6 @@ def check(folder, lag_s):
         assert "n4" in voters(m, "n1")
 
 
-@open_bug("C117", "n4 runs on an empty folder, yet")
 def test_a_node_with_a_round_trip_of_two_seconds_can_be_added(tmp_path):
     check(tmp_path, 1.0)
 

@@ -15,15 +15,13 @@ from keelhaul.consensus.membership import Member, Membership, Stage
 from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.problem import Problem
 from keelhaul.membership.address_book import AddressBook
-from keelhaul.membership.introductions import Introductions
 from keelhaul.membership.own_identity import OwnIdentity
+from keelhaul.membership.roll_call import RollCall
 from keelhaul.peers import protocol
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh
 
 _STEP_S = 0.1
-# A handshake takes up to five round trips. The rest of the request must still fit its time limit.
-_GREET_S = 4.0
 _PARTITIONS = "every partition to catch up with the last change"
 
 
@@ -54,6 +52,7 @@ class Coordinator:
         self._tell_partitions = tell_partitions
         self._confirm = confirm
         self._pump = pump
+        self._roll_call: RollCall | None = None
         self._now = asyncio.get_running_loop().time
 
     async def run(self) -> None:
@@ -180,8 +179,12 @@ class Coordinator:
         # A change that is under way has passed this check, and passes it again before it is done.
         if membership.stage is not Stage.STABLE or not (joining or moved):
             return ""
-        introductions = Introductions(lambda: own, self._config, lambda: joining | moved)
-        await introductions.gather(_GREET_S)
+        if self._roll_call is None or not self._roll_call.answers_for(joining | moved):
+            self._roll_call = RollCall(own, self._config, joining | moved)
+        introductions = self._roll_call.introductions
+        if not await self._roll_call.ends_soon():
+            return f"{', '.join(joining | moved)} to finish a slow handshake"
+        self._roll_call = None
         answered = introductions.answered
         for name, address in moved.items():
             # One process may have several addresses, such as a host's name and its number.

@@ -5,10 +5,12 @@ from collections.abc import Callable, Mapping
 
 from keelhaul.config.schema import Config, split_address
 from keelhaul.membership.identity import Identity, encode_greeting, peer_security, read_greeting
-from keelhaul.peers.link import Link
+from keelhaul.peers.link import SILENCE_S, Link
 from keelhaul.peers.mesh import Addresses, Mesh, Unwelcome
 
 POLL_S = 0.05
+# A handshake takes up to five round trips, and no link survives a longer one than this.
+HANDSHAKE_S = 5 * SILENCE_S
 # A greeting older than this no longer shows that its node is in reach.
 _FRESH_S = 1.5
 
@@ -22,8 +24,14 @@ class Introductions:
         config: Callable[[], Config],
         addresses: Callable[[], Mapping[str, str]],
         on_greeting: Callable[[Identity, Link], None] = lambda peer, link: None,
+        *,
+        once: bool = False,
     ) -> None:
-        """`addresses` gives the peer address of each node to dial, by name."""
+        """`addresses` gives the peer address of each node to dial, by name.
+
+        With `once`, a node that has answered is not dialled again.
+        """
+        self._once = once
         security = peer_security(config)
         self.mesh = Mesh(self._numbered, lambda: encode_greeting(own(), 0), security, self)
         self.mesh.require(own().current.protocol)
@@ -54,6 +62,10 @@ class Introductions:
     def has_heard_all(self) -> bool:
         return bool(self._addresses()) and self._addresses().keys() <= self.heard.keys()
 
+    @property
+    def unanswered(self) -> list[str]:
+        return sorted(self._addresses().keys() - self.answered.keys())
+
     def refusals(self) -> str:
         """Why nodes could not be greeted, as clauses to append to a sentence."""
         causes = self.mesh.refusals
@@ -62,12 +74,15 @@ class Introductions:
         )
 
     async def gather(self, within_s: float) -> None:
-        """Dial until each node has answered at its address, or the time is up."""
+        """Dial until each node has answered at its address, or the time is up.
+
+        A distant node's handshake that is under way by then is seen to its end.
+        """
         now = asyncio.get_running_loop().time
         until = now() + within_s
         async with asyncio.TaskGroup() as tasks:
             greeting = tasks.create_task(self.mesh.dial())
-            while now() < until and self._addresses().keys() - self.answered.keys():
+            while self.unanswered and now() < until + HANDSHAKE_S * self.mesh.is_shaking_hands():
                 await asyncio.sleep(POLL_S)
             greeting.cancel()
 
@@ -96,4 +111,8 @@ class Introductions:
         """Never called, since no connection is kept."""
 
     def _numbered(self) -> dict[int, Addresses]:
-        return {n: (split_address(peer),) for n, peer in enumerate(self._addresses().values())}
+        return {
+            number: (split_address(peer),)
+            for number, (name, peer) in enumerate(self._addresses().items())
+            if not (self._once and name in self.answered)
+        }
