@@ -195,7 +195,7 @@ def test_a_sole_voter_that_knows_of_the_joint_stage_does_not_recover_alone():
 
 def upgrade(cluster):
     (leader,) = cluster.leaders(0)
-    leader.replica.changes.upgrade(leader.now, 9, [])
+    leader.replica.changes.upgrade(leader.now, 9, [], is_announced=True)
     leader.settle()
     return leader
 

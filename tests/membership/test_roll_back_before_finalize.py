@@ -8,10 +8,12 @@ import time
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.recovering import recover
 from support.releases import release
 from support.waiting import within
+
+from keelhaul.membership.identity import read_identity
+from keelhaul.peers.protocol import NEWEST, OLDEST
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
@@ -68,6 +70,27 @@ def leader_dies(tmp_path, *, in_finalize):
             switch(m, node, command=release("0.6.0"))
 
 
+def saved(m, node):
+    return read_identity(m.folder(node)).current
+
+
+def announced(m, *, cuts_all=False):
+    """Cuts the leader off once the others have its announcement, and before it knows that."""
+    upgraded(m)
+    time.sleep(5)
+    lead = m.leader()
+    others = [node for node in NODES if node != lead]
+    for node in others:
+        m.way(node, lead).lag(0.3)
+    assert m.call(lead, "/v1/cluster/finalize", method="POST")[0] == 200
+    for node in others:
+        m.way(node, lead).hold()
+    m.cut(*[others] * cuts_all)
+    time.sleep(0.5)
+    m.isolate(lead)
+    return lead, others
+
+
 def recovers(tmp_path, command):
     with Machines(tmp_path) as m:
         upgraded(m)
@@ -82,9 +105,32 @@ def recovers(tmp_path, command):
         require_ready(m, "n1")
 
 
-@open_bug("C146", "too old for peer protocol", always=False)
 def test_a_node_rolls_back_after_a_finalize_that_failed(tmp_path):
     leader_dies(tmp_path, in_finalize=True)
+
+
+def test_the_next_leader_ends_a_finalize_that_the_last_had_announced(tmp_path):
+    with Machines(tmp_path, relays=True) as m:
+        lead, others = announced(m)
+        m.kill(lead)
+        assert within(30, lambda: saved(m, others[0]).protocol == NEWEST)
+        assert "Done" in m.run("finalize", "--url", m.url(others[0])).stdout
+
+
+def test_an_announcement_from_before_a_roll_back_finalizes_no_later_upgrade(tmp_path):
+    with Machines(tmp_path, relays=True) as m:
+        lead, others = announced(m, cuts_all=True)
+        m.kill(*NODES)
+        m.mend()
+        m.start(*NODES, command=release("0.6.0"))
+        m.wait_ready(*NODES)
+        assert within(10, lambda: saved(m, lead).version == 1)
+        m.kill(*NODES)
+        m.start(*NODES)
+        m.completed(lead, 1)
+        time.sleep(3)
+        assert saved(m, lead).protocol == OLDEST
+        assert "Done" in m.run("finalize", "--url", m.url(others[0])).stdout
 
 
 def test_a_recovery_does_not_finalize(tmp_path):

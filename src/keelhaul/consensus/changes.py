@@ -127,16 +127,21 @@ class Changes:
         self._elections.led[0].propose(now, as_record(first))
         return True
 
-    def upgrade(self, now: float, protocol: int, others: Sequence[Progress]) -> None:
-        """Order a newer protocol, unless that has to be tried again shortly.
+    def upgrade(
+        self, now: float, protocol: int, others: Sequence[Progress], *, is_announced: bool
+    ) -> None:
+        """Announce a newer protocol, or order the announced one, unless that has to wait.
 
-        The caller has checked that every member speaks it.
+        The last release cannot start on a log that holds the order, even uncommitted. So the order
+        follows an entry which that release can read, and on which the next leader acts too. The
+        caller has checked, before the announcement, that every member speaks the protocol.
         """
         current = self._detector.membership
-        if current.version + 1 >= MAX_VERSIONS:
+        if current.version + (1 if is_announced else 2) >= MAX_VERSIONS:
             raise UnsafeChange(f"A cluster can have {MAX_IDS} changes in all.")
         if current.is_at_rest and protocol > current.protocol and self._may_order(others):
-            self._elections.led[0].propose(now, as_record(current.upgraded(protocol)))
+            upgraded = current.upgraded(protocol if is_announced else current.protocol)
+            self._elections.led[0].propose(now, as_record(upgraded))
 
     def add_partitions(
         self,

@@ -9,7 +9,7 @@ A change passes through these stages, each an entry in every shard's log:
     STABLE    {c, d, e} vote
 
 A change with nobody to add or nobody to retire passes through them all the same. An upgrade of the
-protocol is one more such entry, between two changes. More partitions take two: the first founds
+protocol takes two such entries, between two changes. So do more partitions: the first founds
 their logs, and the second begins a generation, in which new jobs are spread over all of them.
 """
 

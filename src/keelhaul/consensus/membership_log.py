@@ -28,6 +28,12 @@ class MembershipLog:
         is_committed = self.newest_index <= commit or len(self._entries) == 1
         return self.newest if is_committed else self._entries[-2][1]
 
+    @property
+    def announces_upgrade(self) -> bool:
+        """Whether the newest changes nothing but the version. A checkpoint does not keep this."""
+        before = self._entries[-2:][0][1]
+        return self.newest == before.upgraded(before.protocol)
+
     def extend(self, index: int, entries: list[Entry]) -> None:
         """Follow the log as it is cut after `index` and gains `entries`."""
         while self._entries[-1][0] > index:

@@ -52,6 +52,8 @@ class Coordinator:
         self._tell_partitions = tell_partitions
         self._confirm = confirm
         self._pump = pump
+        # An upgrade announced up to this version is not carried on: a roll-back may have followed.
+        self._lapsed_version = replica.shards[0].membership.version
         self._roll_call: RollCall | None = None
         self._now = asyncio.get_running_loop().time
 
@@ -60,13 +62,17 @@ class Coordinator:
         while True:
             await asyncio.sleep(_STEP_S)
             membership = replica.membership
-            if membership.version == settled_version or not replica.changes.coordinates:
+            is_settled = not self._is_finalizing() and membership.version == settled_version
+            if is_settled or not replica.changes.coordinates:
                 continue
             others = await self._tell_partitions(membership)
             if others is None or replica.membership is not membership:
                 continue
             if not membership.is_at_rest:
                 replica.changes.advance(self._now(), others)
+                self._pump()
+            elif self._is_finalizing():
+                replica.changes.upgrade(self._now(), protocol.NEWEST, others, is_announced=True)
                 self._pump()
             elif not self._waiting_for(membership, others):
                 settled_version = membership.version
@@ -90,6 +96,8 @@ class Coordinator:
         if (goal := max(spoken.values())) <= membership.protocol:
             is_done = self._is_everywhere(membership, others)
             return Upgrade("done" if is_done else "changing", membership.protocol)
+        if self._is_finalizing():
+            return Upgrade("changing", membership.protocol)
         try:
             _require_rest(
                 membership, absent=[name for name, newest in spoken.items() if not newest]
@@ -97,7 +105,7 @@ class Coordinator:
             if old := sorted(name for name, newest in spoken.items() if newest < goal):
                 raise UnsafeChange(f"These have yet to be upgraded: {', '.join(old)}.")
             if others is not None and self._replica.membership is membership:
-                self._replica.changes.upgrade(self._now(), goal, others)
+                self._replica.changes.upgrade(self._now(), goal, others, is_announced=False)
         except UnsafeChange as error:
             raise _refusal(error) from None
         self._pump()
@@ -201,6 +209,21 @@ class Coordinator:
             return ""
         places = ", ".join(f"{name} at {joining[name]}" for name in absent)
         return f"{places} to run on an empty folder{introductions.refusals()}"
+
+    def _is_finalizing(self) -> bool:
+        """Whether an upgrade is under way. An announcement lapses once an old machine connects."""
+        log, ordered = self._replica.shards[0].memberships, self._replica.membership
+        # A version is used again if its entry was replaced.
+        self._lapsed_version = min(self._lapsed_version, log.newest.version)
+        if log.newest.protocol > ordered.protocol:
+            return True
+        if ordered.protocol >= protocol.NEWEST or not log.announces_upgrade:
+            return False
+        oldest = min(filter(None, self._protocols(ordered).values()))
+        # A node that is catching up cannot tell how old the announcement is.
+        if oldest < protocol.NEWEST or not self._replica.up:
+            self._lapsed_version = log.newest.version
+        return log.newest.version > self._lapsed_version
 
     def _addresses(self) -> dict[str, str]:
         """Where the members are now. The book may have a returned name's earlier machine."""
