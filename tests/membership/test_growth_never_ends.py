@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import time
 from contextlib import suppress
-from itertools import product
+from itertools import combinations, product
 
 import pytest
 from support.machines import machines_in
@@ -50,15 +50,51 @@ def check(folder, *, restarted=(), emptied=(), stopped=()):
         assert "Done" in said, f"{said} Warnings: {m.warnings('n1')}"
 
 
-@open_bug("C145", "Warnings:", always=False)
 def test_a_growth_ends_after_two_nodes_were_replaced_in_turn(tmp_path):
     check(tmp_path, emptied=("n3", "n2"))
 
 
-@open_bug("C145", "Warnings:", always=False)
 def test_a_stopped_node_can_be_removed_after_a_planned_restart(tmp_path):
     check(tmp_path, restarted=("n2",), stopped=("n3",))
 
 
 def test_control_restarts_alone(tmp_path):
     check(tmp_path, restarted=("n3", "n2"))
+
+
+def open_new_ports(m, pairs):
+    """Their ways are apart from the first partition's, under the names "new n1" and so on."""
+    for a, b in pairs:
+        m._relay((m.host(b), 7501), m._offset(a), f"new {a}", f"new {b}")
+
+
+def test_one_closed_way_between_followers_is_named_and_nothing_begins(tmp_path):
+    with machines_in(tmp_path, 3, relays=True) as m:
+        closed = a, b = tuple(sorted(set(m.founders) - {m.leader()}))
+        open_new_ports(m, set(product(m.founders, repeat=2)) - {closed})
+        said = command(m, "repartition", "--partitions", 2, timeout_s=40)
+        assert f"{a} cannot reach {b} at {m.host(b)}:7501. Nothing was changed." in said
+        assert "the membership changed" not in m.log("n1")
+        open_new_ports(m, [closed])
+        m.repartition(2, "n1")
+
+
+@open_bug("C145", "Warnings:", always=False)
+def test_a_growth_ends_although_its_port_closed_just_after_the_trial(tmp_path):
+    with machines_in(tmp_path, 3, relays=True) as m:
+        open_new_ports(m, product(m.founders, repeat=2))
+        leader, body = m.leader(), {"partitions": 2}
+        for node in set(m.founders) - {leader}:
+            m.way(leader, node).lag(0.3)
+        while m.call(leader, "/v1/cluster/partitions", body, method="PUT")[1]["waiting_for"]:
+            pass
+        m.cut(*combinations([f"new {node}" for node in m.founders], 2))
+        time.sleep(3)
+        for node in "n3", "n2":
+            m.stop(node)
+            shutil.rmtree(m.folder(node))
+            m.start(node)
+            m.wait_ready(*m.founders)
+        m.mend()
+        said = command(m, "repartition", "--partitions", 2, timeout_s=40)
+        assert "Done" in said, f"{said} Warnings: {m.warnings('n1')}"

@@ -16,6 +16,7 @@ from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.problem import Problem
 from keelhaul.membership.address_book import AddressBook
 from keelhaul.membership.own_identity import OwnIdentity
+from keelhaul.membership.port_trial import UNDECIDED
 from keelhaul.membership.roll_call import RollCall
 from keelhaul.peers import protocol
 from keelhaul.peers.link import Link
@@ -133,7 +134,8 @@ class Coordinator:
                 )
             absent = membership.members.keys() - {replica.me, *replica.up_peers()}
             _require_rest(membership, membership.names(absent))
-            room = await check_room(range(known.opened, wanted))
+            answers = await check_room(range(known.opened, wanted))
+            room = {disk: said for disk, said in answers.items() if said != UNDECIDED}
             if others is None or replica.membership is not membership:
                 return Growth("changing", known.partitions, _PARTITIONS)
             if obstacles := " ".join(sorted(filter(None, room.values()))):

@@ -1,0 +1,82 @@
+"""Trying out the ports of further partitions between all nodes, before a growth is ordered.
+
+A growth cannot be called off, and its logs can be founded only by the disks of that moment. So it
+must not begin behind a closed port.
+"""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from functools import partial
+
+from keelhaul.config.schema import Config
+from keelhaul.membership.identity import Identity, peer_address
+from keelhaul.membership.introductions import HANDSHAKE_S, Introductions
+
+# A node's answer to `CheckRoom` while its trial goes on. Since peer protocol 5.
+UNDECIDED = "The ports are being tried."
+# The other nodes begin to listen a little later, and may be distant.
+_PATIENCE_S = 8.0
+# The ports are given up when no coordinator has asked for this long.
+_UNASKED_S = 10.0
+
+
+class PortTrial:
+    """Listens on this node's new ports, and shakes hands with the `peers` on theirs."""
+
+    def __init__(
+        self, own: Identity, config: Callable[[], Config], added: range, peers: Mapping[str, str]
+    ) -> None:
+        self.added = added
+        self._name, self._config, self._peers = own.name, config, peers
+        self._ports = {
+            number: Introductions(lambda: own, config, partial(self._addresses, number), once=True)
+            for number in added
+        }
+        self._now = asyncio.get_running_loop().time
+        self._began_at = self._asked_at = self._now()
+        self._running = asyncio.create_task(self._run())
+
+    @property
+    def has_ended(self) -> bool:
+        return self._running.done()
+
+    def verdict(self) -> str:
+        """The obstacle, which is empty if every port works, or `UNDECIDED`."""
+        self._asked_at = now = self._now()
+        for number, port in self._ports.items():
+            if not port.unanswered:
+                continue
+            if now < self._began_at + _PATIENCE_S + HANDSHAKE_S * port.mesh.is_shaking_hands():
+                return UNDECIDED
+            # The operator may open the port and ask again at once.
+            self._began_at = now
+            places = ", ".join(f"{n} at {self._addresses(number)[n]}" for n in port.unanswered)
+            return f"{self._name} cannot reach {places}{port.refusals()}."
+        return ""
+
+    def cancel(self) -> None:
+        self._running.cancel()
+
+    async def end(self) -> None:
+        """Returns once the ports are free."""
+        self.cancel()
+        await asyncio.wait([self._running])
+
+    def _addresses(self, number: int) -> dict[str, str]:
+        parts = {name: peer.rpartition(":") for name, peer in self._peers.items()}
+        return {name: f"{host}:{int(port) + number}" for name, (host, _, port) in parts.items()}
+
+    async def _run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                serving = [
+                    tasks.create_task(port.mesh.run(*peer_address(self._config(), self._name, n)))
+                    for n, port in self._ports.items()
+                ]
+                while (left_s := self._asked_at + _UNASKED_S - self._now()) > 0:
+                    await asyncio.sleep(left_s)
+                for task in serving:
+                    task.cancel()
+        except* OSError:
+            # Another program has just taken a port, which the next round's check will name.
+            pass
