@@ -1,4 +1,4 @@
-# C146: the leader of a `finalize` that never committed cannot roll back
+# C146: the leader of a `finalize` that never committed cannot roll back (partly open)
 
 **Found by** the independent tester of backups, recoveries and upgrades (a model).
 
@@ -6,6 +6,10 @@
 
 **Cause.** 0.6.0 counts the uncommitted entry in its log, and so opens no link over which that could be replaced.
 
-**Open.** 0.6.0 cannot be changed. Committing a first entry before that one was thought through, and not built: `finalize` could then say that there is no way back, but a node that dies after saving the second would still wait. Starting it once on the new release should replace the entry.
+**Fix.** `finalize` first commits an announcement: a membership that changes only its version, which 0.6.0 reads. Only then is the order written. Whoever leads next writes it too, so a leader that dies with the order on its disk comes back to a finalized cluster. A node forgets an announcement when it restarts or meets an old machine, or one from before a roll-back would finalize the next upgrade unasked. `spec/versions.pml` already lets any node write the order on what another has seen.
+
+We rejected hiding the protocol in a field that 0.6.0 ignores. That release would then open a log with committed records that it misreads.
+
+**Still open.** If the other nodes all restart too, between the announcement's commit and the order's, nobody carries it on. The leader then has to be ready on the new release once before it can roll back.
 
 **Tests.** `tests/membership/test_roll_back_before_finalize.py`.

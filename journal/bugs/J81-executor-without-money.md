@@ -1,4 +1,4 @@
-# J81: an executor that could not report kept its slots (partly open)
+# J81: an executor that could not report kept its slots
 
 **Found by** an independent tester of the core (a model).
 
@@ -8,6 +8,6 @@
 
 **Fix.** While its own node is silent or refuses everything, a process reports as a runner would. It waits twice as long as its last report took, from 2.5 s to 8 s.
 
-**Still open.** A node that leads the first partition, and has another worker paused, cannot be removed. The coordinator asks its own node's copies for their progress. Asking others changes the membership protocol, which needs the Spin model first. That was not tried.
+**The removal.** A node that led the first partition, and had another worker paused, could not be removed, since the coordinator asked only its own node's copies for their progress. It now asks another node's while its own is silent. We had guessed that this changes a rule of consensus. It does not: a report names a committed version, and any member's copy could already be the one that gave it.
 
-**Tests.** In `tests/money`: `test_paused_worker.py`, where the removal is an expected failure, `test_half_cut_holder.py` and `test_late_runner_gets_no_money.py`.
+**Tests.** In `tests/money`: `test_paused_worker.py`, `test_half_cut_holder.py` and `test_late_runner_gets_no_money.py`.
