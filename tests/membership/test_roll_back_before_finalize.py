@@ -8,6 +8,7 @@ import time
 
 import pytest
 from support.machines import Machines
+from support.open_bugs import open_bug
 from support.recovering import recover
 from support.releases import release
 from support.waiting import within
@@ -131,6 +132,24 @@ def test_an_announcement_from_before_a_roll_back_finalizes_no_later_upgrade(tmp_
         time.sleep(3)
         assert saved(m, lead).protocol == OLDEST
         assert "Done" in m.run("finalize", "--url", m.url(others[0])).stdout
+
+
+@open_bug("C146", "too old for peer protocol", always=False)
+def test_the_leader_rolls_back_after_all_nodes_died_in_a_finalize(tmp_path):
+    with Machines(tmp_path, relays=True) as m:
+        upgraded(m)
+        time.sleep(5)
+        lead = m.leader()
+        for node in set(NODES) - {lead}:
+            m.way(lead, node).lag(0.3)
+        m.call(lead, "/v1/cluster/finalize", method="POST")
+        assert within(10, lambda: saved(m, lead).version)
+        m.isolate(lead)
+        time.sleep(0.5)
+        m.kill(*NODES)
+        m.mend()
+        m.start(*NODES, command=release("0.6.0"))
+        require_ready(m, lead)
 
 
 def test_a_recovery_does_not_finalize(tmp_path):
