@@ -25,6 +25,8 @@ clusterDomain: cluster.local
 nodes:
   # After the first install, a change also needs `keelhaul reconfigure`.
   replicas: 3
+  # Pods stay when `replicas` is lowered. Set this to `replicas` once `reconfigure` has removed their nodes.
+  pods: null
   storage: 100Gi
   storageClassName: ""
   # There is no CPU limit, since a throttled node looks paused to its peers.

@@ -8,7 +8,6 @@ from contextlib import ExitStack
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.small_disk import mounted, nearly_fill
 
 from keelhaul.local.processes import KEELHAUL
@@ -48,7 +47,6 @@ def check(folder, full_followers):
         )
 
 
-@open_bug("C111", "leads. By node, (/readyz, submit, detail) were")
 def test_no_node_is_ready_while_every_job_is_refused(tmp_path):
     check(tmp_path, full_followers=2)
 

@@ -5,7 +5,6 @@
 import pytest
 from support.chart import installed
 from support.kubernetes import PROGRAMS
-from support.open_bugs import open_bug
 
 pytestmark = [
     pytest.mark.heavy,
@@ -27,7 +26,6 @@ def remove_one(folder, replicas):
         )
 
 
-@open_bug("C110", "expected Done and a serving cluster, but a job got")
 def test_two_nodes_become_one(tmp_path):
     remove_one(tmp_path, 2)
 

@@ -9,7 +9,6 @@ from contextlib import ExitStack
 import pytest
 from support.chart import installed
 from support.kubernetes import PROGRAMS
-from support.open_bugs import open_bug
 from support.small_disk import mounted, nearly_fill
 
 pytestmark = [
@@ -39,7 +38,6 @@ def check(folder, full):
         )
 
 
-@open_bug("C111", "every pod serves reads when it is asked directly, but")
 def test_clients_can_read_and_delete_when_every_volume_is_nearly_full(tmp_path):
     check(tmp_path, PODS)
 

@@ -3,10 +3,11 @@
 A machine is drained, so kh-0 is evicted and waits for another machine. Then `image` is changed.
 """
 
+import re
+
 import pytest
-from support.chart import installed
+from support.chart import CHART, installed
 from support.kubernetes import PROGRAMS
-from support.open_bugs import open_bug
 
 pytestmark = [
     pytest.mark.heavy,
@@ -29,7 +30,6 @@ def submit_during_an_upgrade(folder, *, evicted):
         return sorted(kh.running), kh.submit("kh-1")
 
 
-@open_bug("C109", "expected two of three nodes to go on serving, but only")
 def test_an_upgrade_stops_no_second_node(tmp_path):
     running, (code, reply) = submit_during_an_upgrade(tmp_path, evicted=True)
     assert len(running) >= 2 and code == 202, (
@@ -37,6 +37,30 @@ def test_an_upgrade_stops_no_second_node(tmp_path):
     )
 
 
+def test_the_manuals_loop_waits_for_a_down_pod_and_then_upgrades_every_node(tmp_path):
+    manual = (CHART.parents[1] / "docs" / "kubernetes.md").read_text()
+    with installed(tmp_path) as kh:
+
+        def upgraded():
+            assert len(kh.ready_pods()) >= 2
+            images = [kh.running[pod]["spec"]["containers"][0]["image"] for pod in kh.ready_pods()]
+            return images == ["keelhaul:2"] * 3
+
+        kh.held.add("kh-1")
+        assert kh.until(30, lambda: kh.evict("kh-1"))
+        assert kh.until(30, lambda: "kh-1" not in kh.running and len(kh.ready_pods()) == 2)
+        assert not kh.upgrade(image="keelhaul:2").returncode
+        with kh.plane.shell(re.search(r"for pod in .*?^done", manual, re.S | re.M)[0]) as loop:
+            try:
+                assert not kh.until(8, upgraded)
+                kh.held.clear()
+                assert kh.until(120, lambda: upgraded() and loop.poll() == 0)
+            finally:
+                loop.kill()
+        assert kh.submit("kh-1")[0] == 202
+
+
+@pytest.mark.control
 def test_control_with_every_pod_up(tmp_path):
     running, (code, reply) = submit_during_an_upgrade(tmp_path, evicted=False)
     assert len(running) >= 2 and code == 202, (running, code, reply)

@@ -101,7 +101,7 @@ def test_it_keeps_serving_through_an_upgrade_a_rollback_and_finalize(tmp_path):
         site.start("n3", file=file, command=release("0.6.0"))
         site.wait_ready(*NODES)
         assert within(10, lambda: site.call("n1", "/v1/cluster")[1]["settings_version"] == 3)
-        upgrade(site, "n3")
+        upgrade(site, "n3", models=(replace(vouched[0], slots=9),))
         assert (
             site.run("finalize", "--url", site.url("n1"), "--key", OPERATOR.token).returncode == 0
         )

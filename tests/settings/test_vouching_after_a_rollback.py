@@ -5,7 +5,6 @@ import time
 import pytest
 from msgspec.structs import replace
 from support.model_servers import answer, listing, model, provider
-from support.open_bugs import open_bug
 from support.releases import release
 from support.site import OPERATOR, Site, endings
 
@@ -39,7 +38,6 @@ def story(folder, vouched_for):
         assert "another" not in endings(site.run_jobs(1, job={"timeout_s": 8})), warnings
 
 
-@open_bug("W200", "not in")
 def test_the_trust_ends_with_the_rollback_that_took_it_out_of_the_file(tmp_path):
     story(tmp_path, ("changing_ids",))
 

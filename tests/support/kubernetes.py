@@ -49,6 +49,10 @@ class ControlPlane:
         assert not (check and ended.returncode), ended.stderr
         return ended
 
+    def shell(self, script):
+        env = self._env | {"PATH": f"{PROGRAMS}:{os.defpath}"}
+        return subprocess.Popen(["sh", "-c", script], env=env)
+
     def create(self, kind, name, **fields):
         made = {"apiVersion": "v1", "kind": kind, "metadata": {"name": name}, **fields}
         (file := Path(self._env["HOME"]) / "object.json").write_text(json.dumps(made))

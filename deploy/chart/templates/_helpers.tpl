@@ -4,6 +4,21 @@
 {{ .Release.Name }}
 {{- end }}
 
+{{/* How many pods of nodes there are. A pod goes only after its vote, which Helm cannot see. */}}
+{{- define "keelhaul.pods" -}}
+{{- $name := include "keelhaul.name" . -}}
+{{- $replicas := int .Values.nodes.replicas -}}
+{{- $installed := lookup "apps/v1" "StatefulSet" .Release.Namespace $name -}}
+{{- $running := int (dig "spec" "replicas" 0 $installed) -}}
+{{- $listed := int (dig "metadata" "annotations" "keelhaul/nodes" $running $installed) -}}
+{{- $pods := int (.Values.nodes.pods | default (max $replicas $running)) -}}
+{{- if lt $pods $replicas }}{{ fail "nodes.pods is below nodes.replicas. Take nodes.pods out." }}{{ end -}}
+{{- if lt $pods $listed -}}
+{{ fail "Lower nodes.replicas and run `keelhaul reconfigure` first. Set nodes.pods in a later upgrade." }}
+{{- end -}}
+{{ $pods }}
+{{- end }}
+
 {{- define "keelhaul.labels" -}}
 app.kubernetes.io/name: keelhaul
 app.kubernetes.io/instance: {{ .Release.Name | quote }}
@@ -54,8 +69,9 @@ image: {{ required "Set image to one that was built from deploy/Dockerfile." $va
 resources: {{ toJson .role.resources }}
 ports:
   - {name: api, containerPort: 7400}
+# The volumes fill together, and clients then need the Service to delete jobs.
 readinessProbe:
-  httpGet: {path: /readyz, port: api, scheme: {{ $scheme }}}
+  httpGet: {path: "/readyz?ignore=room", port: api, scheme: {{ $scheme }}}
   periodSeconds: 1
   timeoutSeconds: 6
   failureThreshold: 2

@@ -5,11 +5,15 @@ kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{- include "keelhaul.labels" . | nindent 4 }}
+  annotations:
+    keelhaul/nodes: {{ quote .Values.nodes.replicas }}
 spec:
-  replicas: {{ .Values.nodes.replicas }}
+  replicas: {{ include "keelhaul.pods" . }}
   serviceName: {{ $name }}-nodes
   # By default the second pod would wait until the first is ready, which needs the second.
   podManagementPolicy: Parallel
+  # A rolling update would stop a pod while another is down. Evictions keep to the budget below.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: &labels {{- include "keelhaul.labels" . | nindent 6 }}
       app.kubernetes.io/component: node

@@ -7,9 +7,11 @@ from aiohttp import web
 from keelhaul.api import replies
 from keelhaul.api.alerts import find_alerts
 from keelhaul.api.call import Call
+from keelhaul.api.parsing import decode_query
 from keelhaul.api.service import NodeState, Service, WorkerReport
-from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool, Runner
+from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool, ReadyQuery, Runner
 from keelhaul.api.totals import model_totals, node_total, server_totals
+from keelhaul.jobs.full_disks import stops_only_new_jobs
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.planning.demand import servers_wanted
 from keelhaul.telemetry.bucket import bucket_total
@@ -21,8 +23,10 @@ async def alive(call: Call) -> web.Response:
 
 
 async def ready(call: Call) -> web.Response:
-    is_stopping = call.shared.stopping
+    is_stopping, query = call.shared.stopping, decode_query(call.http.query, ReadyQuery)
     cause = "This node is stopping." if is_stopping else (await call.service.health()).unready
+    if query.ignore == "room" and stops_only_new_jobs(cause):
+        cause = None
     if cause is not None:
         # This is returned and not raised, since a load balancer's probe must not count as a refused
         # request.

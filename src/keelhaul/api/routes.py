@@ -58,6 +58,7 @@ from keelhaul.api.shapes import (
     NamedTagQuery,
     NewKey,
     Pool,
+    ReadyQuery,
     Report,
     ReportQuery,
     SettingsVersion,
@@ -162,7 +163,8 @@ ROUTES = (
     Route("GET", "/metrics", metrics.scrape, "operator", "This node's Prometheus metrics",
           media="text/plain"),
     Route("GET", "/healthz", cluster.alive, "anyone", "Whether the process lives", reply=Health),
-    Route("GET", "/readyz", cluster.ready, "anyone", "Whether it can accept jobs", reply=Health),
+    Route("GET", "/readyz", cluster.ready, "anyone", "Whether it can accept jobs",
+          query=ReadyQuery, reply=Health),
     Route("GET", "/openapi.json", schema, "anyone"),
     *(Route("GET", path, dashboard.serve, "anyone") for path in dashboard.FILES),
 )

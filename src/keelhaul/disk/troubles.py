@@ -28,7 +28,7 @@ class DiskTroubles:
     @property
     def are_too_many(self) -> bool:
         """Whether a node in trouble is needed for a majority, counting only those that save."""
-        troubled = self.current().keys()
+        troubled = self.current().keys() | ({self._replica.me} if self._said.cause else set())
         return bool(troubled) and not self._replica.membership.is_quorum(self._saving - troubled)
 
     def is_own_disk_needed(self) -> bool:

@@ -47,6 +47,7 @@ from keelhaul.gateway.summing import add_up, report_rows
 from keelhaul.gateway.traffic import Traced, TrafficSampler, pool_of
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
+from keelhaul.jobs.full_disks import stops_only_new_jobs
 from keelhaul.jobs.problem import OUTGROWN, Problem, in_doubt, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
@@ -408,16 +409,17 @@ class NodeService(Generic[_Worker]):
 
     async def health(self) -> ClusterHealth:
         """A node is only as well as its worst worker."""
-        cause, views, runners = None, [], set()
+        causes: list[str] = []
+        views, runners = [], set()
         if self.worker is not None:
             for answer in await self._ask_every_partition(
                 requests.Health(), tuple[str | None, list[NodeState], list[str]]
             ):
                 if isinstance(answer, Problem):
                     silent = "One of this node's workers is starting or does not answer."
-                    cause = self.starting() if self._is_runner else silent
+                    causes.insert(0, self.starting() if self._is_runner else silent)
                 else:
-                    cause = cause or answer[0]
+                    causes.append(answer[0] or "")
                     views.append(answer[1])
                     runners.update(answer[2])
         if not views:
@@ -433,7 +435,9 @@ class NodeService(Generic[_Worker]):
         ]
         order = {node.name: place for place, node in enumerate(self.config.nodes)}
         nodes.sort(key=lambda node: order.get(node.name, len(order)))
-        return ClusterHealth(cause or self.settings.trouble() or None, nodes, sorted(runners))
+        causes.append(self.settings.trouble())
+        cause = min(filter(None, causes), key=stops_only_new_jobs, default=None)
+        return ClusterHealth(cause, nodes, sorted(runners))
 
     def _before_start(self, name: str) -> NodeState:
         if name == self.name:

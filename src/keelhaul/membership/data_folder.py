@@ -32,6 +32,7 @@ _log = logging.getLogger(__name__)
 _WORKER = re.compile(r"worker-([0-9]+)(\.damaged-[0-9]+)?")
 _DRAFT = re.compile(r"split-[0-9]+")
 LAST_READ_FILE = "last-read"
+LAST_VOUCHED_FILE = "last-read.vouched"
 # What an empty folder may hold: what file systems put there, and what a waiting node writes.
 _NO_DATA = {
     *files.SYSTEM_NAMES,
@@ -39,6 +40,7 @@ _NO_DATA = {
     "identity",
     "identity.new",
     LAST_READ_FILE,
+    LAST_VOUCHED_FILE,
     MARK_NAME,
 }
 _NAMES_SHOWN = 3

@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Config, Model
@@ -20,13 +21,14 @@ from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.compression import decompress
 from keelhaul.jobs.problem import Problem
-from keelhaul.membership.data_folder import LAST_READ_FILE
+from keelhaul.membership.data_folder import LAST_READ_FILE, LAST_VOUCHED_FILE
 from keelhaul.membership.identity import Identity
 from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
 from keelhaul.settings import changes
 from keelhaul.settings.merging import by_name
+from keelhaul.settings.model_identity import earlier_names
 from keelhaul.settings.queries import with_fingerprints_from
 from keelhaul.settings.release_0_6 import storable
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, with_vouching
@@ -99,7 +101,7 @@ class FileChanges:
 
     async def run(self) -> None:
         """Works until cancelled."""
-        self._last = self._saved = await asyncio.to_thread(_read, self._path)
+        self._last = self._saved = await asyncio.to_thread(_read_with_vouching, self._path)
         while True:
             self._has_work.clear()
             if self._settings.is_in_touch:
@@ -228,6 +230,10 @@ class FileChanges:
         """A full disk is tried again."""
         last = self._last
         with suppress(OSError):
+            if last is not None and any(model.vouched_for for model in last.models):
+                files.write_atomically(_copy_of(self._path), msgspec.json.encode(last))
+            else:
+                _copy_of(self._path).unlink(missing_ok=True)
             files.write_atomically(self._path, msgspec.json.encode(last))
             self._saved = last
 
@@ -238,6 +244,27 @@ def _no_first_settings(odd: Odd) -> str:
         "The cluster has no settings yet, because no majority of the nodes' files have the same. "
         f"This one differs from {others}. Mend the files, and reload the nodes."
     )
+
+
+def _copy_of(path: Path) -> Path:
+    """Release 0.6.0 writes the record again without `vouched_for`, but leaves this copy alone."""
+    return path.with_name(LAST_VOUCHED_FILE)
+
+
+def _read_with_vouching(path: Path) -> _LastRead | None:
+    last = _read(path)
+    if last is None or last.models:
+        return last
+    if (copy := _read(_copy_of(path))) is None or copy.origin != last.origin:
+        return last
+    before = copy.whole().models
+    old, was_called = by_name(before), earlier_names(before, last.entries.models)
+    models = (
+        replace(model, vouched_for=old[was_called[model.name]].vouched_for)
+        for model in last.entries.models
+        if model.name in was_called
+    )
+    return _LastRead(last.origin, last.entries, tuple(models))
 
 
 def _read(path: Path) -> _LastRead | None:
