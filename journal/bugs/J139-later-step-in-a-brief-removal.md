@@ -6,6 +6,8 @@
 
 **Cause.** Only the process remembers when a model was removed, and how much room it had. J92's fix records that only for a step that is already waiting.
 
-**Fix.** None: it is open, and no change was tried. The time of the removal and the room would have to be stored with the settings, in a field that is used only after `finalize`.
+**Fix.** After `finalize`, the settings keep the room of the models that were last removed. A process that starts counts the removal from then, so no clocks are compared.
+
+**Cost.** A step that only a long-removed model could have held may wait up to 5 minutes after a restart before it fails. That holds only for jobs accepted before the restart.
 
 **Tests.** `tests/settings/test_later_step_in_a_brief_removal.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the process remembered that the step had lost room.
 
-**Fix.** The wait is committed in the step's memo, as for a step with no permitted model. A step that first comes up in a process that never knew the model has no such memo, and still fails at once (J139).
+**Fix.** The wait is committed in the step's memo, as for a step with no permitted model. A step that first comes up in a process that never knew the model has no such memo: see J139.
 
 **Test.** `tests/settings/test_restart_in_a_brief_removal.py`.

@@ -4,7 +4,6 @@ import time
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import answering, reply
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -29,7 +28,6 @@ def end_after_undoing(folder, *, restarts):
         return job["status"], job["error"]
 
 
-@open_bug("J139", "context_exceeded")
 def test_a_later_step_waits_after_a_restart(tmp_path):
     status, error = end_after_undoing(tmp_path, restarts=True)
     assert (status, error) == ("completed", None), str(error)

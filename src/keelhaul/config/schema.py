@@ -110,7 +110,7 @@ class Model(Section, frozen=True):
     # and is off because a cut or changed answer then passes too. Turn one on only if you know the
     # servers' code. See journal/replies-in-doubt.md.
     vouched_for: tuple[Doubt, ...] = ()
-    # No file has these four. The cluster gives the id, which stays through any renaming.
+    # No file has the rest. The cluster gives the id, which stays through any renaming.
     id: int = 0
     # The whole URL of each server that has a query. Only this machine knows it.
     queries: dict[str, str] = {}
@@ -118,6 +118,8 @@ class Model(Section, frozen=True):
     locked: tuple[str, ...] = ()
     # Whether another of the cluster's models has had this name.
     has_reused_name: bool = False
+    # The context of the roomiest model that the cluster has removed, if that is more than its own.
+    lost_context_tokens: int = 0
 
     @property
     def asked_for(self) -> str:
@@ -138,7 +140,7 @@ class Model(Section, frozen=True):
         return self.queries.get(server, server)
 
 
-NOT_IN_FILES = ("id", "queries", "locked", "has_reused_name")
+NOT_IN_FILES = ("id", "queries", "locked", "has_reused_name", "lost_context_tokens")
 # An adapter takes all its other settings from its base.
 OWN_TO_ADAPTERS = ("name", "model", "base", "listed_only", "id", "has_reused_name")
 # By tenant: the names of the only models that may see its text.

@@ -78,6 +78,10 @@ class RouterState:
             if any(model.servers for model in self.permits.models):
                 self.saw_removal_at = now
             self.removed_context_tokens = max(config.context_tokens for config in gone)
+        # A process that did not see a removal cannot tell that it was long ago.
+        if (lost := _lost_context_tokens(models)) > _lost_context_tokens(self.permits.models):
+            self.removed_at = now
+            self.removed_context_tokens = max(self.removed_context_tokens, lost)
         old_servers = self.leaving | self.servers
         self.models.clear()
         self.servers = {}
@@ -143,3 +147,7 @@ def _margin_by_place(config: Model, models: Sequence[Model]) -> float:
     place = names.index(config.name)
     nearest = max(sum(name in free for name in names[:place]) - 1, 0)
     return ordered_margin(nearest, len(free)) + PAID_EDGE * (place - names.index(free[nearest]))
+
+
+def _lost_context_tokens(models: Sequence[Model]) -> int:
+    return max((model.lost_context_tokens for model in models), default=0)

@@ -165,6 +165,9 @@ def _changed(settings: Settings, entries: Entries, own: Sequence[Model] = ()) ->
     if not differences(settings.entries, entries):
         return settings
     models = tuple(replace(model, id=ids[model.name]) for model in entries.models)
+    gone = [m.context_tokens for m in settings.entries.models if m.id not in ids.values()]
+    if gone and settings.is_past_0_6:
+        settings = replace(settings, removed_context_tokens=max(gone))
     return replace(
         settings,
         version=settings.version + 1,

@@ -106,6 +106,8 @@ def in_force(settings: Settings, file: Config, own: Mapping[int, Model] | None =
             )
         if any(m.name == model.name and m.id != model.id for m in settings.former_models):
             model = replace(model, has_reused_name=True)
+        if settings.removed_context_tokens > model.context_tokens and model.base is None:
+            model = replace(model, lost_context_tokens=settings.removed_context_tokens)
         models.append(model)
     return replace(as_config(entries, file), models=tuple(models))
 
@@ -166,6 +168,7 @@ def _without_secrets(model: Model) -> Model:
         id=0,
         locked=(),
         has_reused_name=False,
+        lost_context_tokens=0,
     )
 
 
