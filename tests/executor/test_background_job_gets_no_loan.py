@@ -10,7 +10,6 @@ import pytest
 from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import taking
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -40,7 +39,6 @@ def run(folder, priority):
         )
 
 
-@open_bug("J83", "16 steps of 0.2 s should end within 60 s on the working", always=False)
 def test_background_jobs_run_on_the_server_that_is_left(tmp_path):
     run(tmp_path, "background")
 

@@ -11,7 +11,6 @@ import pytest
 from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said, taking
-from support.open_bugs import open_bug
 from support.waiting import within
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -57,7 +56,6 @@ def run(folder, *, adds_runner):
         )
 
 
-@open_bug("J82", "of its items began, with the servers at", always=False)
 def test_a_job_goes_on_when_a_runner_joins(tmp_path):
     run(tmp_path, adds_runner=True)
 

@@ -10,7 +10,6 @@ from collections import Counter
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster
 
@@ -46,7 +45,6 @@ def outcomes(tmp_path, first):
         return Counter(outcome(*each) for each in replies)
 
 
-@open_bug("J84", "expected nearly all of 200 on time, got", always=False)
 def test_an_idle_model_serves_its_jobs_after_a_growth(tmp_path):
     counts = outcomes(tmp_path, first=1)
     assert counts["on time"] >= 190, f"expected nearly all of 200 on time, got {dict(counts)}"

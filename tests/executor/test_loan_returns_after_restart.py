@@ -10,7 +10,6 @@ import time
 import pytest
 from support.machines import machines_in
 from support.model_servers import Gauge
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
@@ -43,7 +42,6 @@ def most_at_once(tmp_path, *, are_older):
         return gauge.most
 
 
-@open_bug("B113", "20 s after the restart", always=False)
 def test_a_server_gets_no_more_than_its_slots_after_a_growth_and_a_restart(tmp_path):
     most = most_at_once(tmp_path, are_older=True)
     assert most <= _SLOTS, f"20 s after the restart, {_SLOTS} slots had {most} requests at once"

@@ -8,7 +8,7 @@ from keelhaul.jobs import kept
 from keelhaul.jobs.ledger import setbacks
 from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.records import Appended
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.request import ForEach, StepRequest
 from keelhaul.routing.interface import Completion, Failure, Fault, Probe, Send
 
 
@@ -49,6 +49,38 @@ def test_a_runner_that_is_cut_off_from_one_model_leaves_its_slots_to_a_node(is_d
     partition.run(10)
     assert runner.assignment.hold.slots and not node.assignment.hold.slots
     assert not partition.bugs
+
+
+@pytest.mark.parametrize("priority", ["normal", "background"])
+@pytest.mark.parametrize("shape", ["items", "branches"])
+def test_a_graph_goes_on_beside_its_long_step_when_a_runner_joins(partition, shape, priority):
+    node = partition.add_executor(is_runner=False)
+    if shape == "items":
+        step = StepRequest(for_each=ForEach(items=tuple(range(60))), needs=())
+        record = partition.record(step=step, priority=priority)
+    else:
+        record = partition.record(steps=32, step=StepRequest(needs=()), priority=priority)
+    record = replace(
+        record,
+        may_be_wide=True,
+        is_background=priority == "background",
+        timeout_s=600,
+        deadline_s=600,
+    )
+    job = partition.leader.offer(partition.now, 0, record)
+    partition.run(1)
+    long = partition.sent[0]
+    runner = partition.add_executor()
+    for _ in range(50):
+        long.first_heard_at = long.last_heard_at = partition.now
+        for attempt in set(node.attempts) - {long}:
+            node.finished(partition.now, attempt, Completion("Because.", "stop", 3))
+        partition.run(0.1)
+    assert list(node.attempts) == [long] and len(long.task.run.branches) == 1
+    partition.submit()
+    assert len(runner.runs) == 1
+    partition.run(1, answering=True)
+    assert partition.state(job).status == "completed" and not node.assignment.hold.slots
 
 
 def test_a_live_step_that_began_slowly_is_not_moved_with_its_slots(partition):

@@ -6,7 +6,6 @@ import pytest
 from support.job_calls import accept
 from support.machines import machines_in
 from support.model_servers import Gauge
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster
 
@@ -27,7 +26,6 @@ def check(folder, partitions):
         assert 0 < most <= 2, f"the server has 2 slots, and ran {most} requests at once"
 
 
-@open_bug("B113", "the server has 2 slots, and ran", always=False)
 def test_adding_partitions_does_not_overfill_a_server(tmp_path):
     check(tmp_path, 2)
 

@@ -11,8 +11,9 @@ from support.waiting import within
 
 from keelhaul.config.schema import Cluster
 from keelhaul.leader.executors import Executors
+from keelhaul.leader.lending import Growth
 from keelhaul.leader.protocol import Attach, Hold, Profile, Status
-from keelhaul.leader.slots import Loan, partition_slots, slots_after_loan
+from keelhaul.leader.slots import partition_slots
 
 TICK_S = 0.1
 
@@ -22,12 +23,15 @@ class Runner:
 
     def __init__(self):
         self.hold, self.running = Hold(0, {}, {}), Counter()
-        self.jobs = self.width = self.finished = 0
+        self.jobs = self.width = self.finished = self.background = 0
+        self.steps = None
 
     def status(self, now, dead):
         down = sorted(dead & self.hold.slots.keys())
         overstays = dict(self.running - Counter(self.hold.slots))
-        return Status(self.hold.version, down, overstays, True, echo=now, width=self.width)
+        return Status(
+            self.hold.version, down, overstays, True, echo=now, width=self.width, steps=self.steps
+        )
 
     def work(self, rng, dead):
         ended = Counter(url for url in self.running.elements() if url in dead or rng.random() < 0.2)
@@ -35,7 +39,9 @@ class Runner:
         self.finished += ended.total()
         free = Counter(self.hold.slots) - Counter(self.hold.occupied) - self.running
         usable = [url for url in free.elements() if url not in dead]
-        self.running.update(usable[: max(self.jobs + self.width - self.running.total(), 0)])
+        self.running.update(
+            usable[: max(self.jobs + self.width + self.background - self.running.total(), 0)]
+        )
 
 
 class Partitions:
@@ -89,6 +95,7 @@ class Partitions:
             runner.work(self.rng, self.dead)
             attached = leader.attached[-1 - place]
             attached.heard_at, attached.jobs = self.now, dict.fromkeys(range(runner.jobs))
+            attached.background_jobs = dict.fromkeys(range(runner.background))
             leader.hear(attached, runner.status(self.now, self.dead))
         leader.review(self.now)
         for lender, plea in leader.pleas().items():
@@ -128,14 +135,54 @@ def test_a_partition_whose_servers_are_dead_gets_its_part_of_the_rest(servers, s
 
 
 def test_slots_are_lent_also_while_added_partitions_wait_for_older_jobs():
-    partitions, loan = Partitions(16, 1, 4), Loan(parents=2, share=1.0)
-    for leader in partitions.leaders:
-        leader.loan = loan
-        leader.configure([partitions.model])
-    partitions.dead = set(slots_after_loan([partitions.model], 0, 4, loan)[0])
+    partitions = Partitions(16, 1, 4)
+    partitions.leaders[0].growth = Growth(range(2, 4, 2), 1.0)
+    partitions.dead = {*partitions.own(0), *list(partitions.own(2))[1:]}
     partitions.runners[0][0].jobs = 5
     partitions.run(5)
     assert partitions.running()[0]
+
+
+@pytest.mark.parametrize("slots", [1, 5, 32])
+@pytest.mark.parametrize("parents", [1, 3])
+def test_loans_deal_every_slot_once_and_leave_each_partition_some(slots, parents):
+    partitions, held = Partitions(24, slots, 12), []
+    for (runner,) in partitions.runners:
+        runner.jobs = 24 * slots
+    for share in 1, 0.5, 0.25, 0:
+        for number in range(parents):
+            partitions.leaders[number].growth = Growth(range(number + parents, 12, parents), share)
+        partitions.run(5)
+        assert sum(partitions.running()) == 24 * slots and all(partitions.running())
+        held.append(partitions.running()[0])
+    assert held[0] >= held[1] >= held[2] >= held[3] != held[0]
+
+
+@pytest.mark.parametrize(("steps", "kept"), [(0, 16), (8, 16), (14, 12), (80, 1)])
+def test_an_added_partition_lends_only_what_earlier_jobs_can_use(steps, kept):
+    partitions = Partitions(4, 16, 4)
+    partitions.leaders[0].growth = Growth(range(1, 4), 1.0)
+    (parent,), (heir,) = partitions.runners[:2]
+    parent.jobs, parent.steps, heir.jobs = 80, {"m0": steps, "other": 80 - steps}, 16
+    partitions.run(5)
+    assert heir.running.total() == kept
+
+
+def test_background_jobs_take_turns_at_the_last_slot_until_a_normal_job_comes():
+    partitions = Partitions(4, 1, 4)
+    partitions.dead = set(partitions.model.servers) - set(partitions.own(0))
+    runners = [runner for (runner,) in partitions.runners]
+    for runner in runners:
+        runner.background = 5
+    for _ in range(200):
+        partitions.run(TICK_S)
+        assert not any(runner.hold.give_way for runner in runners)
+    assert all(runner.finished for runner in runners)
+    runners[0].jobs = 1
+    partitions.run(4)
+    for _ in range(80):
+        partitions.run(TICK_S)
+        assert partitions.running() == [1, 0, 0, 0]
 
 
 def test_partitions_take_turns_at_the_last_slot():

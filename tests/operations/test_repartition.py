@@ -2,11 +2,9 @@
 
 import shutil
 import socket
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from msgspec.structs import replace
 from support.machines import Machines, machines_in
 from support.reconfiguring import change_to
 from support.recovering import back_up, recover, restore
@@ -15,8 +13,7 @@ from support.steady_load import steady_load
 from support.stored_jobs import feed, statuses
 from support.waiting import within
 
-from keelhaul.config.schema import Cluster, Config, Model, Node
-from keelhaul.leader.slots import Loan, slots_after_loan
+from keelhaul.config.schema import Cluster, Config, Node
 from keelhaul.membership.data_folder import found_partitions, open_identity
 from keelhaul.membership.identity import read_identity
 
@@ -160,19 +157,6 @@ def test_a_recovery_drops_the_logs_of_a_growth_that_its_folder_never_saved(tmp_p
         recover(m, "n1")
         back_up(m, "n1")
         grow(m, 2)
-
-
-@pytest.mark.parametrize("slots", [1, 5, 32])
-@pytest.mark.parametrize("parents", [1, 3])
-def test_loans_deal_every_slot_once_and_leave_each_partition_some(slots, parents):
-    model = Model("m", tuple(f"http://{n}" for n in range(25)), slots=slots)
-    model, held = replace(model, draining=model.servers[:1]), []
-    for share in 1, 0.5, 0.25, 0:
-        parts = [slots_after_loan([model], n, 12, Loan(parents, share))[0] for n in range(12)]
-        assert sum(map(Counter, parts), Counter()) == dict.fromkeys(model.servers[1:], slots)
-        assert all(sum(part.values()) for part in parts)
-        held.append(Counter(parts[0]))
-    assert held[0] >= held[1] >= held[2] >= held[3] != held[0]
 
 
 @pytest.mark.heavy

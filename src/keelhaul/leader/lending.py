@@ -1,4 +1,4 @@
-"""Slots that one partition lends to another, whose servers are down or whose job is wide.
+"""Slots that one partition lends to another, whose own are down or too few for its jobs.
 
 A job never leaves its partition, so the slots must come to it. The borrower's leader asks again
 and again, and each answer replaces the last. A slot is granted only once the lender's request on it
@@ -22,6 +22,8 @@ _TURN_S = 2.0
 # For the jobs that may come, a lender to a wide job keeps this part of its slots, and this many
 # for each step that it has.
 _KEPT_PART, _KEPT_A_STEP = 0.25, 2
+# A router sends a model only about what its slots can take, so a loan must leave room to grow.
+_WANTED_A_STEP = 2
 
 
 class Situation(NamedTuple):
@@ -33,9 +35,31 @@ class Situation(NamedTuple):
     # See `Status.width`.
     width: int
     partitions: int
+    has_background_jobs: bool
 
     def working(self, model: str) -> Counter[str]:
         return Counter({u: n for u, n in self.slots.get(model, {}).items() if u not in self.down})
+
+
+class Growth(NamedTuple):
+    """What a partition gave up when the cluster last got more partitions.
+
+    With only its new share of the slots, all of its earlier jobs would be late.
+    """
+
+    # The partitions that took over its keys and slots.
+    heirs: range = range(0)
+    # The share of their slots that its earlier jobs could fill.
+    share: float = 0.0
+
+    def wanted(self, own: Situation, steps: Mapping[str, int]) -> dict[str, int]:
+        """By model, from each heir. An heir has about as many slots as its parent."""
+        wanted = {}
+        for model, slots in own.slots.items():
+            lack = _WANTED_A_STEP * steps.get(model, 0) - own.working(model).total()
+            if (count := min(lack / len(self.heirs), self.share * sum(slots.values()))) > 0:
+                wanted[model] = math.ceil(count)
+        return wanted
 
 
 class Need(msgspec.Struct, frozen=True, array_like=True):
@@ -44,13 +68,16 @@ class Need(msgspec.Struct, frozen=True, array_like=True):
     # By model: the slots that wide jobs could use from each lender.
     wanted: dict[str, int] = {}
     has_jobs: bool = False
+    has_only_background_jobs: bool = False
+    # See `Growth.wanted`.
+    for_earlier_jobs: dict[str, int] = {}
 
     def __bool__(self) -> bool:
-        return bool(self.left or self.wanted)
+        return bool(self.left or self.wanted or self.for_earlier_jobs)
 
     @classmethod
     def of(cls, own: Situation) -> "Need":
-        need = cls({}, {}, own.jobs > 0)
+        need = cls({}, {}, own.jobs > 0, own.has_background_jobs and not own.jobs)
         for model, slots in own.slots.items() if own.down or own.width else ():
             working = own.working(model).total()
             if 2 * working < sum(slots.values()):
@@ -74,8 +101,10 @@ class Plea(msgspec.Struct, frozen=True, array_like=True):
 
 class Grant(msgspec.Struct, frozen=True, array_like=True):
     slots: Slots
-    # Whether the lender has yet to hear that all of its slots are free.
+    # Whether the lender has yet to hear that all of its slots are free, and not needed.
     is_open: bool
+    # Normal jobs may be waiting for slots that the borrower has lost and still fills.
+    give_way: bool = False
 
 
 @dataclass(slots=True)
@@ -96,6 +125,16 @@ class Lending:
         self._partition = partition
         self._leases: dict[int, _Lease] = {}
         self._borrowed: dict[int, tuple[float, Slots]] = {}
+        # The lenders whose last answer said to give way.
+        self._pressing: set[int] = set()
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether another partition's normal jobs may be waiting for slots that are filled here."""
+        return bool(self._pressing) or any(
+            lease.earmarked and not lease.plea.need.has_only_background_jobs
+            for lease in self._leases.values()
+        )
 
     @property
     def borrowed(self) -> Counter[str]:
@@ -127,6 +166,7 @@ class Lending:
         _, held = self._borrowed.pop(lender, (0.0, {}))
         if grant.slots:
             self._borrowed[lender] = now, grant.slots
+        (self._pressing.add if grant.give_way else self._pressing.discard)(lender)
         if not grant.is_open:
             self.creditors.discard(lender)
         return held != grant.slots
@@ -141,7 +181,11 @@ class Lending:
             lease = self._leases[plea.borrower] = _Lease(plea, now, mine & Counter(plea.held), mine)
         lease.plea, lease.heard_at, lease.out = plea, now, lease.out & filled
         had, lease.earmarked = lease.earmarked, Counter()
-        for model in own.slots.keys() & {*plea.need.left, *plea.need.wanted}:
+        for model in own.slots.keys() & {
+            *plea.need.left,
+            *plea.need.wanted,
+            *plea.need.for_earlier_jobs,
+        }:
             working, lent = own.working(model), self.lent
             free = working - lent
             # A server that fails only the borrower stays there, so that it is not lent anew.
@@ -150,11 +194,12 @@ class Lending:
                 count = self._relief(now, plea, model, working.total(), own)
             else:
                 kept = max(_KEPT_PART * working.total(), _KEPT_A_STEP * (own.jobs + own.width))
-                count = min(plea.need.wanted[model], free.total() - math.ceil(kept))
+                count = min(plea.need.wanted.get(model, 0), free.total() - math.ceil(kept))
+            count = max(count, min(plea.need.for_earlier_jobs.get(model, 0), free.total() - 1))
             lease.earmarked += failing + _choose(count, free & had, free - had)
         return before != (self.lent, self.overstays)
 
-    def grant(self, borrower: int, overstays: Counter[str] | None) -> Grant:
+    def grant(self, borrower: int, overstays: Counter[str] | None, *, has_jobs: bool) -> Grant:
         """`overstays` are those of this partition's own executors, or None while unknown."""
         if (lease := self._leases.get(borrower)) is None:
             return Grant({}, is_open=True)
@@ -162,19 +207,31 @@ class Lending:
         if overstays is not None:
             slots |= lease.earmarked - overstays - self.overstays
         lease.out |= slots
-        if not (is_open := bool(lease.out or lease.earmarked)):
+        # One that waits for its turn must keep its place in the line.
+        if not (is_open := bool(lease.out or lease.earmarked or lease.plea.need.left)):
             del self._leases[borrower]
-        return Grant(dict(slots), is_open)
+        is_in_the_way = lease.plea.need.has_only_background_jobs and lease.out - lease.earmarked
+        return Grant(dict(slots), is_open, bool(is_in_the_way) and (has_jobs or self.is_awaited))
 
     def _relief(self, now: float, plea: Plea, model: str, working: int, own: Situation) -> int:
         """If every lender gives this many, all partitions have about as many as each other."""
         left = plea.need.left[model]
-        if (count := (working - left) // own.partitions) or left or not plea.need.has_jobs:
+        if (count := (working - left) // own.partitions) or left:
             return count
-        needs = {borrower: lease.plea.need for borrower, lease in self._leases.items()}
-        line = [p for p, need in needs.items() if need.has_jobs and need.left.get(model) == 0]
-        line = sorted(line + [self._partition] * (own.jobs > 0))
-        return (line.index(plea.borrower) + int(now / _TURN_S)) % len(line) < working
+        needs = {
+            p: x.plea.need for p, x in self._leases.items() if x.plea.need.left.get(model) == 0
+        }
+        line = [p for p, need in needs.items() if need.has_jobs]
+        if plea.need.has_jobs:
+            line += [self._partition] * (own.jobs > 0)
+        elif plea.need.has_only_background_jobs:
+            # These take turns at what normal jobs leave.
+            working -= len(line) + own.jobs + own.width
+            line = [p for p, need in needs.items() if need.has_only_background_jobs]
+            line += [self._partition] * own.has_background_jobs
+        else:
+            return 0
+        return (sorted(line).index(plea.borrower) + int(now / _TURN_S)) % len(line) < working
 
 
 def _choose(count: int, *sources: Counter[str]) -> Counter[str]:

@@ -6,10 +6,8 @@ server's cached prefixes and idles the slot for a while, so as few as possible a
 
 import math
 import zlib
-from collections import Counter
 from collections.abc import Collection, Sequence
 from itertools import chain
-from typing import NamedTuple
 
 from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Slots
@@ -20,13 +18,6 @@ _SLACK = 0.1
 _LEAST_SERVERS = 3
 # With this many of a model's servers for each partition, one seldom loses all of its own.
 _SERVERS_TO_OWN = 32
-
-
-class Loan(NamedTuple):
-    """Each partition p from `parents` on lends this share of its slots to p % parents."""
-
-    parents: int = 0
-    share: float = 0.0
 
 
 def partition_slots(models: Sequence[Model], partition: int, partitions: int) -> list[Slots]:
@@ -45,26 +36,6 @@ def partition_slots(models: Sequence[Model], partition: int, partitions: int) ->
         part = dict.fromkeys(model.draining[partition::partitions], 0)
         deal = _run_of_servers if len(urls) >= _SERVERS_TO_OWN * partitions else _part_of_each
         parts.append(part | deal(urls, model.slots, partition, partitions))
-    return parts
-
-
-def slots_after_loan(
-    models: Sequence[Model], partition: int, partitions: int, loan: Loan
-) -> list[Slots]:
-    def lent(part: Slots) -> Counter[str]:
-        # A lender keeps a slot, and as many of its servers as it can.
-        turns = range(max(part.values(), default=0))
-        slots = [url for turn in turns for url, count in part.items() if turn < count]
-        return Counter(slots[max(1, round((1 - loan.share) * len(slots))) :])
-
-    parts = partition_slots(models, partition, partitions)
-    if loan.share and partition >= loan.parents:
-        kept = [Counter(part) - lent(part) for part in parts]
-        # Draining servers have no slots to lend, and stay.
-        return [{u: k[u] for u in p if k[u] or not p[u]} for p, k in zip(parts, kept, strict=True)]
-    for heir in range(partition + loan.parents, partitions, loan.parents) if loan.share else ():
-        for part, theirs in zip(parts, partition_slots(models, heir, partitions), strict=True):
-            part |= {url: part.get(url, 0) + count for url, count in lent(theirs).items()}
     return parts
 
 

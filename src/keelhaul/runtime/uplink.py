@@ -46,7 +46,7 @@ class Uplink:
         """`report` answers the only call that a node makes."""
         # The cluster's layout, as each node gave it.
         self.layouts: dict[str, ClusterLayout] = {}
-        self.mesh = Mesh(self._addresses, lambda: _encode(guest), peer_security(config), self)
+        self.mesh = Mesh(self._addresses, lambda: _encode(self._guest), peer_security(config), self)
         # Whether this process must ask other nodes what its own cannot tell it.
         self.needs_others: Callable[[], bool] = bool
         # The newest that this process has heard from any partition.
@@ -100,6 +100,14 @@ class Uplink:
         """Whether this process's own node says that it has been removed while it served."""
         own = self.own
         return own is not None and own.is_leaving and self._machine not in own.book.peers
+
+    def add_executor(self, executor: ExecutorHost) -> None:
+        """A node learns of an executor only from a greeting, so each is dialled again."""
+        self._executor = executor
+        self._guest = msgspec.structs.replace(self._guest, has_executor=True)
+        executor.send_drafts = partial(self._send_drafts, executor)
+        for link in list(self.mesh.outgoing.values()):
+            link.close()
 
     def alerts(self) -> list[Alert]:
         return [

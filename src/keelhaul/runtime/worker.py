@@ -120,6 +120,7 @@ class Worker:
         self._server_ids.take_committed()
         self._metering.configure(self._config())
         self._spending.configure(self._config())
+        self._add_partitions()
         for executor in self.executors.values():
             executor.configure(self._config(), is_committed=self._settings.are_usable)
         for partition in self.partitions.values():
@@ -142,15 +143,20 @@ class Worker:
             tasks.create_task(self._spending.run(partial(self._ask_any_node, 0, result=Receipt)))
             if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
+            dialled, hosted = set[int](), set[int]()
             while True:
                 uplink = self.uplinks[number := await self._added.get()]
-                if keep is not None and number in self.kept:
+                if keep is not None and number in self.kept and number not in dialled:
                     tasks.create_task(keep(number))
-                if number in self.executors:
+                if number in self.executors.keys() - hosted:
+                    hosted.add(number)
                     tasks.create_task(self.executors[number].run())
                     tasks.create_task(
                         share_labels(self.executors[number].core, self.uplinks, self.ask)
                     )
+                if number in dialled:
+                    continue
+                dialled.add(number)
                 tasks.create_task(uplink.mesh.dial())
                 if self.profile.is_runner:
                     tasks.create_task(uplink.to_others.keep_probing())
@@ -340,11 +346,13 @@ class Worker:
         profile, config, count = self.profile, self._config(), self.generations.opened
         own = partitions_served(profile, self._workers, count)
         self.kept = range(profile.worker, 0 if profile.is_runner else count, self._workers)
+        lacking = set[int]()
         if profile.worker == 0 and shares_slots(config.models, count):
             # Requests can take turns at a slot only within one process.
             own = range(count)
+            lacking = set(own) - self.executors.keys()
         shared = self._counters, self.load, self.stir, self.model_ids, self._shared_slots
-        for number in range(len(self.uplinks), count):
+        for number in sorted({*range(len(self.uplinks), count), *lacking}):
             if number in (own or [profile.worker % count]):
                 self.executors[number] = executor = ExecutorHost(
                     profile, config, *shared, self._spending
@@ -354,7 +362,10 @@ class Worker:
                 executor.is_past_0_6 = self._is_past_0_6
                 if self._settings.are_usable:
                     executor.configure(config, is_committed=True)
-            self.uplinks[number] = self._uplink(number)
+            if number in self.uplinks:
+                self.uplinks[number].add_executor(self.executors[number])
+            else:
+                self.uplinks[number] = self._uplink(number)
             self._added.put_nowait(number)
 
     def _is_past_0_6(self) -> bool:

@@ -597,4 +597,6 @@ def _lack_of_servers(allowed: MaxTokens) -> str:
         for server in model.servers:
             if server.down_at is None and server.cause and server.breaker.turns_work_away:
                 return f"Model {model.name} said: {server.cause}"
+    if allowed and all(model.is_elsewhere for model in allowed):
+        return "Its executor had no slot of a model that it may use."
     return f"No server of {' or '.join(model.name for model in allowed)} was working."
