@@ -578,6 +578,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C165](C165-timing-waited-for-another-tenant.md): a read of `/timing` waited for another tenant's turn
 - [C166](C166-reads-went-before-begun-sessions.md): a crowd of readers got calls of begun sessions refused
 - [C167](C167-one-models-queue-narrowed-jobs-for-another.md): a queue for one model made items for another run one at a time
+- [C108](C108-runner-after-move-and-growth.md): after a move, `repartition` broke every runner
+- [C109](C109-chart-upgrade-stops-a-second-node.md): an upgrade of the chart stopped a second node while one was down
+- [C110](C110-pod-goes-before-its-vote.md): the chart took a node's pod away before its vote
+- [C111](C111-readiness-on-full-disks.md): with full disks the wrong nodes were ready, or none was
+- [C112](C112-vouch-misses-a-growth.md): `--vouch` left out the partitions of a missed growth
+- [C117](C117-distant-node-cannot-join.md): a distant node could not be added
 
 ## Jobs and routing
 
@@ -714,6 +720,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J140](J140-brief-outage-fails-a-wide-job.md): five seconds of 500s failed a sound wide job
 - [J141](J141-indented-json-waits-for-money.md): indented JSON turned `busy` into a wait for the whole time-out
 - [J103](J103-apply-just-after-finalize.md): an `apply` just after `finalize` loses its servers' fingerprints
+- [J82](J82-graph-stalled-without-slots.md): a job's items waited beside an idle pool after a runner joined
+- [J83](J83-background-jobs-got-no-loan.md): background jobs got no lent slot
+- [J84](J84-idle-slots-lent-after-growth.md): after a `repartition`, jobs got `busy` beside an idle model
 
 ## Other faults
 
@@ -855,6 +864,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B150](B150-deletions-fill-a-full-follower.md): deletions filled a full follower's disk
 - [K24](K24-slow-schemas.md): other tenants' slow schemas delayed a trivial check
 - [B151](B151-operators-jobs-get-no-share.md): the only tenant spent the whole budget, and left none for the operator's jobs
+- [B113](B113-overfilled-after-repartition.md): after a `repartition`, a server got more requests than its slots
 
 ## Tests
 
