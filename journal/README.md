@@ -72,6 +72,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Sharing the API among tenants, and what a tenant may see](sharing-the-api.md)
 - [Room on links](room-on-links.md)
 - [Sharing a budget between tenants](sharing-a-budget.md)
+- [One kind of loan](one-kind-of-loan.md)
 
 ## Jobs and the API
 
