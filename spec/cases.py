@@ -77,6 +77,14 @@ def restarts(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "restarts.pml", 20_000_000 if large else 1_000_000)
 
 
+def rollbacks(name, switches, breaks=None):
+    return Case(name, switches, breaks, model="rollbacks.pml", depth=100_000)
+
+
+def memory_mark(name, switches, breaks=None):
+    return Case(name, switches, breaks, model="memory_mark.pml", depth=100_000)
+
+
 def copies(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "copies.pml", 40_000_000 if large else 100_000)
 
@@ -154,6 +162,9 @@ MUST_HOLD = [
     restarts("restarts of 3", "N=3 THAWS"),
     restarts("restarts of 4", "N=4", large=True),
     restarts("restarts of 5", "N=5 STOPPERS=1", large=True),
+    rollbacks("old disks in two partitions", ""),
+    memory_mark("a mark, with no vouch", ""),
+    memory_mark("a mark, on one machine", "ONE_MACHINE MARK_ALONE VOUCH"),
     copies("copies on 3", "N=3"),
     copies("copies on 4", "N=4 LOSSES=1", large=True),
     audit("a node is removed", ""),
@@ -236,6 +247,10 @@ MUST_FAIL = [
     lineage("an unknown term passes", "ANY_EARLIER_TERM", ""),
     copies("a needed node skips anything", "SOURCE_IS_ENOUGH", "ended_job_is_on_enough_disks"),
     copies("a word outlives a start", "WORD_OUTLIVES_A_START", "ended_job_is_on_enough_disks"),
+    rollbacks("each partition judges alone", "EACH_ALONE", FORGOTTEN),
+    rollbacks("no wait for other partitions", "NO_WAIT", FORGOTTEN),
+    rollbacks("a verdict on one's own disk only", "ONLY_OWN_DISK", FORGOTTEN),
+    rollbacks("reports carry no verdict", "REPORTS_SAY_NOTHING", FORGOTTEN),
     restarts("a vouch lasts", "VOUCH_LASTS N=3 THAWS", FORGOTTEN),
     versions("old links stay", "NO_GATE", MISREADS),
     versions("old links close at the commit", "GATE_AT_COMMIT", MISREADS),
@@ -284,6 +299,8 @@ MUST_FAIL = [
     claims("limit: adopting in an outage", "REHEARSAL MAY_BE_DOWN", COPY_ERASES),
     growth("limit: an old disk and file", "OLD_FILE", SERVES_OLD, large=True),
     restarts("limit: a bare majority", "BARE_MAJORITY N=3", FORGOTTEN),
+    memory_mark("limit: a mark alone", "MARK_ALONE", FORGOTTEN),
+    memory_mark("limit: a mark and a true vouch", "VOUCH", FORGOTTEN),
     restarts("limit: a planned stop of all", "STOP_OF_ALL N=3", FORGOTTEN),
     restarts(
         "limit: an empty disk of five",

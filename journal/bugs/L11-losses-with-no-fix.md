@@ -18,7 +18,7 @@ after a start would cover the first, and break the promise that a majority of an
 wall clock hints at a resumed snapshot, but is neither sure to come nor rare, and recovering at each would stop a bare
 majority. Missing mounts have [their own entry](L11-every-mount-missing.md).
 
-**A second opinion.** An independent tester (a model) checked each row, and L53's, against the code. The argument holds, but it assumes that all evidence lies with one partition's voters. So the manual's "no protocol can tell" was too strong. None of this evidence is used:
+**A second opinion.** An independent tester (a model) checked each row, and L53's, against the code. The argument holds, but it assumes that all evidence lies with one partition's voters. So the manual's "no protocol can tell" was too strong. Only the first row of this evidence is used:
 
 | evidence | how it was shown |
 | --- | --- |
@@ -30,3 +30,11 @@ majority. Missing mounts have [their own entry](L11-every-mount-missing.md).
 | A mark in the machine's memory, or a hypervisor's generation id | Only argued. |
 
 No rule can help if every disk in reach is old or missed the entries, the machines have rebooted, and no runner, bucket or client in reach knows more.
+
+**Why the rest is unused.** This holds for L53 too. Only the mark was modelled, and none was built.
+
+- A bucket's claim looks the same if a clone wrote it, so obeying it would let a rehearsal stop the live cluster.
+- A cursor comes from a client, who could then stop a cluster with a made-up one.
+- A runner's highest commit is sound evidence, and is the next to try. It needs a new field, and a recovery that listens for runners before it ends.
+- Listening for longer slows each restart with a node away, and only moves the limit.
+- A mark in memory cannot [prove a disk current](C13-bare-majority-waits.md). It could prove one old, but only if the machine did not reboot for the rollback.

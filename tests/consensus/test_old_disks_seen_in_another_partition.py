@@ -13,7 +13,6 @@ import time
 import pytest
 from support.job_calls import partition
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.reconfiguring import statuses, why_unready
 from support.waiting import within
 
@@ -55,7 +54,6 @@ def roll_back_two_of_four(tmp_path, *, is_paused):
         assert all(each == {200} for each in found.values()), found
 
 
-@open_bug("L124", "a job was denied", always=False)
 def test_disks_that_one_partition_knows_to_be_old_lose_no_job_of_another(tmp_path):
     roll_back_two_of_four(tmp_path, is_paused=True)
 

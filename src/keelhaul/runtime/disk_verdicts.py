@@ -1,0 +1,36 @@
+"""Asks a node's other partitions which disks they know to be old, while one is recovering."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any
+
+from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.rollbacks import DiskVerdict
+from keelhaul.eventloop.ticks import next_tick
+from keelhaul.jobs.problem import Problem
+from keelhaul.peers.requests import JudgeDisks, Request
+
+_POLL_S = 0.2
+
+
+class DiskVerdicts:
+    def __init__(
+        self, replica: Replica, partitions: int, ask: Callable[[int, Request, type], Awaitable[Any]]
+    ) -> None:
+        self._replica, self._ask = replica, ask
+        self._verdicts = {n: DiskVerdict() for n in range(partitions) if n != replica.partition}
+        replica.hear_verdicts(self._verdicts)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for number in self._verdicts:
+                tasks.create_task(self._follow(number))
+
+    async def _follow(self, number: int) -> None:
+        while True:
+            if not self._replica.up:
+                with suppress(Problem):
+                    self._verdicts[number] = await self._ask(number, JudgeDisks(), DiskVerdict)
+                    self._replica.hear_verdicts(self._verdicts)
+            await next_tick(_POLL_S)

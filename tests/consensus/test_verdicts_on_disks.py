@@ -1,0 +1,126 @@
+"""Two simulated partitions on the same nodes, which pass on what they find of old disks."""
+
+from copy import copy
+
+import pytest
+from simulation.checks import Violation
+from simulation.planted import Bug, planted
+from simulation.script import Script
+
+from keelhaul.consensus.rollbacks import DiskVerdict
+
+
+class Partitions:
+    def __init__(self, size, seed=0):
+        self.both = self.first, self.second = [Script(size, shards=1, seed=seed) for _ in "12"]
+
+    def start(self, *numbers, only=None, vouched=False):
+        for cluster in [only] if only else self.both:
+            for node in cluster.pick(*numbers):
+                cluster.start(node, vouched=vouched)
+
+    def kill(self, *numbers):
+        for cluster in self.both:
+            for node in cluster.pick(*numbers):
+                cluster.kill(node)
+
+    def wait(self, seconds):
+        for _ in range(round(seconds / 0.2)):
+            for cluster, other in self.both, self.both[::-1]:
+                for process in cluster.running():
+                    sibling = other.nodes[process.me].process
+                    verdict = sibling.replica.judge_disks() if sibling else DiskVerdict()
+                    process.replica.hear_verdicts({1: verdict})
+                cluster.wait(0.2)
+
+    def roll_back(self, old, seen):
+        """Kills all. The last node has seen later writes of `seen`, in the second partition."""
+        everyone = range(self.first.size)
+        backups = [[copy(node.disk) for node in cluster.nodes] for cluster in self.both]
+        self.first.kill(self.first.nodes[-1])
+        for cluster in self.both:
+            cluster.commit(0)
+            cluster.wait(0.5)
+            cluster.commit(0)
+            cluster.wait(0.5)
+        self.kill(*everyone)
+        for cluster, disks, numbers in zip(self.both, backups, (old, seen), strict=True):
+            for number in numbers:
+                cluster.restore_disk(cluster.nodes[number], disks[number])
+
+
+def two_old_of_four(seen, late_s, seed=0):
+    nodes = Partitions(4, seed)
+    nodes.roll_back([1, 2], seen)
+    nodes.start(1, 2, 3, only=nodes.first)
+    nodes.wait(late_s)
+    nodes.start(1, 2, 3)
+    nodes.wait(12)
+    assert not nodes.first.is_led()
+    nodes.start(0)
+    nodes.wait(5)
+    for cluster in nodes.both:
+        cluster.commit(0)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("late_s", [0, 4])
+@pytest.mark.parametrize("seen", [[1], [2], [1, 2]])
+def test_old_disks_that_another_partition_has_noticed_wait_for_the_absent_node(seen, late_s, seed):
+    two_old_of_four(seen, late_s, seed)
+
+
+def test_without_the_verdicts_they_lose_a_commit():
+    deaf = Bug("consensus.replica", "dict(verdicts)", "{}")
+    with planted(deaf), pytest.raises(Violation):
+        two_old_of_four([1, 2], 0)
+
+
+def test_a_false_vouch_that_another_partition_has_noticed_loses_nothing():
+    nodes = Partitions(3)
+    nodes.roll_back([1], [1])
+    nodes.start(1, 2, vouched=True)
+    nodes.wait(12)
+    assert not nodes.first.is_led()
+    nodes.start(0, vouched=True)
+    nodes.wait(5)
+    nodes.first.commit(0)
+
+
+def test_a_damaged_log_holds_up_no_other_partition():
+    nodes = Partitions(4)
+    nodes.kill(0, 1, 2, 3)
+    nodes.second.damage_log(nodes.second.nodes[1])
+    nodes.start(1, 2, 3)
+    nodes.wait(1.6)
+    assert all(node.up for node in nodes.first.pick(1, 2, 3))
+
+
+def test_a_worker_that_never_answers_only_delays_the_other_partition():
+    nodes = Partitions(4)
+    nodes.kill(0, 1, 2, 3)
+    nodes.start(1, only=nodes.first)
+    nodes.start(2, 3)
+    nodes.wait(9)
+    nodes.first.commit(0)
+
+
+def test_it_does_not_delay_a_node_whose_peers_are_up():
+    nodes = Partitions(4)
+    nodes.kill(2, 3)
+    nodes.start(2, only=nodes.first)
+    nodes.wait(0.6)
+    assert nodes.first.nodes[2].up
+
+
+def test_two_nodes_that_each_have_one_old_log_recover_if_all_are_in_reach():
+    nodes = Partitions(3)
+    for number, cluster in enumerate(nodes.both, 1):
+        backup = copy(cluster.nodes[number].disk)
+        cluster.commit(0)
+        cluster.wait(0.5)
+        cluster.restore_disk(cluster.nodes[number], backup)
+    nodes.kill(1, 2)
+    nodes.start(1, 2, vouched=True)
+    nodes.wait(5)
+    assert all(node.up for cluster in nodes.both for node in cluster.nodes)
