@@ -40,7 +40,7 @@ _OVER_SHARE = "This key's requests take more than their share of the node's CPU.
 _TURN_S = 0.008
 # Accepted jobs can make a turn far longer than that. Requests that are charged for may then begin
 # this part of it, or they would be left a sliver of the CPU, whatever their share.
-_PART_OF_A_TURN, _MOST_STRETCH = 1 / 2, 12.0
+_PART_OF_A_TURN, _MOST_STRETCH = 1 / 2, 8.0
 # Of a core, for a process that is punctual and for one that is this late. While reads are overdue,
 # the least is for each tenant that reads, and not for all together.
 _MOST_SHARE, _LEAST_SHARE, _LATE_S = 0.9, 0.25, 0.025
@@ -148,7 +148,7 @@ class CpuQueue:
                 account.learns_at_the_end = True
         if (line := self._lines.get(payer)) is None:
             if not (must_wait or self.is_full):
-                self._begin(account, cost_s)
+                self._begin(payer, account, cost_s)
                 self._end_turn_soon()
                 return
             line = self._lines[payer] = _Line(self._virtual_s, payer, deque())
@@ -246,7 +246,7 @@ class CpuQueue:
                 account.paid_at_s = None
         return self._accounts.get(payer)
 
-    def _begin(self, account: _Account | None, cost_s: float) -> float:
+    def _begin(self, payer: Payer, account: _Account | None, cost_s: float) -> float:
         """Returns the cost that was counted."""
         if account is not None:
             # Source code looks far dearer than it is, since its punctuation passes for JSON's. The
@@ -261,7 +261,9 @@ class CpuQueue:
             self._add_debt(account, _OVERHEAD_S)
             cost_s = max(cost_s, account.cost_s)
         cost_s = max(cost_s, _OVERHEAD_S)
-        self._begun_s += cost_s if account is None else cost_s / self._stretch
+        # Every read takes a second turn to unpack its job.
+        is_charged = account is not None or payer[-1] == "unpacking"
+        self._begun_s += cost_s / self._stretch if is_charged else cost_s
         return cost_s
 
     def _end_turn_soon(self) -> None:
@@ -295,7 +297,7 @@ class CpuQueue:
                 turn, cost_s, _ = line.waiters.popleft()
                 turn.set_result(True)
                 self._virtual_s = line.start_s
-                line.start_s += self._begin(account, cost_s)
+                line.start_s += self._begin(line.payer, account, cost_s)
                 heapq.heappush(self._heap, line)
         self._end_turn_soon()
 

@@ -15,7 +15,10 @@ from collections.abc import Callable
 _TURN_S = 0.015
 # A turn that is already over budget still spends this share of its length on starting steps, so
 # that a flood of requests cannot stop all jobs.
-_LEAST_SHARE = 1 / 2
+_SHARE = 1 / 2
+# But no more than this. A step costs over ten times its start, so a fixed share of ever longer
+# turns would hold nothing back, and the steps that it let in would make the turns longer still.
+_MOST_OVER_S = 0.005
 
 
 class Starts:
@@ -34,7 +37,7 @@ class Starts:
     def _start_some(self, since: float) -> None:
         began = time.thread_time()
         rest_s = began - since
-        until = began + max(_TURN_S - rest_s, _LEAST_SHARE * rest_s)
+        until = began + max(_TURN_S - rest_s, min(_SHARE * rest_s, _MOST_OVER_S))
         while (has_more := self._start_next()) and time.thread_time() < until:
             pass
         self._pump()

@@ -8,7 +8,7 @@ read yet. A read index shows that it has, and unlike a commit does not wait for 
 
 import math
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Hashable
 from typing import TypeVar
 
@@ -33,6 +33,9 @@ _MOST_ROUNDS, _MOST_WAIT_S = 8, 1.5
 # In a process whose turns are this long, a commit takes seconds, and one that is not answered in
 # time leaves its caller in doubt. So few jobs are sent, and only those that have this long left.
 _STARVED_S, _STARVED_WINDOW, _STARVED_COMMIT_S = 0.1, 16, 4.5
+# One that is merely full still commits many jobs a second, and a narrow window would only make them
+# queue. So it may also have as many out as were promptly accepted in this long.
+_PACE_S = 2.0
 # A late process is starved too once a job has gone unanswered for this long.
 _SLOW_COMMIT_S = 1.0
 # This allows for turns that go on growing.
@@ -61,6 +64,7 @@ class Intake:
         self._quickest: dict[int, tuple[float, float]] = {}
         self._unanswered = FairShare(_STARVED_WINDOW)
         self._sent_at: dict[object, float] = {}
+        self._accepted_at = deque[float](maxlen=_WIDEST_WINDOW)
         self._refused_at = -math.inf
         # The tenants whose begun sessions have had to wait for a starved process.
         self._held_up = Lately[str](_RETRY_S)
@@ -90,6 +94,9 @@ class Intake:
     def _may_send(self, partition: int, sender: str, left_s: float) -> bool:
         if not self._is_starved():
             return self._windows[partition].fits(sender, 1)
+        while self._accepted_at and self._accepted_at[0] < self._now() - _PACE_S:
+            self._accepted_at.popleft()
+        self._unanswered.limit = max(_STARVED_WINDOW, len(self._accepted_at))
         has_time = left_s > max(_STARVED_COMMIT_S, _TURNS_A_COMMIT * self._turn_s())
         fits, tenant = has_time and self._unanswered.fits(sender, 1), sender.partition("\0")[0]
         if not sender.endswith(_BEGUN):
@@ -167,6 +174,8 @@ class Intake:
             del self._sent_at[send]
         # A commit takes at least a round, and shows the distance before any flood has begun.
         self._width_after(partition, self._now() - sent_at)
+        if self._now() - sent_at < _PACE_S:
+            self._accepted_at.append(self._now())
         self._door.admitted(tenant)
         self._door.admitted((tenant, likeness))
         return sent
