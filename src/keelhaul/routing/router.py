@@ -334,7 +334,7 @@ class PolicyRouter:
                 s.model.name,
                 s.state,
                 len(s.runs),
-                s.reserve(now),
+                self._watch.reserve(now, s),
                 s.cause or s.breaker.recent_trouble(now),
                 self.state.model_ids.change(s.model.config, s.url),
             )
@@ -354,7 +354,7 @@ class PolicyRouter:
                 model.slots,
                 model.running + model.background,
                 len(model.waiting) + round(shared * (model.slots / slots if slots else even_share)),
-                sum(server.reserve(now) for server in model.servers),
+                sum(self._watch.reserve(now, server) for server in model.servers),
                 self.policy.price(model),
                 1 / model.speed.token_s if model.speed.samples else 0.0,
                 model.scored,

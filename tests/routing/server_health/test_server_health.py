@@ -262,6 +262,22 @@ def test_a_step_that_shuns_the_only_free_server_keeps_no_other_from_it():
     assert healthy in pool.completed
 
 
+@pytest.mark.parametrize("gap_s", [2.2, 3.0, 4.5, 8.0])
+@pytest.mark.parametrize("has_hung", [True, False])
+def test_output_that_a_starved_router_reads_late_holds_no_dead_work(gap_s, has_hung):
+    pool = one_model(servers=1)
+    pool.length = lambda attempt: 4000
+    pool.submit()
+    pool.run(6)
+    (attempt,) = (server := pool.servers["only-0"]).streams
+    server.stuck = has_hung
+    pool.now += gap_s
+    # Its last tokens have lain in the socket meanwhile.
+    attempt.last_heard_at = pool.now
+    pool.run(max(5 - gap_s, 0.0 if has_hung else 0.5))
+    assert (pool.load("only-0").reserved_tokens == 0) == has_hung
+
+
 def test_a_new_request_reserves_nothing_once_its_server_has_long_shown_no_life():
     run = Mock(last_heard_at=None, started_at=3.6, predicted_rest=200, reserved_tokens=200)
     server = Server("only-0", Mock(), 0.0, runs={run: None}, alive_at=0.0, awaited_at=3.6)

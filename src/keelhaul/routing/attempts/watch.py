@@ -10,6 +10,7 @@ from keelhaul.routing.culprits import works_on_step
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import CANARY, SILENCE_S, Run
 from keelhaul.routing.server_health import blame
+from keelhaul.routing.server_health.staleness import Staleness
 from keelhaul.routing.state import RouterState
 
 TICKS_PER_ROUND = 4
@@ -45,6 +46,10 @@ class Watchdog:
         self._turn = 0
         self._groups: list[list[Server]] = [[]] * TICKS_PER_ROUND
         self.clock = PauseAwareClock()
+        self._staleness = Staleness()
+
+    def reserve(self, now: float, server: Server) -> int:
+        return server.reserve(now, self._staleness.through(now))
 
     def regroup(self, now: float) -> None:
         for server in self._state.servers.values():
@@ -57,6 +62,7 @@ class Watchdog:
 
     def tick(self, now: float) -> None:
         self.clock.tick(now)
+        self._staleness.tick(now)
         self._turn = (self._turn + 1) % TICKS_PER_ROUND
         canaries = self._dispatcher.canaries.servers
         for server in self._groups[self._turn]:
@@ -153,7 +159,7 @@ class Watchdog:
         server.inspect_at = now + CALM_INSPECTION_S if speed.samples and not quiet else now
         server.hear(last_heard_at)
         if has_changed or quiet or now - server.alive_at >= SUSPECT_S:
-            server.reserve(now)
+            self.reserve(now, server)
         if not speed.samples and server.runs:
             oldest = next(iter(server.runs))
             started_at = max(oldest.started_at, self.clock.woke_at)

@@ -209,12 +209,15 @@ class Server:
     def is_streaming(self, since: float) -> bool:
         return any((run.last_heard_at or -math.inf) > since for run in self.runs)
 
-    def reserve(self, now: float) -> int:
-        """Reserve each request's predicted rest, or nothing if it or the whole server is silent."""
+    def reserve(self, now: float, stale_through: float = -math.inf) -> int:
+        """Reserve each request's predicted rest, or nothing if it or the whole server is silent.
+
+        What was heard by `stale_through` was read too late to count.
+        """
         if not self.runs:
             return 0
         tokens, output_at = 0.0, self.heard_at
-        if now - output_at >= SILENCE_S:
+        if now - output_at >= SILENCE_S or output_at <= stale_through:
             output_at = self.last_output_at()
         is_lifeless = (
             self.down_at is not None
@@ -222,10 +225,12 @@ class Server:
             # A router that was just lent its slots may start a request after the server has
             # stopped.
             or now - max(self.alive_at, output_at) >= LIFELESS_S
+            or max(self.alive_at, output_at) <= stale_through
         )
         for run in self.runs:
             heard_at = run.started_at if run.last_heard_at is None else run.last_heard_at
-            rest = 0.0 if is_lifeless or now - heard_at >= SILENCE_S else run.predicted_rest
+            is_silent = now - heard_at >= SILENCE_S or heard_at <= stale_through
+            rest = 0.0 if is_lifeless or is_silent else run.predicted_rest
             tokens += rest
             if rest != run.reserved_tokens:
                 run.choice.model.reserve(run, rest)
