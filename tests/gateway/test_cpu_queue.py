@@ -113,7 +113,7 @@ def read_steadily(monkeypatch, cores_by_tenant, kind="reads", is_refunded=False)
         spent[0] += 0.0014
 
     async def read(tenant):
-        if cpu.are_reads_at_risk(tenant or "any"):
+        if cpu.are_reads_at_risk(tenant):
             jobs[tenant].append(loop.now)
         try:
             await cpu.take_turn((tenant, kind))
@@ -152,7 +152,7 @@ def test_tenants_that_each_read_moderately_are_refused_nothing(monkeypatch, core
 def test_a_tenants_new_jobs_are_refused_before_its_reads(monkeypatch, hog):
     jobs, reads = read_steadily(monkeypatch, {hog: 0.8, "calm": 0.02})
     assert jobs[hog][0] < reads[hog][0] - 1 and jobs[hog][-1] > 39.9
-    assert "calm" not in reads and ("calm" in jobs) == (hog is None)
+    assert "calm" not in reads and "calm" not in jobs
 
 
 def test_a_flood_of_lists_gets_no_job_refused(monkeypatch):
@@ -190,6 +190,29 @@ def test_requests_get_their_share_however_long_jobs_make_a_turn(monkeypatch, job
                     sent += 1
                     payer = f"t{sent % 3}", "reads" if sent % 7 else "new jobs"
                     group.create_task(request(payer, loop.now))
+                await asyncio.sleep(0)
+
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        runner.run(turns())
+    assert max(waits_s) < 1
+
+
+@pytest.mark.parametrize("jobs_s", [0.06, 0.2])
+def test_reads_that_were_let_in_are_unpacked_however_long_jobs_make_a_turn(monkeypatch, jobs_s):
+    loop, cpu, waits_s = VirtualLoop(), CpuQueue(lambda: jobs_s), []
+    clocks = SimpleNamespace(monotonic=loop.time, thread_time=loop.time)
+    monkeypatch.setattr(cpu_queue, "time", clocks)
+
+    async def unpack(sent_at):
+        await cpu.take_turn(("t", "unpacking"))
+        waits_s.append(loop.now - sent_at)
+
+    async def turns():
+        async with asyncio.TaskGroup() as group:
+            while loop.now < 10:
+                loop.now += jobs_s
+                for _ in range(round(600 * jobs_s)):
+                    group.create_task(unpack(loop.now))
                 await asyncio.sleep(0)
 
     with asyncio.Runner(loop_factory=lambda: loop) as runner:

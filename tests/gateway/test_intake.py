@@ -103,6 +103,16 @@ async def test_a_starved_process_sends_few_jobs_and_none_that_would_run_out_of_t
     assert most_sent / 2 <= outcomes.count("job") == 100 - outcomes.count("busy") <= most_sent
 
 
+@pytest.mark.parametrize(("lull_s", "keeps_pace"), [(0, True), (3, False)])
+async def test_a_full_process_sends_as_many_jobs_as_it_has_just_had_accepted(lull_s, keeps_pace):
+    leader = Leader(commit_turns=5, turn_s=0.02)
+    leader.intake._turn_s = lambda: leader.turn_s
+    await leader.serve(leader.submit(left_s=9) for _ in range(100))
+    leader.now, leader.turn_s = leader.now + lull_s, 0.12
+    outcomes, turns = await leader.serve(leader.submit(left_s=9) for _ in range(70))
+    assert (set(outcomes) == {"job"} and max(turns) <= 6) == keeps_pace
+
+
 async def test_a_starved_process_refuses_new_sessions_before_calls_of_begun_ones():
     leader = Leader(commit_turns=5, turn_s=0.2)
     leader.intake._turn_s = lambda: leader.turn_s

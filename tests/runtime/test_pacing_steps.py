@@ -10,8 +10,8 @@ from keelhaul.eventloop import starts
 MS = 1 / 1024
 
 
-@pytest.mark.parametrize(("other_work_ms", "in_a_turn"), [(0, 16), (2, 14), (20, 10), (80, 40)])
-async def test_steps_fill_a_short_turn_and_keep_a_share_of_a_long_one(
+@pytest.mark.parametrize(("other_work_ms", "in_a_turn"), [(0, 16), (2, 14), (20, 6), (80, 6)])
+async def test_steps_fill_a_short_turn_and_add_little_to_a_long_one(
     monkeypatch, other_work_ms, in_a_turn
 ):
     cpu = SimpleNamespace(used_s=0.0, started=0)

@@ -32,7 +32,8 @@ def submit_job(
     call: Call, request: JobRequest, key: str | None, follows: int = 0
 ) -> Awaitable[tuple[Rendered, bool]]:
     """The job, and whether this call created it."""
-    return call.service.submit(request, key, follows, RequestContext(_ROUNDS_S - call.taken_s))
+    context = RequestContext(_ROUNDS_S - call.taken_s, call.tenant)
+    return call.service.submit(request, key, follows, context)
 
 
 async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:

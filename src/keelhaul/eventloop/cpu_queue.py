@@ -120,10 +120,9 @@ class CpuQueue:
         """Whether even a payer with no debt would have to wait."""
         return self._begun_s >= _TURN_S
 
-    def are_reads_at_risk(self, tenant: str) -> bool:
-        """Whether its new jobs must be refused. An operator's key may be reading for any tenant."""
-        at_risk = self._at_risk.at(time.monotonic())
-        return tenant in at_risk or None in at_risk
+    def are_reads_at_risk(self, tenant: str | None) -> bool:
+        """Whether new jobs must be refused to its keys. None stands for the operator's."""
+        return tenant in self._at_risk.at(time.monotonic())
 
     def refund(self, payer: Payer) -> None:
         """For a request that is part of a job's own cost, which admission control limits."""

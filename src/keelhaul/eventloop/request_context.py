@@ -14,9 +14,11 @@ RELAY_S = 2.5
 class RequestContext:
     """Its block ends in time, and says that nothing was done only if that is sure."""
 
-    __slots__ = ("_limit", "cause", "doubtful_tries", "until")
+    __slots__ = ("_limit", "cause", "doubtful_tries", "tenant", "until")
 
-    def __init__(self, within_s: float) -> None:
+    def __init__(self, within_s: float, tenant: str | None = None) -> None:
+        # Whose key made the request. None for an operator's key, or where there are no keys.
+        self.tenant = tenant
         self.until = asyncio.get_running_loop().time() + within_s
         # The tries that may have taken effect, or may yet. Any one makes every refusal a 504.
         self.doubtful_tries = 0

@@ -16,7 +16,7 @@ _TURN_S = 0.015
 # A turn that is already over budget still spends this share of its length on starting steps, so
 # that a flood of requests cannot stop all jobs.
 _SHARE = 1 / 2
-# But no more than this. A step costs over ten times its start, so a fixed share of ever longer
+# But no more than this. A step costs many times its start, so a fixed share of ever longer
 # turns would hold nothing back, and the steps that it let in would make the turns longer still.
 _MOST_OVER_S = 0.005
 

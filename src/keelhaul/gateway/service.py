@@ -159,7 +159,7 @@ class NodeService(Generic[_Worker]):
         if (
             refusal is None
             and not request.continues_a_session
-            and self.cpu.are_reads_at_risk(tenant)
+            and self.cpu.are_reads_at_risk(context.tenant)
         ):
             refusal = _READS_FIRST
         try:
