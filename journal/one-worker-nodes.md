@@ -69,3 +69,34 @@ The second patch looks useful: in its last run, the first 6 s had no acknowledge
 
 **The scenario still fails.** The survivors were at 88 to 100% of their cores, and a quarter of the minute's jobs were refused. `few_extra_misses` counts each `busy` as a miss, and allows three points.
 We found no order of refusals that meets it. Deferring patient jobs might, but its one run was on too crowded a machine to tell.
+
+## Short turns
+
+Three more causes, of which the first two came after 0.5.0.
+
+1. **The intake took a full process for a starved one.** It then had only 16 submits out, while 70 came each second, and the rest queued for 1.5 s. This is the likeliest cause of the slower fail-over, though it was not changed alone. The window is now at least what was promptly accepted in the last 2 s.
+2. **A read takes a second turn, to unpack its job,** and those had only 8 ms of a turn however long it was. They now have what charged requests have.
+3. **Starting steps for a third of each turn held nothing back,** since starts are about a tenth of a full process's time. A turn that is over budget now gives them 5 ms. What that costs a full cluster in steps a second was not measured.
+
+These are single runs on 14 cores, which the clients and servers shared. The cores were nearly full before the kill, and the clients' own lag, up to 1.7 s, counts in the acknowledgements.
+
+| the scenario as shipped | checks | refusals in `majority_serves` | slowest acknowledgement, s | misses before; after, % |
+| --- | --- | --- | --- | --- |
+| Before | 31 | 1,361 | 3.6 | 16.1; 52.6 |
+| **After** | 32 | 0 | 2.4 | 16.8; 48.2 |
+
+The options were tried with a warm-up of 45 s and no checks. The counts are for the minute after the kill.
+
+| | `unavailable` | `busy` | slowest acknowledgement of the first 10 s |
+| --- | --- | --- | --- |
+| 0.5.0 | 0 | 6,200 | 2.1 |
+| Unchanged | 0 | 9,100 | 3.0 |
+| Starts 6 ms, requests at most 16 ms, a window of 160 | 630 | 10,500 | 1.5 |
+| That, with steps deferred by their slack and no limit on jobs | 14,600 | 8,500 | 1.4 |
+| **Kept:** starts 5 ms, requests at most 64 ms | 0 | 6,300 | 1.6 |
+| Starts 3 ms in a budget of 8 (the leader died too) | 0 | 7,600 | 1.8 |
+| Kept, and admission divides the executors' lateness by 3.5 (the leader died too) | 0 | 1,800 | 1.5 |
+
+Deferring fails because each deferred job goes on being polled. The last row refused almost nothing for 50 s, and is the next thing to try on more cores.
+But its jobs in flight grew from 13,000 to 15,500, later acknowledgements took 2.9 s, and its misses were not counted.
+Most runs started fewer requests from about 30 s after the kill. Profiles kept their shape, and we did not find the cause.

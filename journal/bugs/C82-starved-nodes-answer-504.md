@@ -55,4 +55,11 @@ alternate runs. Once a submit has been sent, only its leader can say that it did
 
 **`busy` in a flood (K57).** A keyless submit that gets no turn now gets `busy`. A keyed one still gets `unavailable`, since `busy` promises that no job has its key.
 
-**Not mended.** The test above still meets a 504 in some runs. Tokens that are held past 5 s (K26, K55) were not worked on.
+With [short turns](../one-worker-nodes.md#short-turns), one run refused no read that `majority_serves` counts, and failed two checks.
+
+**An operator's reads.** A flood of them got every tenant's new jobs refused. Now only jobs that come with an operator's key are (`test_a_tenants_new_jobs_are_refused_before_its_reads`).
+
+**Tokens held past 5 s (K26, K55).** Output and replies to probes were dated when they were read, which a starved process does seconds late. What may have been sent 5 s ago now reserves nothing
+(`test_output_that_a_starved_router_reads_late_holds_no_dead_work`). This cause was found by reading, and the plan `starved` was not run again.
+
+**Not mended.** The test of floods still meets a 504: 1 and 83 of 7,200 in its last two runs.
