@@ -10,4 +10,6 @@
 
 **Tests.** `tests/executor/test_runners_try_only_their_own_servers.py`, `tests/executor/test_stop_fails_a_step_that_has_servers_left.py` and `tests/routing/attempts/test_sound_steps_find_servers.py`.
 
-**Limit.** The further tries go to the held servers. If those all reject a request with a 4xx and only another executor's would take it, the job still fails. `test_a_job_that_all_its_runners_servers_reject_goes_to_others` shows it, and is marked as open. A fix must move the job, which was not attempted. Marking the servers `failing` instead would let one bad request take them from everyone.
+**Second fix.** The further tries went to the held servers, so a job still failed if those all rejected it. Now the executor names the servers that the step has tried, and the leader trades one of its slots for one on another server. Moving the job would redo its parallel steps. Marking the servers `failing` would let one bad request take them from everyone.
+
+**Limit.** The step does not wait for the trade, which must come within its back-off. Servers on which only another partition has slots are still not tried. `test_a_job_that_all_its_partitions_servers_reject_goes_to_others` shows that, and is marked as open.

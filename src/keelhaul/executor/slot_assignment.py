@@ -38,6 +38,8 @@ class SlotAssignment:
         # The servers that the leader last asked about, and those of them that have answered since.
         self._asked: Collection[str] = ()
         self.answered: list[str] = []
+        # See `Status.tried`.
+        self.tried: list[str] = []
         self._usable: Slots = {}
         # Servers that have left or regained `up`, for the driver to log and clear.
         self.changes: list[ServerLoad] = []
@@ -72,6 +74,12 @@ class SlotAssignment:
 
     def note_reachable(self, now: float, urls: Collection[str]) -> None:
         self.reach.note_cut_off(now, [url for url in urls if self._states.get(url) == "down"])
+
+    def note_tried(self, model: Model, servers: set[str]) -> None:
+        """Asks for another server, if a step has failed on all that are held here."""
+        untried = set(model.servers) - servers - set(self.down)
+        if untried and not any(map(self.hold.slots.get, untried)):
+            self.tried = sorted(servers.intersection(model.servers))
 
     def take(self, now: float, hold: Hold) -> None:
         self.hold = hold

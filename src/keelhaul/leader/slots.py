@@ -108,6 +108,22 @@ def assign(
     return assigned
 
 
+def trade(
+    own: Slots, other: Slots, tried: Collection[str], usable: Collection[str]
+) -> tuple[Slots, Slots] | None:
+    """Two shares, after the first has given a slot on a tried server for one on a new server."""
+    given = max(
+        [url for url in tried if own.get(url) and url in usable], key=own.__getitem__, default=None
+    )
+    taken = next((url for url in other if other[url] and url in usable and url not in tried), None)
+    if given is None or taken is None:
+        return None
+    own, other = dict(own), dict(other)
+    _move(given, 1, own, other)
+    _move(taken, 1, other, own)
+    return own, other
+
+
 def _assign_model(
     capacity: Slots, held: Sequence[Slots], down: Collection[str], weights: Sequence[float]
 ) -> list[Slots]:

@@ -1,5 +1,7 @@
 """A step gives up only on evidence about itself, and a sound job's steps start together."""
 
+from collections import Counter
+
 import pytest
 from support.open_bugs import open_bug
 from support.scripted_partition import ScriptedPartition, pool
@@ -67,7 +69,6 @@ def test_a_lone_job_finds_the_one_working_server_of_thirty(fault, seed):
     assert (len(servers.completed), list(servers.messages.values())) == (1, [])
 
 
-@open_bug("J79", "other runners' servers would have taken it")
 def test_a_job_that_all_its_runners_servers_reject_goes_to_others():
     partition = ScriptedPartition(pool((12, 4)))
     executors = [partition.add_executor() for _ in range(4)]
@@ -77,6 +78,23 @@ def test_a_job_that_all_its_runners_servers_reject_goes_to_others():
     assert len(held) < 8
     run_beside(partition, held, 40, Failure(Fault.REJECTED, "HTTP 400", 400))
     assert partition.state(job).progress.is_complete, "other runners' servers would have taken it"
+
+
+@pytest.mark.parametrize("fault", [Fault.REJECTED, Fault.UNUSABLE])
+@pytest.mark.parametrize(("servers", "slots", "runners"), [(6, 4, 2), (8, 4, 4), (8, 1, 2)])
+@pytest.mark.parametrize("sound", [0, 1])
+def test_a_step_tries_each_server_whoever_holds_it(fault, servers, slots, runners, sound):
+    partition = ScriptedPartition(pool((servers, slots)))
+    executors = [partition.add_executor() for _ in range(runners)]
+    partition.run(3)
+    job = partition.submit()
+    every = set(partition.models[0].servers)
+    elsewhere = sorted(every - set(next(e for e in executors if e.runs).assignment.hold.slots))
+    run_beside(partition, every - set(elsewhere[:sound]), 30, Failure(fault, "No."))
+    assert partition.state(job).status == ("completed" if sound else "failed")
+    assert len([each for each in partition.sent if not each.is_side]) <= 8 and not partition.bugs
+    shares = [Counter(each.assignment.hold.slots) for each in executors]
+    assert sum(shares, Counter()) == dict.fromkeys(every, slots)
 
 
 def real(executor):
