@@ -1,0 +1,148 @@
+"""A call that lacks a required member is no answer, and a `nullable` null is a sound one."""
+
+import enum
+import json
+from typing import Literal
+
+import pydantic
+import pytest
+from support.scripted_server import DONE, answering, delta, finish, streamed
+from support.site import Site
+
+from keelhaul.backends.arguments import Requirements
+from keelhaul.backends.schemas import first_breach
+
+
+class Transfer(pydantic.BaseModel):
+    kind: Literal["transfer"]
+    to: str
+    amount: int
+
+
+class Balance(pydantic.BaseModel):
+    kind: Literal["balance"]
+
+
+class Preset(enum.StrEnum):
+    RENT = "rent"
+
+
+class Tagged(pydantic.BaseModel):
+    action: Transfer | Balance = pydantic.Field(discriminator="kind")
+
+
+class WithEnum(pydantic.BaseModel):
+    action: Transfer | Preset
+
+
+class Plain(pydantic.BaseModel):
+    action: Transfer | None
+
+
+def parrot(body):
+    text = body["messages"][0]["content"]
+    if "tools" not in body:
+        return answering(text)
+    call = {"index": 0, "id": "c1", "function": {"name": "act", "arguments": text}}
+    return streamed(delta(tool_calls=[call]), finish("tool_calls"), DONE)
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with Site(tmp_path_factory.mktemp("site"), answer=parrot) as site:
+        site.form(["n1"])
+        yield site
+
+
+def call(site, schema, value, **fields):
+    tools = [{"type": "function", "function": {"name": "act", "parameters": schema, **fields}}]
+    return site.chat("auto", json.dumps(value), tools=tools)
+
+
+@pytest.mark.parametrize("shape", [Tagged, WithEnum])
+def test_a_transfer_with_no_amount_in_a_union(site, shape):
+    status, reply = call(site, shape.model_json_schema(), {"action": {"kind": "transfer"}})
+    assert status == 502, reply
+
+
+def test_control_a_transfer_with_no_amount_in_an_optional(site):
+    assert call(site, Plain.model_json_schema(), {"action": {"kind": "transfer"}})[0] == 502
+
+
+NULLABLE = {
+    "type": "object",
+    "properties": {"note": {"type": "string", "nullable": True}},
+    "required": ["note"],
+    "additionalProperties": False,
+}
+
+
+def test_nullable_in_a_strict_tool(site):
+    status, reply = call(site, NULLABLE, {"note": None}, strict=True)
+    assert status == 200, reply
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_nullable_in_a_format(site, strict):
+    schema = {"name": "o", "schema": NULLABLE, "strict": strict}
+    wanted = {"type": "json_schema", "json_schema": schema}
+    status, reply = site.chat("auto", '{"note": null}', response_format=wanted)
+    assert status == 200, reply
+
+
+def test_control_nullable_in_a_loose_tool(site):
+    assert call(site, NULLABLE, {"note": None})[0] == 200
+
+
+def tagged(tag, *required, **others):
+    return {"type": "object", "properties": {"kind": tag, **others}, "required": list(required)}
+
+
+def lacks(other, action):
+    transfer = tagged({"const": "transfer"}, "to", unit={"enum": ["EUR"]})
+    definitions = {"Tag": {"enum": ["balance"]}, "Text": {"type": "string"}}
+    schema = {"properties": {"action": {"anyOf": [transfer, other]}}, "$defs": definitions}
+    return Requirements().are_unmet({"action": action}, schema)
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        False,
+        {"enum": ["rent", 1]},
+        {"const": "rent"},
+        {"allOf": [{"$ref": "#/$defs/Text"}]},
+        {"anyOf": [{"type": "integer"}, {"$ref": "#/$defs/Text"}]},
+        tagged({"$ref": "#/$defs/Tag"}),
+        {"allOf": [tagged({"enum": ["balance", "history"]})]},
+        {"oneOf": [tagged({"const": "balance"}), tagged({"const": "history"})]},
+    ],
+)
+def test_a_branch_that_was_not_meant_excuses_nothing(other):
+    assert lacks(other, {"kind": "transfer"})
+    assert not lacks(other, {"kind": "transfer", "to": "X"})
+
+
+def test_a_call_that_lacks_nothing_in_its_own_branch_passes():
+    assert not lacks(tagged({"const": "balance"}), {"kind": "balance"})
+    assert not lacks({"type": "object"}, {"kind": "transfer"})
+    # The caller's library may take another spelling.
+    assert not lacks({"required": ["iban"]}, {"kind": "transfer", "to": "X", "unit": "eur"})
+
+
+@pytest.mark.parametrize("is_strict", [False, True])
+@pytest.mark.parametrize(
+    "note",
+    [
+        {"enum": ["a"], "nullable": True},
+        {"$ref": "#/$defs/Text", "nullable": True},
+        {"allOf": [{"type": "string"}], "nullable": True},
+        {"oneOf": [{"type": "string", "nullable": True}, {"type": "null"}]},
+    ],
+)
+def test_nullable_admits_null_and_nothing_else(note, is_strict):
+    members = {"note": note, "name": {"type": "string", "nullable": False}}
+    schema = {"properties": members, "$defs": {"Text": {"type": "string"}}}
+    assert first_breach({"note": None}, schema, is_strict=is_strict) is None
+    assert first_breach({"note": 5}, schema, is_strict=is_strict)
+    assert first_breach({"name": None}, schema, is_strict=is_strict)
