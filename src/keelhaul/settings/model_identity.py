@@ -127,6 +127,7 @@ def ids_of_entries(
     entries, present, earlier = _marks(file), _marks(models), _former_marks(former)
     names, present_names = {each.name for each in entries}, {each.name for each in present}
     present_ids = {each.id for each in present}
+    changed = [each for each in earlier if each.id in present_ids]
     listed = {url for model in file for url in model.servers}
     unnamed = {each.id for each in present if each.name not in names}
 
@@ -140,11 +141,13 @@ def ids_of_entries(
     return _paired(
         entries,
         (present, _Marks.is_unchanged),
-        ([each for each in earlier if each.id in present_ids], _Marks.is_unchanged),
+        (changed, _Marks.is_unchanged),
         (present, is_at_its_servers),
         (earlier, _Marks.is_unchanged),
         ([each for each in earlier if each.id in unnamed], _Marks.is_called_like),
         (present, _Marks.is_called_like),
+        # With a query or a path of its own, a machine's entry is at no committed location.
+        (changed, _Marks.is_called_like),
     )
 
 
