@@ -84,12 +84,15 @@ def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
     return tokens if sum(tokens) < _MOST_BELIEVED_TOKENS else None
 
 
-def used(stream: Stream) -> Tokens | None:
-    """What counts toward a quota. None if the reply did not end with usage."""
+def used(stream: Stream, outcome: Outcome) -> Tokens | None:
+    """What counts toward a quota. None if the reply does not tell."""
     usage = Usage.of(stream.final_usage)
-    if usage.prompt is None and usage.output is None:
+    if usage.prompt is not None or usage.output is not None:
+        prompt, output = _counts(stream, usage)
+    elif isinstance(outcome, AttemptError) and outcome.stands_for_cut(stream.prompt.max_tokens):
+        prompt, output = None, stream.prompt.max_tokens
+    else:
         return None
-    prompt, output = _counts(stream, usage)
     return Tokens(prompt or estimate_tokens(stream.prompt.inputs.prompt_chars()), output)
 
 

@@ -181,7 +181,7 @@ class ModelClient:
         self._relays.discard(stream)
         if isinstance(outcome, AttemptError):
             _set_echo_aside(stream, outcome)
-        attempt.used_tokens = billing.used(stream)
+        attempt.used_tokens = billing.used(stream, outcome)
         if model.cost is not None:
             self.bills[attempt] = billing.billed(stream, outcome)
         if isinstance(outcome, AttemptError):
