@@ -163,6 +163,7 @@ class _Check:
         # a recursive union, such as an expression tree, takes time exponential in the depth.
         self._verdicts: dict[tuple[object, ...], _Verdict] = {}
         self._enums: dict[int, set[str]] = {}
+        self._has_nullable = False
 
     @property
     def is_in_doubt(self) -> bool:
@@ -174,7 +175,7 @@ class _Check:
     def begin(self, schema: dict[str, Any]) -> None:
         self.forget_doubts()
         self._verdicts, self._enums, self._has_conditions = {}, {}, False
-        self._has_dynamic_anchors = False
+        self._has_dynamic_anchors = self._has_nullable = False
         self._prepare(schema)
 
     def _prepare(self, part: object) -> None:
@@ -183,6 +184,7 @@ class _Check:
                 self._prepare(item)
         elif isinstance(part, dict):
             self._has_conditions |= "if" in part
+            self._has_nullable |= part.get("nullable") is True
             self._has_dynamic_anchors |= "$dynamicAnchor" in part or "$recursiveAnchor" in part
             if isinstance(part.get("$schema"), str):
                 del part["$schema"]  # It would switch to the library's own keywords.
@@ -221,6 +223,9 @@ class _Check:
         }
 
     def _first_error(self, keyword: Keyword, *arguments: Any) -> Errors:
+        # OpenAPI's way to allow null, which holds whatever stands beside it.
+        if arguments[2] is None and arguments[3].get("nullable") is True:
+            return None
         try:
             for error in keyword(*arguments) or ():
                 return [error]
@@ -320,6 +325,9 @@ class _Check:
         return _breach(not is_in_doubt)
 
     def _one_of(self, validator: Any, choices: Any, value: object, schema: object) -> Errors:
+        if value is None and self._has_nullable:
+            # Generators mark every branch of a nullable union.
+            return self._any_of(validator, choices, value, schema)
         return self._count([self._judge(validator, value, each) for each in choices], 1, 1)
 
     def _not(self, validator: Any, other: object, value: object, schema: object) -> Errors:
