@@ -90,6 +90,8 @@ class Retries:
             return
         was_failing = run.host.breaker.tripped
         blame.note_failure(self._state, now, run, failure)
+        if step.job.footprint is not None and run.host.bills_in_full(failure):
+            step.job.footprint.note_billed_failure(now, run.host, step.job.step_id)
         is_considered = fault in _CONSIDERED and not self._may_get_other_servers(now, run, fault)
         _note_setback(now, run, is_considered=is_considered)
         if fault in _CODES and not is_considered:

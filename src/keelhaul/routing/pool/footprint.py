@@ -7,6 +7,7 @@ sound one before a server loses a request. Until then no step waits: they only k
 from __future__ import annotations
 
 import math
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from keelhaul.routing.pool.crashes import (
@@ -21,6 +22,7 @@ from keelhaul.routing.pool.crashes import (
     is_past,
     is_poison,
 )
+from keelhaul.routing.pool.paid_trials import next_trial_at
 
 if TYPE_CHECKING:
     from keelhaul.routing.pool.server import Server
@@ -34,11 +36,21 @@ MOST_HARMED = SPREAD + ISOLATING_CRASHES
 OUTAGE_STEPS = 4
 
 
+@dataclass(slots=True)
+class _BilledFailures:
+    """One job's on one paid server, since that last worked."""
+
+    first_at: float
+    last_at: float
+    steps: set[object] = field(default_factory=set)
+
+
 class Footprint:
     def __init__(self) -> None:
         self.runs: dict[Server, list[Run]] = {}
         # The servers that have answered it, each with a few steps that it has failed since.
         self.answered_by: dict[Server, set[object]] = {}
+        self._billed: dict[Server, _BilledFailures] = {}
         self.has_loss = False
         # While control requests look into its losses, it reaches no further server.
         self.examined_until = -math.inf
@@ -83,6 +95,7 @@ class Footprint:
 
     def note_answer(self, server: Server) -> None:
         self.answered_by[server] = set()
+        self._billed.pop(server, None)
         self._acquit()
 
     def note_error(self, server: Server, step_id: object) -> None:
@@ -94,6 +107,26 @@ class Footprint:
         failed = len(self.answered_by.get(server, ()))
         return min(failed, server.breaker.failures_in_a_row) >= OUTAGE_STEPS
 
+    def note_billed_failure(self, now: float, server: Server, step_id: object) -> None:
+        failures = self._billed.get(server)
+        if failures is None or server.has_worked_since(failures.last_at):
+            failures = self._billed[server] = _BilledFailures(now, now)
+        failures.last_at = now
+        if len(failures.steps) < OUTAGE_STEPS:
+            failures.first_at = now
+            failures.steps.add(step_id)
+
+    def awaits_trial(self, now: float, server: Server) -> bool:
+        """One job trips no breaker, so it paces its own trials of a paid server that fails it."""
+        failures = self._billed.get(server)
+        if failures is None or len(failures.steps) < OUTAGE_STEPS:
+            return False
+        if server.has_worked_since(failures.last_at):
+            return False
+        return now < next_trial_at(failures.first_at, failures.last_at) or any(
+            run.started_at > failures.last_at for run in self.runs.get(server, ())
+        )
+
     def note_loss(self, server: Server, loss: Loss) -> None:
         self.has_loss, self.lost_on[server] = True, loss
 
@@ -103,6 +136,8 @@ class Footprint:
 
     def may_reach(self, now: float, server: Server) -> bool:
         """After a loss, the steps stay where they are until one gets past the point of it."""
+        if self.awaits_trial(now, server):
+            return False
         if self.lost_on and now > self._reviewed_at:
             self._review(now)
         if not self.lost_on or server in self.runs:

@@ -151,6 +151,10 @@ class Server:
         is_open = any(each is loss for each in self.lost.values())
         return is_open and loss.stands(self.probed_at or now)
 
+    def bills_in_full(self, failure: Failure) -> bool:
+        """Such failures leave it unknown what was billed, so each counts in full."""
+        return self.model.is_paid and failure.fault in (Fault.BROKEN, Fault.DISCONNECTED)
+
     def has_worked_since(self, at: float) -> bool:
         return max(self.breaker.worked_at, self.controlled_at) >= at
 

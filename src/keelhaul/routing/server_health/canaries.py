@@ -4,11 +4,10 @@ import math
 from collections import defaultdict
 from collections.abc import Collection
 
-from keelhaul.routing.interface import Fault
 from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.paid_trials import PaidTrials
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Step
-from keelhaul.routing.server_health.paid_trials import PaidTrials
 
 NEWCOMERS_S = 1.0
 
@@ -74,9 +73,7 @@ class Canaries:
 
 
 def _is_costly_to_try(server: Server) -> bool:
-    """Such failures leave it unknown what was billed, so each counts in full."""
-    failure = server.breaker.failure if server.model.is_paid else None
-    return failure is not None and failure.fault in (Fault.BROKEN, Fault.DISCONNECTED)
+    return server.breaker.failure is not None and server.bills_in_full(server.breaker.failure)
 
 
 def _may_doubt_throttling(step: Step, server: Server) -> bool:

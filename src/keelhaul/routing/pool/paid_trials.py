@@ -4,10 +4,15 @@ Each pause is as long as the trials have gone on. A trial may fail for its own r
 the pauses are each tenant's own, until so many tenants have failed that it must be an outage.
 """
 
+from __future__ import annotations
+
 import math
+from typing import TYPE_CHECKING
 
 from keelhaul.routing.pool.breaker import WITNESSES
-from keelhaul.routing.pool.work import Step
+
+if TYPE_CHECKING:
+    from keelhaul.routing.pool.work import Step
 
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 1800.0
 _MOST_DOUBLINGS = 11
@@ -26,13 +31,13 @@ class PaidTrials:
         self._by_tenant[step.job.tenant] = self._by_tenant.get(step.job.tenant, [now])[0], now
 
     def is_due(self, now: float, step: Step) -> bool:
-        if (own := self._by_tenant.get(step.job.tenant)) is not None and now < _next_at(*own):
+        if (own := self._by_tenant.get(step.job.tenant)) is not None and now < next_trial_at(*own):
             return False
         if (doublings := len(self._by_tenant) - WITNESSES) < 0:
             return True
         shared_at = self._last_at + 2.0 ** min(doublings, _MOST_DOUBLINGS)
-        return now >= min(shared_at, _next_at(self.first_at, self._last_at))
+        return now >= min(shared_at, next_trial_at(self.first_at, self._last_at))
 
 
-def _next_at(first_at: float, last_at: float) -> float:
+def next_trial_at(first_at: float, last_at: float) -> float:
     return last_at + min(FIRST_PAUSE_S + last_at - first_at, LONGEST_PAUSE_S)
