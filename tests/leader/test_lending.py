@@ -45,8 +45,9 @@ class Runner:
 
 
 class Partitions:
-    def __init__(self, servers, slots, count, runners=1, seed=1):
-        (self.model,) = pool((servers, slots))
+    def __init__(self, servers, slots, count, runners=1, seed=1, draining=0):
+        (model,) = pool((servers, slots))
+        self.model = replace(model, draining=model.servers[:draining])
         self.now, self.rng, self.dead, self.cut_off = 0.0, Random(seed), set(), set()
         self.leaders = [Executors(number, count, lambda _: None) for number in range(count)]
         self.runners = [[Runner() for _ in range(runners)] for _ in range(count)]
@@ -146,15 +147,17 @@ def test_slots_are_lent_also_while_added_partitions_wait_for_older_jobs():
 @pytest.mark.parametrize("slots", [1, 5, 32])
 @pytest.mark.parametrize("parents", [1, 3])
 def test_loans_deal_every_slot_once_and_leave_each_partition_some(slots, parents):
-    partitions, held = Partitions(24, slots, 12), []
+    partitions, held = Partitions(25, slots, 12, draining=1), []
     for (runner,) in partitions.runners:
         runner.jobs = 24 * slots
     for share in 1, 0.5, 0.25, 0:
         for number in range(parents):
             partitions.leaders[number].growth = Growth(range(number + parents, 12, parents), share)
         partitions.run(5)
-        assert sum(partitions.running()) == 24 * slots and all(partitions.running())
-        held.append(partitions.running()[0])
+        parts = [runner.running.copy() for (runner,) in partitions.runners]
+        assert sum(parts, Counter()) == dict.fromkeys(partitions.model.servers[1:], slots)
+        assert all(partitions.running())
+        held.append(parts[0])
     assert held[0] >= held[1] >= held[2] >= held[3] != held[0]
 
 
