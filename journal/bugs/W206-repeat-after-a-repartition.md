@@ -6,6 +6,6 @@
 
 **Cause.** The new home took the session's times and count from the old one, but not its running calls.
 
-**Open.** No fix has been tried.
+**Fix.** The report that moves a session carries those calls too. A new call lost them just as a repeat did, and `test_session_calls.py` covers both.
 
 **Tests.** `tests/gateway/test_session_with_a_long_call.py`.

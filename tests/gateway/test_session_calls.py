@@ -14,6 +14,7 @@ from keelhaul.gateway import session_home, session_recall
 from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.traffic import Traced
 from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.sessions import MAX_CALLS, SessionCall
 from keelhaul.peers.protocol import AFTER_0_6
@@ -21,11 +22,11 @@ from keelhaul.peers.requests import JoinSession
 
 
 class Calls:
-    """One session's. Their jobs never end, and no search finds them unless `finds_jobs`."""
+    """One session's. Their jobs run until `gone`, and no search finds them unless `finds_jobs`."""
 
     def __init__(self, loop):
         self.loop, self.wall_offset_s = loop, 0
-        self.homes, self.shards, self.jobs = [], [], {}
+        self.homes, self.shards, self.jobs, self.gone = [], [], {}, set()
         self.loses_reports = self.finds_jobs = False
         self.repartition()
 
@@ -55,6 +56,8 @@ class Calls:
             return SimpleNamespace(id=key), created
 
         async def read(job_id, tenant):
+            if job_id in self.gone:
+                raise Problem(404, "not_found", "No such job.")
             return SimpleNamespace(ended=False)
 
         async def run():
@@ -185,4 +188,21 @@ def test_the_mark_of_an_outage_ages_only_the_record_that_it_copies(calls, later_
     sessions.apply(msgspec.structs.replace(saved, spans_outage=True), calls.loop.now + 5)
     calls.loop.now += 10
     calls.shards[0].term, calls.wall_offset_s = 2, 20
+    assert calls.call() == left_s
+
+
+@pytest.mark.parametrize("later_calls", [0, 3, 200])
+@pytest.mark.parametrize("then", ["nothing", "a fail-over", "a repeat", "a call"])
+@pytest.mark.parametrize(("still_runs", "left_s"), [(True, 675), (False, None)])
+def test_a_session_is_idle_only_if_no_call_runs(calls, later_calls, then, still_runs, left_s):
+    calls.call(1000, "long")
+    for _ in range(later_calls):
+        calls.call()
+    if then == "a fail-over":
+        calls.shards[0].term += 1
+    elif then != "nothing":
+        calls.repartition()
+        calls.call(key="long" if then == "a repeat" else None)
+    calls.gone = {key for key in calls.jobs if key != "long" or not still_runs}
+    calls.loop.now += 325
     assert calls.call() == left_s

@@ -5,7 +5,6 @@ import time
 import pytest
 from support.job_calls import accept, ended
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle, pytest.mark.timeout(500)]
 STEPS = [{"instruction": "Answer."}]
@@ -40,7 +39,6 @@ def check(left_s, names):
     assert [left_s[name] for name in names] == [pytest.approx(660, abs=20)] * len(names)
 
 
-@open_bug("W203", "None")
 def test_it_is_the_first_of_four_at_once(left_s):
     check(left_s, ["four"])
 
@@ -49,7 +47,6 @@ def test_control_it_is_the_first_of_three(left_s):
     check(left_s, ["three"])
 
 
-@open_bug("W206", "None")
 def test_it_is_repeated_after_a_repartition(left_s):
     check(left_s, REPEATED)
 

@@ -68,24 +68,29 @@ async def submit_call(
             await recall.restore(tenant, name, standing) if standing.may_be_inherited else standing
         )
 
+    async def hear_of_one(call: Unread) -> None:
+        try:
+            if (job := await read(call.job_id, tenant)).ended:
+                ended[call.job_id] = _outcome(job, call.depth)
+        except Problem as problem:
+            if problem.code == "not_found":
+                ended[call.job_id] = _GONE
+
     async def hear_of(calls: tuple[Unread, ...]) -> None:
         ended.clear()
         with suppress(TimeoutError):
             async with asyncio.timeout(_READ_S):
-                for call in calls:
-                    try:
-                        if (job := await read(call.job_id, tenant)).ended:
-                            ended[call.job_id] = _outcome(job, call.depth)
-                    except Problem as problem:
-                        if problem.code == "not_found":
-                            ended[call.job_id] = _GONE
+                # A session that may be idle can have hundreds, too many to read in turn.
+                await asyncio.gather(*map(hear_of_one, calls))
 
     async def report(job_id: str | None) -> None:
         news = CallReport.of(standing.serial, request, ended, job_id)
         # The deadline in its stamp may be borrowed from a call that has since been refused.
         news = replace(news, deadline_s=deadline_s, elapsed_s=standing.elapsed_s)
         if is_inherited:
-            news = replace(news, inherited_calls=standing.accepted_calls)
+            news = replace(
+                news, inherited_calls=standing.accepted_calls, inherited_unread=standing.unread
+            )
         # An accepted call waits until the home has saved it, through a fail-over if need be.
         patience_s = max(context.left_s, _REPORT_S) if news.counts else _REPORT_S
         with suppress(Problem, TimeoutError):
@@ -101,7 +106,7 @@ async def submit_call(
             standing = await (search() if is_known else inherit())
             if is_inherited := standing.has_begun and standing != at_home:
                 deadline_s = standing.deadline_s
-            await hear_of(standing.unread)
+            await hear_of(standing.latest)
         request = standing.stamp(request, ended)
         job, created = await submit(request)
     except Problem as problem:

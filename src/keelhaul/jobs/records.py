@@ -198,7 +198,7 @@ class SessionSaved(_Record, frozen=True, tag=9):
     # With no further call, it is over in this long at the latest.
     lasts_s: float
     calls: int
-    # The latest calls: each one's job, depth and age in seconds.
+    # The calls that are not known to have ended: each one's job, depth and age in seconds.
     latest: tuple[tuple[str, int, float], ...]
     # Set in a copy of an earlier record, to say that the shard's clock has since stood still.
     spans_outage: bool = False

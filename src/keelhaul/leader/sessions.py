@@ -1,7 +1,7 @@
 """The sessions whose home is this partition, in its leader's memory.
 
 A call's job lives wherever its key says, so each call first asks its session's home how the session
-stands, and then reports what became of it. The log keeps a session's times and its latest calls
+stands, and then reports what became of it. The log keeps a session's times and its unread calls
 for the next leader, but not the earlier steps, which only guide routing.
 """
 
@@ -25,9 +25,9 @@ AFTER_DEADLINE_S, IDLE_S = 60.0, 300.0
 # For one with no deadline. A call may run for long, and only the next one finds out when it ended.
 KEPT_S = 3600.0
 MOST_BYTES = 64 << 20
-_SESSION_BYTES, _STEP_BYTES, _OUTPUT_BYTES = 3000, 200, 200
-# Of calls that overlap, only the latest few are looked at again.
-_MOST_UNREAD = 3
+_SESSION_BYTES, _STEP_BYTES, _OUTPUT_BYTES, _CALL_BYTES = 3000, 200, 200, 600
+# Of calls that overlap, only the latest few guide routing. Any of them keeps a session from idling.
+_LATEST_CALLS = 3
 # A call that has not been reported by now never will be.
 _REPORT_S = 10.0
 LEAST_DEADLINE_S = 0.001
@@ -74,6 +74,10 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     # Whether it has begun only by calls that were never reported, and so brought nothing along.
     is_presumed: bool = False
 
+    @property
+    def latest(self) -> tuple[Unread, ...]:
+        return self.unread[-_LATEST_CALLS:]
+
     def idle_s(self, ended: Mapping[str, Ended]) -> float:
         """`ended` lacks the unread calls that still run."""
         idle = [
@@ -85,7 +89,8 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     def stamp(self, request: JobRequest, ended: Mapping[str, Ended]) -> JobRequest:
         """The request as the session's next call."""
         assert request.session is not None
-        earlier = [*self.earlier, *[step for each in ended.values() for step in each.steps]]
+        heard = [ended[each.job_id] for each in self.unread if each.job_id in ended]
+        earlier = [*self.earlier, *[step for each in heard for step in each.steps]]
         call = replace(
             request.session,
             deadline_s=self.deadline_s,
@@ -101,7 +106,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
                 call,
                 depth=last.depth + follows,
                 follows_kind=last.kind,
-                pause_s=round(self.idle_s(ended), 3),
+                pause_s=round(replace(self, unread=self.latest).idle_s(ended), 3),
                 overlaps=call.overlaps or not follows,
             )
         if call.deadline_s is None or not call.shares_deadline:
@@ -127,6 +132,7 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
     elapsed_s: float = 0.0
     # Those that the session made at a former home.
     inherited_calls: int = 0
+    inherited_unread: tuple[Unread, ...] = ()
 
     @classmethod
     def of(
@@ -176,6 +182,12 @@ class _Session:
         if self.deadline_s is None:
             return self.called_at + KEPT_S
         return self.began_at + self.deadline_s + AFTER_DEADLINE_S
+
+    def inherit(self, now: float, calls: tuple[Unread, ...]) -> None:
+        known = {each.job_id for each in self.unread}
+        self.unread[:0] = [
+            replace(each, age_s=now - each.age_s) for each in calls if each.job_id not in known
+        ]
 
     def unread_at(self, now: float) -> tuple[Unread, ...]:
         return tuple([replace(each, age_s=now - each.age_s) for each in self.unread])
@@ -309,6 +321,7 @@ class SessionBook:
             session.began_at = min(session.began_at, now - report.elapsed_s)
             session.deadline_s = session.deadline_s or deadline_s
             session.calls = max(session.calls, report.inherited_calls + session.pending)
+            session.inherit(now, report.inherited_unread)
         else:
             if session.calls == session.pending:
                 session.began_at = now
@@ -320,10 +333,9 @@ class SessionBook:
             heard = [each.job_id for each in session.unread if each.job_id in report.ended]
             steps = [step for job_id in heard for step in report.ended[job_id].steps]
             session.earlier = (*session.earlier, *steps)[-MAX_EARLIER_STEPS:]
-            session.size = _SESSION_BYTES + sum(map(_size, session.earlier))
             unread = [each for each in session.unread if each.job_id not in heard]
             unread.append(Unread(report.job_id, report.depth, report.kind, now))
-            session.unread = unread[-_MOST_UNREAD:]
+            session.unread = unread
         # A session whose first call was refused has not begun, and nor has its deadline.
         if session.calls > 0 or session.is_successor:
             self._add(now, tenant, name, session)
@@ -335,6 +347,8 @@ class SessionBook:
         own = self._tenants.setdefault(tenant, OrderedDict())
         self._tenants.move_to_end(tenant)
         own[name] = session
+        calls_size = _CALL_BYTES * max(len(session.unread) - _LATEST_CALLS, 0)
+        session.size = _SESSION_BYTES + calls_size + sum(map(_size, session.earlier))
         self._count, self.size = self._count + 1, self.size + session.size
         for swept in tenant, next(iter(self._tenants)):
             oldest, candidate = next(iter(self._tenants[swept].items()))
