@@ -6,6 +6,8 @@
 
 **Cause.** The node judged whether the log's clock had stood still by the same wrong wall clock.
 
-**Open.** No fix has been tried.
+**Fix.** A peer whose incarnation is the one that this node saved before its boot has run all through. If the log's clock is not behind that peer's, it did not stop, and no wall clock is used. We did not drop the doubt on merely following a leader, since that leader may have booted too.
+
+**Limits.** If every peer's process was restarted while this machine was off, there is no such peer, and the wall clock still counts.
 
 **Tests.** `tests/gateway/test_session_after_one_boot.py`.

@@ -6,6 +6,10 @@
 
 **Cause.** A node knew of its boot only in memory, while its first write saved the new boot's id.
 
-**Open.** No fix has been tried.
+**Fix.** Each record of the write-ahead log carries shard 0's `Reboot`, from peer protocol 5 on, so a later process of the same boot knows what the first did. We did not keep it only until the marks commit, since a follower cannot tell when they all have.
+
+**Limits.** A leader whose disk was refilled after the outage still does not know of it.
+
+**Cost.** Up to 29 bytes in each record of the write-ahead log.
 
 **Tests.** `tests/gateway/test_session_after_a_staggered_boot.py`.

@@ -6,7 +6,6 @@ import uuid
 import pytest
 from support.job_calls import accept
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.preload import compiled
 from support.waiting import within
 
@@ -33,7 +32,6 @@ def story(folder, *, restarts):
         assert left_s == pytest.approx(600 - (time.monotonic() - began_at), abs=5)
 
 
-@open_bug("W207", "Obtained")
 def test_each_node_is_restarted_before_any_leads(tmp_path):
     story(tmp_path, restarts=True)
 

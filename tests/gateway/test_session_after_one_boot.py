@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 from support.job_calls import accept
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.preload import compiled
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -46,7 +45,6 @@ def story(folder, offset, *, boots=True):
         assert left_s == pytest.approx(600 - (time.monotonic() - began_at), abs=3)
 
 
-@open_bug("W205", "Obtained")
 def test_one_machine_boots_with_a_fast_clock(tmp_path):
     story(tmp_path, "+120")
 

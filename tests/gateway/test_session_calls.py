@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from support.virtual_loop import VirtualLoop
 
-from keelhaul.consensus.shard import Reboot
+from keelhaul.consensus.messages import Reboot
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway import session_home, session_recall
 from keelhaul.gateway.session_calls import submit_call
@@ -156,6 +156,8 @@ def test_calls_at_a_former_home_count_toward_the_last(calls, before):
     [
         pytest.param(None, 90, id="no reboot"),
         pytest.param(Reboot(55, 54), 90, id="the others ran on"),
+        pytest.param(Reboot(55, 235, 55.1), 90, id="a peer that ran on belies the wall clock"),
+        pytest.param(Reboot(50, 230, 230), 100, id="a peer ran on, but the log lost its clock"),
         pytest.param(Reboot(20, 500), 90, id="all were off before the session"),
         pytest.param(Reboot(50, 230), 100, id="all were off until it was over"),
     ],

@@ -1,7 +1,5 @@
 """A session is not idle while one of its calls runs (docs/sessions.md). Takes over 5 minutes."""
 
-import time
-
 import pytest
 from support.job_calls import accept, ended
 from support.machines import machines_in

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from keelhaul.consensus.log import Log
-from keelhaul.consensus.shard import Reboot
+from keelhaul.consensus.messages import Reboot
 from keelhaul.jobs.expiry import expiry_period_s, next_expiry
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.records import Entry, Expired

@@ -9,12 +9,12 @@ from keelhaul.consensus import old_formats
 from keelhaul.consensus.limits import Limits
 from keelhaul.consensus.lineage import Lineage
 from keelhaul.consensus.membership import Membership, first_term_of
-from keelhaul.consensus.messages import Batch, DurableState, Transfer
+from keelhaul.consensus.messages import Batch, BatchAfterBoot, DurableState, Transfer
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.ledger import Ledger
 
-_decode = msgspec.msgpack.Decoder(Batch).decode
+_decode = msgspec.msgpack.Decoder(BatchAfterBoot).decode
 
 
 def founding_batch(shards: int, checkpoints: Sequence[Transfer] = ()) -> bytes:
