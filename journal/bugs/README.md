@@ -289,6 +289,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W201](W201-lost-call-at-a-new-home.md): a session lost its deadline if the node of its first call at a new home died
 - [W202](W202-restart-after-an-outage.md): a restart after a boot gave a session back the whole outage
 - [W200](W200-trust-outlives-a-rollback.md): after a rollback, `vouched_for` stays in force though no file has it
+- [W203](W203-long-call-looked-idle.md): a session ended as idle while its long call ran
+- [W204](W204-first-calls-in-a-hand-over.md): overlapping first calls got different deadlines across a change of leader
+- [W205](W205-one-boot-with-a-fast-clock.md): one machine's boot with a fast wall clock shortened sessions
+- [W206](W206-repeat-after-a-repartition.md): a repeat after a `repartition` made a session forget its running call
+- [W207](W207-staggered-boot.md): a session left out an outage if each node restarted before any led
+- [W208](W208-required-in-a-union.md): a call that lacked required members passed in a union
 
 ## Leaks
 
@@ -584,6 +590,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C111](C111-readiness-on-full-disks.md): with full disks the wrong nodes were ready, or none was
 - [C112](C112-vouch-misses-a-growth.md): `--vouch` left out the partitions of a missed growth
 - [C117](C117-distant-node-cannot-join.md): a distant node could not be added
+- [C168](C168-wide-job-drains-a-budget.md): a brief outage under one wide job used up a day's budget
+- [C169](C169-model-change-after-a-new-query.md): an `apply` of `model` shut a model off on machines with their own queries
 
 ## Jobs and routing
 
@@ -723,6 +731,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J82](J82-graph-stalled-without-slots.md): a job's items waited beside an idle pool after a runner joined
 - [J83](J83-background-jobs-got-no-loan.md): background jobs got no lent slot
 - [J84](J84-idle-slots-lent-after-growth.md): after a `repartition`, jobs got `busy` beside an idle model
+- [J142](J142-nullable-in-a-format.md): a `nullable` null failed in a format and in a strict tool
 
 ## Other faults
 
@@ -865,6 +874,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [K24](K24-slow-schemas.md): other tenants' slow schemas delayed a trivial check
 - [B151](B151-operators-jobs-get-no-share.md): the only tenant spent the whole budget, and left none for the operator's jobs
 - [B113](B113-overfilled-after-repartition.md): after a `repartition`, a server got more requests than its slots
+- [B152](B152-pleas-escape-the-quota.md): errors that stand for a cut output escaped `tokens_per_minute`
 
 ## Tests
 

@@ -5,8 +5,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any
 
-from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.rollbacks import DiskVerdict
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Problem
 from keelhaul.peers.requests import JudgeDisks, Request
@@ -16,11 +16,15 @@ _POLL_S = 0.2
 
 class DiskVerdicts:
     def __init__(
-        self, replica: Replica, partitions: int, ask: Callable[[int, Request, type], Awaitable[Any]]
+        self,
+        replica: ReplicaStatus,
+        hear: Callable[[dict[int, DiskVerdict]], None],
+        partitions: int,
+        ask: Callable[[int, Request, type], Awaitable[Any]],
     ) -> None:
-        self._replica, self._ask = replica, ask
+        self._replica, self._hear, self._ask = replica, hear, ask
         self._verdicts = {n: DiskVerdict() for n in range(partitions) if n != replica.partition}
-        replica.hear_verdicts(self._verdicts)
+        hear(self._verdicts)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -32,5 +36,5 @@ class DiskVerdicts:
             if not self._replica.up:
                 with suppress(Problem):
                     self._verdicts[number] = await self._ask(number, JudgeDisks(), DiskVerdict)
-                    self._replica.hear_verdicts(self._verdicts)
+                    self._hear(self._verdicts)
             await next_tick(_POLL_S)
