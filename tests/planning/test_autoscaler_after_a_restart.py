@@ -9,7 +9,6 @@ import time
 import pytest
 from support.machines import machines_in
 from support.monitoring import steady_job, traffic, wanted
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
@@ -33,7 +32,6 @@ def check(folder, restarted):
         )
 
 
-@open_bug("B116", "servers should still be wanted, but the metric, every 2", always=False)
 def test_a_planned_restart_of_the_leader_asks_for_no_fewer_servers(tmp_path):
     check(tmp_path, "leader")
 

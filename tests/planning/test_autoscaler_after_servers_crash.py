@@ -10,7 +10,6 @@ import time
 import pytest
 from support.machines import Machines
 from support.monitoring import steady_job, traffic, wanted
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Model
 
@@ -36,7 +35,6 @@ def check(folder, *, leave_the_list):
         assert found >= 10, f"the traffic still needs 10 servers, but the metric asks for {found}"
 
 
-@open_bug("B116", "the traffic still needs 10 servers, but the metric asks", always=False)
 def test_a_model_whose_servers_crash_is_not_scaled_down(tmp_path):
     check(tmp_path, leave_the_list=True)
 

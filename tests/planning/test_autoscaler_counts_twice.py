@@ -9,7 +9,6 @@ import time
 import pytest
 from support.machines import machines_in
 from support.monitoring import steady_job, traffic, wanted
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Model
 
@@ -40,7 +39,6 @@ def check(folder, *, as_a_new_model):
         )
 
 
-@open_bug("B117", "20 servers were enough, and the traffic has not", always=False)
 def test_adding_a_model_asks_for_no_more_servers(tmp_path):
     check(tmp_path, as_a_new_model=True)
 

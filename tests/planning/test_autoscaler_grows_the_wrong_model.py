@@ -9,7 +9,6 @@ import time
 import pytest
 from support.machines import machines_in
 from support.monitoring import steady_job, traffic, wanted
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
@@ -32,7 +31,6 @@ def check(folder, jobs_for_large):
         )
 
 
-@open_bug("B117", "small's traffic has not changed, so it should still", always=False)
 def test_steps_that_wait_for_large_ask_for_no_small_servers(tmp_path):
     check(tmp_path, jobs_for_large=25)
 

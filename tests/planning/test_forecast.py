@@ -171,3 +171,18 @@ def test_a_lightly_loaded_pool_shows_how_fast_its_servers_would_be_when_full():
     for model in QUILLMARK.models:
         full_s = speeds[model.name].token_s + speeds[model.name].crowding_s
         assert full_s == pytest.approx(model.token_s(model.slots), rel=0.1)
+
+
+@pytest.mark.parametrize("dead", [0, 3])
+def test_one_server_gets_no_credit_for_the_work_of_those_that_have_gone(dead):
+    made = plan(replace(traffic(), models=[PoolModel("small", 1, False, 1, 1, [], dead)]))
+    assert made.now.servers == {"small": 4 if dead else 2}
+    assert made.planned.refused_share + made.planned.late_share > 0.3
+    assert "ran on more servers" in made.warnings[0]
+
+
+def test_a_batch_that_ran_on_after_its_last_job_came_shows_no_lost_servers():
+    recent = traffic(servers={"small": 1}, deadline_s=200.0)
+    for job in recent.jobs:
+        job.timeout_s, job.duration_s = 400.0, job.created_at + 2
+    assert plan(recent).now.servers == {"small": 1}

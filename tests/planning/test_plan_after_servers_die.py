@@ -12,7 +12,6 @@ import pytest
 from msgspec.structs import replace
 from support.machines import job, machines_in
 from support.monitoring import status, traffic
-from support.open_bugs import open_bug
 from support.waiting import within
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -47,12 +46,10 @@ def check(folder, *, by_dying, restart=False):
         )
 
 
-@open_bug("B118", "two servers can run only 40% of this traffic, but the", always=False)
 def test_a_plan_knows_that_the_servers_left_are_too_few(tmp_path):
     check(tmp_path, by_dying=True)
 
 
-@open_bug("B118", "two servers can run only 40% of this traffic, but the", always=False)
 def test_a_plan_knows_that_after_a_resize_and_a_restart(tmp_path):
     check(tmp_path, by_dying=False, restart=True)
 

@@ -152,3 +152,10 @@ def test_the_guides_command_plans_sessions_graphs_and_lists_on_two_partitions(tm
         assert ended.returncode == 0, ended.stderr
         assert re.search(r"large +1 +3 ", ended.stdout) and "is an estimate" in ended.stdout
         assert 'keelhaul_model_servers_wanted{model="large"} 1.0' in m.call("r1", "/metrics")[1]
+
+
+async def test_without_labels_the_table_gives_no_share_of_wrong_jobs():
+    async with scripted_api() as api:
+        give_traffic(api)
+        result = await keelhaul_plan(api)
+    assert len(re.findall(r"at least 0.0% +unknown", result.stdout)) == 2

@@ -3,9 +3,11 @@ from itertools import groupby
 import pytest
 
 from keelhaul.config.schema import Cost, Model
+from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Option
 from keelhaul.planning.demand import Demand, servers_wanted
-from keelhaul.routing.interface import ModelLoad
+from keelhaul.routing import create_router
+from keelhaul.routing.interface import ModelLoad, Task
 from keelhaul.sim.world import QUILLMARK
 from keelhaul_bench.autoscaling import Autoscaled
 from keelhaul_bench.routing.ground import Ground
@@ -21,7 +23,7 @@ def wanted(models, *flows, seconds=400, busy=0.0, down=(), steps_left=lambda now
     """Each flow is steps a second, and their seconds on each model that they may use."""
     demand = Demand()
     for now in range(seconds):
-        demand.tick(now, steps_left(now))
+        demand.tick(now, {None: steps_left(now)})
         for rate, times in flows:
             demand.count([Option(name, 0.9, 1, rate * s, 0.0) for name, s in times.items()])
     loads = [
@@ -81,7 +83,7 @@ def test_work_that_has_moved_to_another_process_counts_once():
     processes = Demand(), Demand()
     for now in range(400):
         for demand in processes:
-            demand.tick(now, 0)
+            demand.tick(now)
         processes[now >= 330].count([Option("small", 0.9, 1, 54.0, 0.0)])
     demands = [demand.slots(400) for demand in processes]
     load = ModelLoad("small", 10, 0, 0, 0, 0, 0, False)
@@ -99,3 +101,35 @@ def test_in_a_closed_loop_it_settles_though_the_large_model_is_full_and_falls_wi
         peak = counts.index(max(counts))
         assert [*counts] == sorted(counts[:peak]) + sorted(counts[peak:], reverse=True)
     assert pool.readings[-1].wanted == (1, 1, 1)
+
+
+@pytest.mark.parametrize(
+    ("bounds", "servers"),
+    [
+        ({"models": ("large",)}, [10, 20]),
+        ({"min_model": "large"}, [10, 20]),
+        ({"max_model": "small"}, [20, 10]),
+    ],
+)
+def test_a_backlog_grows_only_the_models_that_it_may_use(bounds, servers):
+    models, router, demand = [model("small", 10), model("large", 10)], create_router(0), Demand()
+    router.hold(0, models, {url: 10 for each in models for url in each.servers})
+    for now in range(60):
+        demand.tick(now, router.steps_left())
+        for each in models:
+            demand.count([Option(each.name, 0.9, 1, 54.0, 0.0)])
+    for number in range(60):
+        request = JobRequest("text", (StepRequest(**bounds),), deadline_s=900)
+        assert router.admit(60, Task(str(number), request, 60)) is None
+    demand.tick(60, router.steps_left())
+    assert [*servers_wanted(models, [demand.slots(60)], router.model_loads(60)).values()] == servers
+
+
+def test_traffic_whose_set_of_models_has_changed_counts_once():
+    demand, models = Demand(), [model("small", 20), model("large", 1)]
+    for now in range(400):
+        demand.tick(now)
+        names = EITHER if now >= 330 else ["small"]
+        demand.count([Option(name, 0.9, 1, 110.0, 0.0) for name in names])
+    loads = [ModelLoad(m.name, 10 * len(m.servers), 0, 0, 0, 0, 0, False) for m in models]
+    assert servers_wanted(models, [demand.slots(400)], loads) == {"small": 20, "large": 1}

@@ -1,6 +1,7 @@
 """What operators and load balancers ask about the cluster."""
 
 import asyncio
+import time
 
 from aiohttp import web
 
@@ -13,7 +14,6 @@ from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool
 from keelhaul.api.totals import model_totals, node_total, server_totals
 from keelhaul.jobs.full_disks import stops_only_new_jobs
 from keelhaul.jobs.problem import Problem, unavailable
-from keelhaul.planning.demand import servers_wanted
 from keelhaul.telemetry.bucket import bucket_total
 from keelhaul.telemetry.counters import BUCKETS_S, Counters, combine
 
@@ -82,9 +82,13 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
         recent_s=max((report.vitals.recent_s for report in reports), default=0.0),
     )
     summary.bucket = bucket_total(report.bucket for report in reports)
+    guard, now = service.scale_down_guard, time.monotonic()
+    if {*(node.name for node in states), *health.runners} - {report.node for report in reports}:
+        guard.note_fault(now)
     if majority:
-        demands = [report.vitals.slots_demanded for report in reports]
-        summary.servers_wanted = servers_wanted(service.config.models, demands, summary.models)
+        demands = {(report.node, report.worker): report.vitals.slots_demanded for report in reports}
+        models = service.config.models
+        summary.servers_wanted = guard.servers_wanted(now, models, demands, summary.models)
     summary.alerts = find_alerts(service.config, summary, reports)
     summary.warnings = [alert.message for alert in summary.alerts]
     return summary, reports

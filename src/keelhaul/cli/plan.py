@@ -2,7 +2,7 @@ import click
 
 from keelhaul.cli._remote import print_json, print_table, remote
 from keelhaul.client import AsyncClient
-from keelhaul.planning.plan import Forecast, PlanError, check_load, parse_servers
+from keelhaul.planning.plan import Forecast, Plan, PlanError, check_load, parse_servers
 
 
 def _servers(context: click.Context, option: click.Parameter, given: tuple[str, ...]) -> object:
@@ -37,7 +37,7 @@ async def command(client: AsyncClient, servers: dict[str, int], load: float, as_
         return
     print_table(
         "pool, >jobs/s, >missed, >wrong, >late, >refused, >failed, >mean s",
-        [("now", *_cells(plan.now)), ("planned", *_cells(plan.planned))],
+        [("now", *_cells(plan, plan.now)), ("planned", *_cells(plan, plan.planned))],
     )
     click.echo()
     print_table(
@@ -59,9 +59,12 @@ async def command(client: AsyncClient, servers: dict[str, int], load: float, as_
         click.echo(f"Warning: {warning}")
 
 
-def _cells(forecast: Forecast) -> list[str]:
+def _cells(plan: Plan, forecast: Forecast) -> list[str]:
     shares = (
         *(forecast.miss_rate, forecast.wrong_share, forecast.late_share),
         *(forecast.refused_share, forecast.failed_share),
     )
-    return [f"{forecast.jobs_per_s:,.1f}", *[f"{s:.1%}" for s in shares], f"{forecast.mean_s:.1f}"]
+    cells = [f"{share:.1%}" for share in shares]
+    if plan.rightness_is_guess:
+        cells[:2] = f"at least {sum(shares[2:]):.1%}", "unknown"
+    return [f"{forecast.jobs_per_s:,.1f}", *cells, f"{forecast.mean_s:.1f}"]

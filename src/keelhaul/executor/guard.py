@@ -13,7 +13,7 @@ _WHILE_BROKEN: dict[str, object] = {
     "admit": Refusal("The router is restarting.", 1.0),
     "take_actions": (),
     "background_room": BackgroundRoom(),
-    "steps_left": 0,
+    "steps_left": {},
     "server_loads": (),
     "model_loads": (),
     "save": b"",

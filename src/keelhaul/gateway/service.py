@@ -60,6 +60,7 @@ from keelhaul.leader.sessions import KEPT_S
 from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.membership.waiting import Waiting
 from keelhaul.peers import requests
+from keelhaul.planning.scale_down import ScaleDownGuard
 from keelhaul.planning.traces import Traffic
 from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import VitalsRecorder
@@ -86,6 +87,7 @@ class NodeService(Generic[_Worker]):
         self.config = config
         self.settings = settings
         self.counters = Counters()
+        self.scale_down_guard = ScaleDownGuard()
         self.vitals = VitalsRecorder(self.counters)
         self._is_runner = is_runner
         # These are set one after the other as the node starts.

@@ -112,7 +112,7 @@ def _traced(job: JobState) -> Traced:
 def pool_of(
     config: Config, reports: Sequence[WorkerReport], vitals: VitalsRecorder, traffic: Traffic
 ) -> list[PoolModel]:
-    """A server that is out of service now is taken to have been so all along."""
+    """What this process knows of the pool. `planning.past_pool` checks it against the jobs."""
     out = Counter(s.model for s in server_totals(config, reports) if s.state in _OUT_OF_SERVICE)
     times, present = (
         (traffic.began_at, traffic.began_at + traffic.seconds),
@@ -124,6 +124,7 @@ def pool_of(
             max(present[model.name] - out[model.name], 0),
             max(round(vitals.mean_servers(model.name, *times) - out[model.name], 3), 0),
             [adapter.name for adapter in config.models if adapter.base == model.name],
+            out[model.name],
         )
         for model in config.base_models
         if model.cost is None

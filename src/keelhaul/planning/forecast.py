@@ -7,7 +7,7 @@ from functools import partial
 from statistics import fmean
 from typing import NamedTuple
 
-from keelhaul.planning import outages
+from keelhaul.planning import outages, past_pool
 from keelhaul.planning.plan import Forecast, Plan, PlanError, check_load, check_servers
 from keelhaul.planning.replay import Replay, Tally
 from keelhaul.planning.sample import outcome_of, whole_jobs, wrong_share
@@ -39,6 +39,8 @@ _MANY_LATE, _LEAST_GAIN = 0.035, 0.015
 _ESTIMATE_LABELS = 10
 # With fewer, the labels' standard error is often over 2 points.
 _ENOUGH_LABELS = 400
+# With fewer, it is often over 5.
+_LEAST_LABELS = 100
 
 
 class _Scenario(NamedTuple):
@@ -72,6 +74,7 @@ def make_plan(
     mapper: Callable[..., Iterable[Tally]] = map,
 ) -> Plan:
     """`mapper` may run the replays side by side."""
+    traffic, doubts = past_pool.reconciled(traffic)
     present = _Scenario({model.name: model.mean_servers for model in traffic.models}, 1.0)
     check_servers(changed, [*present.servers])
     planned = _Scenario({m.name: m.servers for m in traffic.models} | {**changed}, check_load(load))
@@ -102,6 +105,7 @@ def make_plan(
     unpriced = _unpriced(workload, replay, scenarios[-1], after, offered / traffic.seconds)
     worths = {m: _between(here[m], there[m], share) + unpriced * after.worth.pace(m) for m in here}
     labelled = sum(job.correct is not None for job in traffic.jobs)
+    doubts += outages.warnings(traffic, observed.not_on_time, _rates(before).not_on_time)
     return Plan(
         now=_shown(observed, present, offered / traffic.seconds),
         planned=_shown(expected, planned, offered / traffic.seconds),
@@ -110,7 +114,8 @@ def make_plan(
         sampled=len(traffic.jobs),
         labelled=labelled,
         rightness_is_estimate=labelled < _ENOUGH_LABELS,
-        warnings=outages.warnings(traffic, observed.not_on_time, _rates(before).not_on_time),
+        rightness_is_guess=labelled < _LEAST_LABELS,
+        warnings=doubts,
     )
 
 

@@ -40,6 +40,8 @@ class Plan(msgspec.Struct):
     rightness_is_estimate: bool
     # Sentences on why that traffic may be untypical.
     warnings: list[str]
+    # With next to no labels, `wrong_share` is no forecast, and so neither is `miss_rate`.
+    rightness_is_guess: bool = False
 
 
 class PlanQuery(msgspec.Struct, forbid_unknown_fields=True):

@@ -82,6 +82,8 @@ class PoolModel(msgspec.Struct):
     servers: int
     mean_servers: float
     adapters: list[str] = []
+    # Those that do not work now. Neither number counts them, since their last work is not dated.
+    out_of_service: int = 0
 
 
 class Traffic(msgspec.Struct):

@@ -1,14 +1,15 @@
 """The jobs in flight, their predicted work, and whose they are."""
 
 import math
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
-from keelhaul.routing.interface import Task
+from keelhaul.routing.interface import StepsLeft, Task
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.step_queue import COMPETING_S, StepQueue
 from keelhaul.routing.pool.tenants import CROWDED, Tenants
-from keelhaul.routing.pool.work import RoutedJob, Run
+from keelhaul.routing.pool.work import ModelBounds, RoutedJob, Run
 from keelhaul.routing.predictor import Predictor
 
 # Steps that wait may be this much longer than those that were measured.
@@ -38,7 +39,7 @@ class Backlog:
         # Parked jobs compete for no slot, so these sums leave them out.
         self._active = 0
         self._tokens = 0.0
-        self._steps = 0
+        self._steps = Counter[frozenset[ModelBounds]]()
         # The tokens a second of the whole pool, and the time for a token on one slot, as of the
         # last `gauge`.
         self.tokens_per_s = 0.0
@@ -62,7 +63,7 @@ class Backlog:
         tokens, chains = breadth * path_tokens, round(breadth) if breadth > 1 else 1
         if not job.is_parked:
             self._active += chains - job.chains
-            self._steps += chains * len(step_tokens) - job.chains * len(job.step_tokens)
+            self._add_steps(job, chains * len(step_tokens) - job.chains * len(job.step_tokens))
             self._tokens += tokens - job.remaining_tokens
         job.step_tokens, job.breadth, job.chains = step_tokens, breadth, chains
         job.path_tokens, job.remaining_tokens = path_tokens, tokens
@@ -120,8 +121,22 @@ class Backlog:
         return slots - sum(self._idle_paid_slots().values()) if self._paid else slots
 
     @property
-    def steps(self) -> int:
-        return self._steps
+    def steps(self) -> StepsLeft:
+        """A job's steps are split evenly among its lists of models."""
+        left = defaultdict[tuple[str, ...] | None, float](float)
+        for lists, steps in self._steps.items():
+            for bounds in lists:
+                left[self._within(bounds)] += steps / len(lists)
+        return left
+
+    def _within(self, bounds: ModelBounds) -> tuple[str, ...] | None:
+        listed, weakest, strongest = bounds
+        if weakest is None and strongest is None:
+            return listed
+        names = [model.name for model in self._models]
+        below = names[: names.index(weakest)] if weakest in names else []
+        above = names[names.index(strongest) + 1 :] if strongest in names else []
+        return tuple(name for name in listed or names if name not in below + above)
 
     @property
     def is_crowded(self) -> bool:
@@ -169,7 +184,7 @@ class Backlog:
         if jobs < slots or not slots:
             return 0.0
         models = [model for model in self._models if model.slots]
-        job_steps = self._steps / self._active
+        job_steps = self._steps.total() / self._active
         # Jobs that came before anything was learned hold mere guesses, so steps are counted too.
         steps_per_s = sum([t.slots / max(self._least_step_s(t), 1e-6) for t in models])
         for t, idle in self._idle_paid_slots().items() if self._paid else ():
@@ -220,7 +235,12 @@ class Backlog:
         others = [t.speed.least_step_s for t in self._models if t.speed.samples]
         return max(model.speed.least_step_s, min(others, default=0.0) / UNMEASURED_SPEED)
 
+    def _add_steps(self, job: RoutedJob, steps: int) -> None:
+        self._steps[job.bounds] += steps
+        if not self._steps[job.bounds]:
+            del self._steps[job.bounds]
+
     def _add(self, job: RoutedJob, sign: int) -> None:
         self._active += sign * job.chains
-        self._steps += sign * job.chains * len(job.step_tokens)
+        self._add_steps(job, sign * job.chains * len(job.step_tokens))
         self._tokens = self._tokens + sign * job.remaining_tokens if self._active else 0.0

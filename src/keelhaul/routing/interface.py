@@ -332,6 +332,10 @@ class ModelLoad(msgspec.Struct):
     budget_per_day: float | None = None
 
 
+# By the models that the steps name, which is None for those that name none.
+StepsLeft = Mapping[tuple[str, ...] | None, float]
+
+
 class BackgroundRoom(NamedTuple):
     """The background requests that are running, and how many more could start."""
 
@@ -411,7 +415,7 @@ class Router(Protocol):
 
     def background_room(self, now: float) -> BackgroundRoom: ...
 
-    def steps_left(self) -> int:
+    def steps_left(self) -> StepsLeft:
         """About how many steps the normal jobs in flight have yet to finish."""
 
     def server_loads(self, now: float) -> list[ServerLoad]:

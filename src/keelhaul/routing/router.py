@@ -26,6 +26,7 @@ from keelhaul.routing.interface import (
     ModelLoad,
     Refusal,
     ServerLoad,
+    StepsLeft,
     Task,
 )
 from keelhaul.routing.model_ids import ModelIds
@@ -323,7 +324,7 @@ class PolicyRouter:
     def background_room(self, now: float) -> BackgroundRoom:
         return self._dispatcher.room.total(now)
 
-    def steps_left(self) -> int:
+    def steps_left(self) -> StepsLeft:
         return self.state.backlog.steps
 
     def server_loads(self, now: float) -> list[ServerLoad]:

@@ -376,7 +376,7 @@ class Worker:
 
     async def _record_vitals(self) -> None:
         while True:
-            steps_left = sum(host.core.router.steps_left() for host in self.executors.values())
+            steps_left = [host.core.router.steps_left() for host in self.executors.values()]
             self._vitals.observe(self._now(), self._config(), steps_left)
             await next_tick(1.0)
 

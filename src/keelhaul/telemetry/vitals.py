@@ -4,11 +4,13 @@ import hashlib
 import operator
 import time
 from collections import deque
+from collections.abc import Sequence
 
 import msgspec
 
 from keelhaul.config.schema import Config
 from keelhaul.planning.demand import Demand, servers_of
+from keelhaul.routing.interface import StepsLeft
 from keelhaul.telemetry.counters import Counters, combine
 from keelhaul.telemetry.refusals import KEPT_S, Refusals
 
@@ -41,7 +43,7 @@ class VitalsRecorder:
         # Since when each set of discovered servers was in force, and its digest.
         self._versions: deque[tuple[float, bytes]] = deque()
 
-    def observe(self, now: float, config: Config, steps_left: int = 0) -> None:
+    def observe(self, now: float, config: Config, steps_left: Sequence[StepsLeft] = ()) -> None:
         """Call about once a second."""
         snapshots = self._snapshots
         if not snapshots or now - snapshots[-1][0] >= _SNAPSHOT_S:
@@ -56,7 +58,7 @@ class VitalsRecorder:
         while len(self._pools) > 1 and self._pools[1][0] < time.time() - KEPT_S:
             self._pools.popleft()
         self.refusals.forget_old(time.time())
-        self.demand.tick(now, steps_left)
+        self.demand.tick(now, *steps_left)
 
     def mean_servers(self, model: str, began_at: float, ended_at: float) -> float:
         """Those in the settings, between two Unix times."""

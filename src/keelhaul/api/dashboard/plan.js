@@ -47,6 +47,7 @@ function showPlan(plan) {
   const pools = ["now", "planned"].map((name) => {
     const { jobs_per_s, miss_rate, wrong_share, late_share, refused_share, failed_share, mean_s } = plan[name];
     const shares = [miss_rate, wrong_share, late_share, refused_share, failed_share].map(percent);
+    if (plan.rightness_is_guess) shares.splice(0, 2, `at least ${percent(late_share + refused_share + failed_share)}`, "unknown");
     return [name, compact(60 * jobs_per_s), ...shares, seconds(mean_s)];
   });
   const gains = Object.entries(plan.next_server).map(([name, saved]) => [modelName(name), whole(plan.planned.servers[name]), whole(saved)]);

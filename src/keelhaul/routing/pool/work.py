@@ -47,6 +47,9 @@ JUDGE = "judge"
 # The reason for a request that only shows whether its server works.
 CONTROL = "control"
 
+# A step's `models`, `min_model` and `max_model`.
+ModelBounds = tuple[tuple[str, ...] | None, str | None, str | None]
+
 
 @dataclass(slots=True, eq=False)
 class RoutedJob:
@@ -60,6 +63,8 @@ class RoutedJob:
     breadth: float = field(default=1.0, kw_only=True)
     # A job that has yet to fan out counts as the chains that would do its work.
     chains: int = field(init=False)
+    # Those of its steps from the current one on.
+    bounds: frozenset[ModelBounds] = field(init=False)
     path_tokens: float = field(init=False)
     remaining_tokens: float = field(init=False)
     most_remaining_tokens: float = field(init=False)
@@ -94,6 +99,8 @@ class RoutedJob:
     def __post_init__(self) -> None:
         self.chains, self.path_tokens = max(round(self.breadth), 1), sum(self.step_tokens)
         self.remaining_tokens = self.most_remaining_tokens = self.breadth * self.path_tokens
+        steps = self.task.request.steps[self.task.index :]
+        self.bounds = frozenset([(step.models, step.min_model, step.max_model) for step in steps])
         self.tenant = self.task.request.tenant or DEFAULT_TENANT
         timeout_s, deadline_s = self.task.request.time_limits_s
         self.began_at = self.task.accepted_at + self.task.appended_after_s
