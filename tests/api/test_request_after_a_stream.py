@@ -12,7 +12,6 @@ import signal
 
 from support.job_calls import LiveChat
 from support.machines import job, machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 
@@ -46,7 +45,6 @@ def submit_after_a_chat(tmp_path, *, stream):
         )
 
 
-@open_bug("B108", "expected 202 or 503 from a node that still serves, but")
 def test_a_submit_that_follows_a_streamed_chat_is_answered(tmp_path):
     submit_after_a_chat(tmp_path, stream=True)
 

@@ -80,7 +80,12 @@ class ApiServer:
         await asyncio.sleep(NOTICE_S)
         # Later uploads are not waited for, or steady traffic would hold every stop to the end.
         uploads = set(self.shared.uploading)
-        while (self.shared.waiting or uploads & self.shared.uploading) and now() < deadline:
+        while now() < deadline and (
+            self.shared.waiting
+            or uploads & self.shared.uploading
+            # The request that follows the last stream would cross the closing of its connection.
+            or now() < self.shared.kept_alive_at + _ARRIVAL_S
+        ):
             if now() > polls_end:
                 polls_end = math.inf
                 for call in self.shared.waiting:
