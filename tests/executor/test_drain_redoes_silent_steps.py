@@ -4,7 +4,6 @@ import pytest
 from support.job_calls import accept, ended
 from support.machines import machines_in
 from support.model_servers import chats
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
 from support.waiting import within
 
@@ -35,7 +34,6 @@ def check(folder, script):
 
 
 @pytest.mark.parametrize("kind", SCRIPTS)
-@open_bug("B110", "a step of 30 s should run once with drain_s = 600, and", always=False)
 def test_a_planned_stop_lets_a_silent_step_finish(tmp_path, kind):
     check(tmp_path, SCRIPTS[kind])
 

@@ -12,7 +12,6 @@ from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said, taking
 from support.monitoring import busiest
-from support.open_bugs import open_bug
 from support.scripted_server import answering
 from support.waiting import within
 
@@ -61,7 +60,6 @@ def run(folder, quality):
         )
 
 
-@open_bug("B110", "Each step had finished before SIGTERM, and shows", always=False)
 def test_a_stop_redoes_no_step_that_waits_for_a_judge(tmp_path):
     run(tmp_path, "judge")
 

@@ -41,7 +41,7 @@ class SurplusJobs:
     ) -> list[RunningJob]:
         """Call about once a second."""
         held, out = [run for run in runs if run.is_background], set(assignment.down)
-        movable = [run for run in held if run.may_move(now)]
+        movable = [run for run in held if run.may_move()]
         # Only this router knows which servers a step has failed on. Asking a working one again
         # would spend its attempts.
         waiting = [run for run in movable if run.failed_on <= out]

@@ -23,8 +23,6 @@ from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of, item_of
 from keelhaul.leader.protocol import Claim, Output, fingerprints
 from keelhaul.routing.interface import Attempt, Task
 
-# A step that has a draft would lose it in a move, so the router gets this long to commit it.
-_DRAFT_KEPT_S = 2.0
 # Each request has a copy of its job's text, so a large job runs fewer steps at once.
 _MOST_BRANCHES, _BRANCHES_BYTES = 512, 256 << 20
 # A failed job's record holds these.
@@ -39,10 +37,9 @@ class Branch(Task):
     # The step's chosen result, and the message that carries it until the leader confirms it.
     result: StepResult | None = None
     pending: Output | None = None
-    # The step's failed attempts, its open requests, and when one last finished.
+    # The step's failed attempts and its open requests.
     failures: int = 0
     requests: list[Attempt] = field(default_factory=list)
-    drafted_at: float = -math.inf
     # The servers that have failed it for more than being busy or away.
     failed_on: set[str] = field(default_factory=set)
     # The requests that were made for it.
@@ -154,7 +151,9 @@ class RunningJob:
 
     @property
     def is_idle(self) -> bool:
-        return not any(each.requests or each.result for each in self.branches.values())
+        return not any(
+            each.requests or each.has_output or each.result for each in self.branches.values()
+        )
 
     def unsettled(self, now: float, running: Iterable[Span]) -> Unsettled:
         """`running` stands for its open requests."""
@@ -254,7 +253,7 @@ class RunningJob:
         elif branch.step != NO_STEP:
             self.branches[branch.step] = branch
         branch.result = branch.pending = None
-        branch.drafted_at, branch.crashes, branch.memo = -math.inf, (), b""
+        branch.crashes, branch.memo = (), b""
         branch.failed_on.clear()
         branch.ready_s, branch.spans = now - self.accepted_at, ()
         branch.failures = branch.inherited_failures = branch.sent = 0
@@ -269,10 +268,10 @@ class RunningJob:
             self.appends = self.appends | {record.after: after_s}
             self.unstarted += self.progress.extend(request)
 
-    def may_move(self, now: float, stalled: int = 0) -> bool:
+    def may_move(self, stalled: int = 0) -> bool:
         """Whether another executor could take it and lose no work, but for `stalled` requests."""
         for branch in self.branches.values():
-            if branch.result is not None or now - branch.drafted_at <= _DRAFT_KEPT_S:
+            if branch.result is not None or branch.has_output:
                 return False
             stalled -= len(branch.requests)
         return self.accepted and not stalled

@@ -63,6 +63,9 @@ class Task:
     is_background: bool = field(init=False)
     # Set by the driver once it has passed on text of a live step. No other attempt may then win.
     streaming: "Attempt | None" = field(default=None, kw_only=True)
+    # Set by the router once the current step has an output, which it may hold for a grade or a
+    # better one. The output is lost if the task is dropped.
+    has_output: bool = field(init=False, default=False)
 
     def __post_init__(self) -> None:
         if self.progress is _NEW:
@@ -96,7 +99,7 @@ class Task:
             self.passed.append(self.step)
         ready, self._inputs = self.progress.commit(self.step, result), None
         self.step = ready[0] if ready else NO_STEP
-        self.index = index_of(self.step)
+        self.index, self.has_output = index_of(self.step), False
         return ready[1:]
 
 
@@ -365,6 +368,9 @@ class Router(Protocol):
 
     def vacate(self, now: float) -> None:
         """Preempt the background requests on slots that have gone to another router."""
+
+    def commit_held(self, now: float) -> None:
+        """No request can start. Commit each output that waits for a grade or attempt to begin."""
 
     def preempt(self, now: float, attempt: Attempt) -> None:
         """Close a request that must give way, or that cannot be sent. Its step goes on."""

@@ -113,6 +113,9 @@ class PolicyRouter:
     def vacate(self, now: float) -> None:
         self._dispatcher.room.vacate(now)
 
+    def commit_held(self, now: float) -> None:
+        self._dispatcher.commit_held(now)
+
     def preempt(self, now: float, attempt: Attempt) -> None:
         if isinstance(attempt, Run) and attempt.live:
             self._dispatcher.preempt(now, attempt)
@@ -245,6 +248,8 @@ class PolicyRouter:
         self._watch.clock.tick(now)
         for other in run.step.runs[:]:
             requests.close(self.state, now, other)
+        if run.step.original is None:
+            run.task.has_output = True
         may_be_graded = model.judge is not None and not run.is_side
         if run.graded is not None:
             self._dispatcher.grading.finished(now, run, completion)

@@ -280,6 +280,13 @@ class Dispatcher:
             step.reason = "disagreement" if step.is_polled else "low_score"
             self._place(now, step, choice)
 
+    def commit_held(self, now: float) -> None:
+        self.grading.end_waits(now)
+        for step in list(self._improving):
+            is_under_way = step in self.grading.held or not all(run.stalled for run in step.runs)
+            if step.drafts and not is_under_way:
+                self._commit(now, step, self._policy.best_draft(step))
+
     def end_side(self, now: float, run: Run, draft: Draft | None) -> None:
         """A side request has been released. Its step may have been waiting for it."""
         step = self.sides.note_end(run, draft)

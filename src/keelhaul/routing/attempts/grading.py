@@ -127,6 +127,12 @@ class Grading:
             if (has_failed or now >= held.until) and step in self.held:
                 self._end(now, step)
 
+    def end_waits(self, now: float) -> None:
+        """Let go of the outputs whose judge has yet to get a slot."""
+        for step, held in list(self.held.items()):
+            if held.request is None and step in self.held:
+                self._end(now, step)
+
     def drop(self, now: float, step: Step) -> _Held:
         held = self.held.pop(step)
         self._waiting.get(held.choice.model, {}).pop(step, None)
