@@ -13,7 +13,6 @@ from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import taking
 from support.monitoring import busiest
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -48,7 +47,6 @@ def run(folder, *, stops):
         )
 
 
-@open_bug("B111", "A step of 20 s should run once with a drain_s of 600", always=False)
 def test_a_stopping_runner_waits_for_the_next_leader(tmp_path):
     run(tmp_path, stops=True)
 

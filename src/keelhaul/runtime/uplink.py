@@ -109,6 +109,12 @@ class Uplink:
         for link in list(self.mesh.outgoing.values()):
             link.close()
 
+    @property
+    def reaches_majority(self) -> bool:
+        """Whether it has links to enough nodes to elect a leader, its own node included."""
+        members = self._newest.peers.keys()
+        return 2 * len(members & {self._machine, *self._told}) > len(members)
+
     def alerts(self) -> list[Alert]:
         return [
             Alert(

@@ -72,8 +72,8 @@ _T = TypeVar("_T")
 _LOAD_TICK_S = 0.05
 _POLL_S = 0.02
 _CATCH_UP_S = 0.3
-# An election is over by then. With no leader for longer, no output could be committed.
-_LEADERLESS_S = 1.5
+# With neither a leader nor a majority in reach for this long, no output will be committed soon.
+_STRANDED_S = 1.5
 
 
 class Worker:
@@ -284,13 +284,18 @@ class Worker:
 
     async def finish_steps(self, until: float) -> None:
         """Start no more steps, and wait for the running ones to be committed."""
-        cores, led_at = [executor.core for executor in self.executors.values()], self._now()
-        for core in cores:
+        cores = {number: executor.core for number, executor in self.executors.items()}
+        for core in cores.values():
             core.stop_starting()
-        while (busy := [core for core in cores if not core.is_idle]) and self._now() < until:
-            if any(core.attachment.node is not None for core in busy):
-                led_at = self._now()
-            elif self._now() - led_at > _LEADERLESS_S:
+        in_touch_at = self._now()
+        while (busy := [n for n in cores if not cores[n].is_idle]) and self._now() < until:
+            # If an election never ends, the executor drops its jobs and so becomes idle.
+            if any(
+                cores[n].attachment.node is not None or self.uplinks[n].reaches_majority
+                for n in busy
+            ):
+                in_touch_at = self._now()
+            elif self._now() - in_touch_at > _STRANDED_S:
                 break
             await asyncio.sleep(_POLL_S)
         await self._spending.catch_up(_CATCH_UP_S)
