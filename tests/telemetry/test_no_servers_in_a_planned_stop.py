@@ -10,6 +10,7 @@ import time
 
 import pytest
 from support.machines import machines_in
+from support.monitoring import busiest
 from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster
@@ -27,7 +28,7 @@ def check(folder, *, first_node_stops):
     with machines_in(
         folder, 3, pool={"only": (4, {})}, cluster=Cluster(workers=1, drain_s=600)
     ) as m:
-        # The leader runs the steps.
+        # The first leader runs the steps. After its restart, either of the others may.
         for _ in range(20):
             if ((leader := m.leader()) == "n1") == first_node_stops:
                 break
@@ -37,14 +38,16 @@ def check(folder, *, first_node_stops):
         for _ in range(8):
             m.submit("n2", "Take 60 s.", deadline_s=120)
         time.sleep(3)
-        assert servers_up(m) == 4 and m.loads("n2")[leader]["jobs_in_flight"]
-        m.children[leader].signal(signal.SIGTERM)
+        holder = busiest(m)
+        assert servers_up(m) == 4 and m.loads("n2")[holder]["jobs_in_flight"]
+        assert (holder == "n1") == first_node_stops
+        m.children[holder].signal(signal.SIGTERM)
         time.sleep(5)
         seen = []
         for _ in range(10):
             seen.append(servers_up(m))
             time.sleep(2)
-        assert m.alive(leader)
+        assert m.alive(holder)
         assert set(seen) == {4}, f"4 servers are up, but the sum, every 2 s, was {seen}"
 
 
