@@ -8,6 +8,6 @@
 
 **Fix.** `recover` finishes the later partitions first. If one has any trace of a key, the job in an earlier one is deleted again, with its verdict. Copying in the other order would not have helped backups that exist.
 
-A successor that is only in the bucket is not seen, which takes logs whose ages differ by over `local_s`. A stub has only short hashes of its keys, and a false match would delete a sound job.
+A successor that is only in the bucket was not seen, which was [W194](W194-one-key-two-jobs-with-a-bucket.md).
 
 **Tests.** `tests/recover/test_one_key_two_jobs.py`, `tests/recover/test_made_folders.py`.

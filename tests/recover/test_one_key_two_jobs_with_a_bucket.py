@@ -1,13 +1,14 @@
-"""docs/guarantees.md: "One idempotency key is one job". This is what the fix of L75 left."""
+"""docs/guarantees.md: "One idempotency key is one job", though the key's next job is uploaded."""
 
 import shutil
+from contextlib import contextmanager
 
 import pytest
-from support.faulty_bucket import NEEDS_WEED, only_in_the_bucket
+from msgspec.structs import replace
+from support.faulty_bucket import NEEDS_WEED, ids_of, only_in_the_bucket
 from support.job_calls import partition
 from support.machines import job, machines_in
-from support.open_bugs import open_bug
-from support.recovering import back_up, recover
+from support.recovering import back_up, recover, try_to_recover
 from support.stored_jobs import patiently, place_of
 
 from keelhaul.config.schema import Cluster
@@ -17,11 +18,18 @@ pytestmark = [pytest.mark.heavy, pytest.mark.idle, NEEDS_WEED]
 CLUSTER = Cluster(workers=1, retention_s=3600)
 
 
-def run(tmp_path, *, is_offloaded):
+@contextmanager
+def reused_key(tmp_path, *, is_offloaded=True, is_first_unerased=False):
+    """The first partition is left only in a backup, from before the key's first job was deleted."""
     with running_seaweed(tmp_path / "seaweed") as seaweed:
         archive = seaweed.settings(local_s=1 if is_offloaded else 3600)
         with machines_in(tmp_path, 1, cluster=CLUSTER, archive=archive) as m:
             jobs = m.completed("n1", 16)
+            if is_first_unerased:
+                # A recovered cluster erases nothing from its predecessor's uploads.
+                only_in_the_bucket(m, ["n1"], ids_of(jobs))
+                m.kill("n1")
+                recover(m, "n1")
             m.repartition(2, "n1")
             back_up(m, "n1")
             key, old = next((k, j["id"]) for k, j in jobs.items() if partition(j["id"], 2))
@@ -31,16 +39,35 @@ def run(tmp_path, *, is_offloaded):
             only_in_the_bucket(m, ["n1"], [new]) if is_offloaded else place_of(m, "n1", new)
             m.kill("n1")
             shutil.rmtree(m.folder("n1") / "worker-0")
-            recover(m, "n1", tmp_path / "backup-n1")
-            found = [patiently(m, "n1", f"/v1/jobs/{each}")[0] for each in (old, new)]
-            assert found != [200, 200], "two jobs"
-            assert (found, m.post("n1", "Second.", key)[0]) == ([404, 200], 200)
+
+            def check():
+                found = [patiently(m, "n1", f"/v1/jobs/{each}")[0] for each in (old, new)]
+                assert (found, m.post("n1", "Second.", key)[0]) == ([404, 200], 200)
+                others = set(ids_of(jobs)) - {old}
+                assert {patiently(m, "n1", f"/v1/jobs/{each}")[0] for each in others} == {200}
+
+            yield m, archive, check
 
 
-@open_bug("W194", "two jobs")
-def test_a_key_whose_second_job_is_in_the_bucket_has_one_job(tmp_path):
-    run(tmp_path, is_offloaded=True)
+@pytest.mark.parametrize("is_first_unerased", [False, True])
+def test_a_key_whose_second_job_is_in_the_bucket_has_one_job(tmp_path, is_first_unerased):
+    with reused_key(tmp_path, is_first_unerased=is_first_unerased) as (m, archive, check):
+        assert try_to_recover(m, "n1", tmp_path / "backup-n1").returncode == 0
+        for wrong in None, replace(archive, url=f"{archive.url}/mistyped"):
+            file = m.file({"n1": "n1"}, "wrong", archive=wrong)
+            start = m.run("node", "--config", file, "--name", "n1", "--data", m.folder("n1"))
+            assert (start.returncode, "must read the bucket" in start.stderr) == (1, True)
+
+        spare = shutil.copytree(m.folder("n1"), tmp_path / "spare")
+        assert m.run("recover", "--data", spare, "--without-bucket").returncode == 0
+        assert not (spare / "recovering").exists()
+
+        recover(m, "n1", tmp_path / "backup-n1")
+        check()
 
 
+@pytest.mark.control
 def test_control_the_second_job_is_on_disk(tmp_path):
-    run(tmp_path, is_offloaded=False)
+    with reused_key(tmp_path, is_offloaded=False) as (m, _, check):
+        recover(m, "n1", tmp_path / "backup-n1")
+        check()

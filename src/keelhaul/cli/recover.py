@@ -36,7 +36,14 @@ _JOBS_SHOWN = 10
     is_flag=True,
     help="Go on although most of the old nodes answer, or read errors may hide jobs.",
 )
-def command(data: Path, sources: tuple[Path, ...], force: bool) -> None:
+# Lets the node start although the bucket is gone. It is off because a key can have two jobs if the
+# bucket comes back. See journal/bugs/W194-one-key-two-jobs-with-a-bucket.md.
+@click.option(
+    "--without-bucket",
+    is_flag=True,
+    help="The bucket's jobs are gone for good, so the node's first start need not read it.",
+)
+def command(data: Path, sources: tuple[Path, ...], force: bool, without_bucket: bool) -> None:
     """After most disks are lost, make one folder the only node of a cluster with a new id.
 
     It takes the newest log and every ended job that the given folders hold. Jobs keep their ids and
@@ -49,7 +56,7 @@ def command(data: Path, sources: tuple[Path, ...], force: bool) -> None:
         held.callback(os.close, lock_folder(data))
         held.callback(give_to_owner, data, made_its_lock=not had_lock)
         finish_split(data, read_survivor(data).layout.partitions)
-        recovery = recover(data, sources, force=force)
+        recovery = recover(data, sources, force=force, without_bucket=without_bucket)
     click.echo("\n".join(_report(data, recovery)))
 
 
@@ -63,6 +70,8 @@ def _report(data: Path, recovery: Recovery) -> Iterator[str]:
     yield ""
     yield f'1. Start {name} with a file that lists it alone, and has cluster.id = "{cluster_id}".'
     yield "   Its keys come from that file."
+    if recovery.awaits_bucket:
+        yield "   It must have [archive], since this start reads keys from the bucket."
     yield "   Issued keys and paid models are suspended until `keelhaul apply`."
     yield "2. Start the other nodes on empty folders, and add them with `keelhaul reconfigure`."
     yield "3. Run `keelhaul apply`, restart the runners, and have feed readers drop their cursors."

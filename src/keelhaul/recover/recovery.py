@@ -3,6 +3,8 @@
 It first copies ended jobs in, which does the folder no harm as a member of the old cluster. Then it
 saves a note, beside which no node starts, and gives each partition its first checkpoint. Every step
 may be repeated, so an interrupted recovery is finished by running it again.
+
+If only the bucket can say whether keys were used again, the note stays for the node's first start.
 """
 
 import os
@@ -14,24 +16,44 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.config.schema import ArchiveSettings
 from keelhaul.consensus.membership import next_term
 from keelhaul.consensus.replay import founding_batch
+from keelhaul.disk.opening import open_archive
 from keelhaul.disk.unread_log import UnreadLog
 from keelhaul.membership.data_folder import (
     RECOVERED_NOTE,
     RECOVERING_NOTE,
     drop_unopened_partitions,
 )
-from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, worker_folder
+from keelhaul.membership.identity import (
+    DISK_FORMAT,
+    CannotStart,
+    ClusterLayout,
+    Identity,
+    worker_folder,
+)
 from keelhaul.peers import protocol
 from keelhaul.recover import survivors as reading
 from keelhaul.recover.first_entry import first_checkpoint
-from keelhaul.recover.reused_keys import later_keys, without_jobs_of
+from keelhaul.recover.reused_keys import (
+    later_keys,
+    uploaded_keys,
+    uploads_in_doubt,
+    without_jobs_of,
+)
 from keelhaul.recover.salvage import Findings, hidden_jobs, salvaged
 from keelhaul.recover.survivors import Survivor
 from keelhaul.storage import files
 from keelhaul.storage.backup import CONTENTS_FILE, INCOMPLETE_FILE
-from keelhaul.storage.errors import StorageError, WrongFolder, noting_read_errors
+from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.errors import (
+    BucketError,
+    Damaged,
+    StorageError,
+    WrongFolder,
+    noting_read_errors,
+)
 from keelhaul.storage.log import WriteAheadLog, can_be_read, is_marked_damaged
 
 
@@ -42,9 +64,13 @@ class Recovery(msgspec.Struct):
     partitions: list[Findings]
     # Each number of partitions that the cluster has had. A note of 0.6.0 leaves it out.
     generations: tuple[int, ...] | None = None
+    # Whether all is done, except for what needs the bucket.
+    awaits_bucket: bool = False
 
 
-def recover(data: Path, sources: Sequence[Path] = (), *, force: bool = False) -> Recovery:
+def recover(
+    data: Path, sources: Sequence[Path] = (), *, force: bool = False, without_bucket: bool = False
+) -> Recovery:
     """The caller holds the lock of `data`."""
     if (data / CONTENTS_FILE).is_file():
         raise WrongFolder(
@@ -75,9 +101,56 @@ def recover(data: Path, sources: Sequence[Path] = (), *, force: bool = False) ->
             f"{data} has been recovered already, and can take in no other folder of the old cluster"
         )
     if (data / RECOVERING_NOTE).exists():
-        (data / RECOVERING_NOTE).replace(data / RECOVERED_NOTE)
-        files.sync(data)
+        alone, partitions = reading.read_survivor(data).identity, range(len(note.partitions))
+        in_doubt = (uploads_in_doubt(data, alone, each) for each in partitions)
+        if (awaits_bucket := not without_bucket and any(in_doubt)) != note.awaits_bucket:
+            note.awaits_bucket = awaits_bucket
+            _save_note(data, note)
+        if not awaits_bucket:
+            _end(data)
     return note
+
+
+def finish_with_bucket(data: Path, settings: ArchiveSettings | None) -> None:
+    """Deletes again the jobs whose keys' next jobs are only there. The caller holds the lock."""
+    note = _read_note(data) if (data / RECOVERING_NOTE).exists() else None
+    if note is None or not note.awaits_bucket:
+        return
+    alone = reading.read_survivor(data).identity
+    try:
+        if settings is None:
+            raise BucketError("this node's file has no [archive]")
+        for partition in range(len(note.partitions)):
+            _delete_succeeded_jobs(data, alone, partition, Bucket.of(settings))
+    except BucketError as error:
+        raise CannotStart(
+            f"The recovery of {data} must read the bucket to keep each key to one job, and cannot: "
+            f"{error}. Start again once it can. If the bucket's jobs are gone for good, run "
+            "`keelhaul recover --without-bucket` on the folder first"
+        ) from error
+    _end(data)
+
+
+def _delete_succeeded_jobs(data: Path, alone: Identity, partition: int, bucket: Bucket) -> None:
+    if not (uploads := uploads_in_doubt(data, alone, partition)):
+        return
+    worker = worker_folder(data, partition)
+    with noting_read_errors() as errors:
+        shards = reading.read_log(alone, worker / "log")
+        if not all(shard.commit for shard in shards):
+            raise Damaged(f"{worker / 'log'} is damaged. Recover from the backups again")
+        checkpoints = [shard.checkpoint(shard.ledger.rows_after) for shard in shards]
+        with closing(open_archive(worker / "archive", dispensable=False)) as archive:
+            reused = uploaded_keys(bucket, uploads, alone, partition)
+            checkpoints = without_jobs_of(reused, checkpoints, archive)
+    if errors:
+        raise StorageError(f"{worker} gives read errors. Start again once the disk reads")
+    _replace_log(worker, founding_batch(alone.shards, checkpoints))
+
+
+def _end(data: Path) -> None:
+    (data / RECOVERING_NOTE).replace(data / RECOVERED_NOTE)
+    files.sync(data)
 
 
 def _read_note(data: Path) -> Recovery | None:

@@ -3,9 +3,12 @@
 After partitions were added, a key's next job may be in another partition than its last. A key is
 used again only once its job is gone. So if a later partition has any trace of the key, a job in an
 earlier one had been deleted, and its deletion is made again.
+
+A stub has only short hashes of its keys, and a false match would delete a sound job. So those keys
+are read from the bucket, at the node's first start, since only its file says where that is.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -14,13 +17,15 @@ from msgspec.structs import replace
 from keelhaul.consensus.messages import Transfer
 from keelhaul.gateway.naming import shard_of, verdict_key_hash
 from keelhaul.jobs.ledger import Ledger
-from keelhaul.jobs.records import Deleted, Entry
+from keelhaul.jobs.records import Deleted, Entry, Upload
 from keelhaul.jobs.row import Row
 from keelhaul.membership.identity import Identity, worker_folder
 from keelhaul.recover.survivors import read_log
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.reader import Reader
-from keelhaul.storage.errors import DamagedRow, InBucket
+from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.bucket.upload import keys_of
+from keelhaul.storage.errors import DamagedRow, InBucket, Missing
 
 
 def later_keys(data: Path, alone: Identity, partition: int) -> Iterator[set[bytes]]:
@@ -28,11 +33,43 @@ def later_keys(data: Path, alone: Identity, partition: int) -> Iterator[set[byte
 
     Those partitions must have been recovered already.
     """
-    counts = alone.generations.counts
-    first = next(count for count in counts if partition < count)
-    for later in range(partition + first, counts[-1], first):
+    for later in _later_partitions(alone, partition):
         for keys in _keys_in(worker_folder(data, later), alone):
-            yield {key for key in keys if partition in alone.generations.homes(key)}
+            yield _once_in(partition, alone, keys)
+
+
+def uploads_in_doubt(data: Path, alone: Identity, partition: int) -> set[Upload]:
+    """Those of later partitions that may hold a key for which this one has a job."""
+    if not (partitions := _later_partitions(alone, partition)):
+        return set()
+    worker, found = worker_folder(data, partition), set[Upload]()
+    with closing(Reader(worker / "archive")) as own:
+        # Its stubs share the hashes of tags and tenants with any other, so they rule nothing out.
+        has_stubs = any(map(own.uploads, range(alone.shards)))
+    for later in partitions:
+        with closing(Reader(worker_folder(data, later) / "archive")) as reader:
+            uploads = {each for shard in range(alone.shards) for each in reader.uploads(shard)}
+            if has_stubs or not uploads:
+                found |= uploads
+                continue
+            for keys in _keys_in(worker, alone):
+                found |= reader.uploads_with(_once_in(later, alone, keys))
+    return found
+
+
+def uploaded_keys(
+    bucket: Bucket, uploads: Iterable[Upload], alone: Identity, partition: int
+) -> Iterator[set[bytes]]:
+    """As `later_keys`, for those that are in the bucket."""
+    for upload in uploads:
+        try:
+            rows = keys_of(bucket, upload)
+        except Missing:
+            # It has expired or is lost, and its jobs with it, unless this is the wrong bucket.
+            if not any(bucket.names(upload.origin[0].hex())):
+                raise
+        else:
+            yield _once_in(partition, alone, [key for key, _ in rows])
 
 
 def without_jobs_of(
@@ -50,6 +87,17 @@ def without_jobs_of(
     return [
         _after(each, list(own.values())) for each, own in zip(checkpoints, deletions, strict=True)
     ]
+
+
+def _later_partitions(alone: Identity, partition: int) -> range:
+    counts = alone.generations.counts
+    first = next(count for count in counts if partition < count)
+    return range(partition + first, counts[-1], first)
+
+
+def _once_in(partition: int, alone: Identity, keys: Iterable[bytes]) -> set[bytes]:
+    generations = alone.generations
+    return {key for key in keys if partition in generations.homes(key)}
 
 
 def _keys_in(worker: Path, alone: Identity) -> Iterator[Collection[bytes]]:

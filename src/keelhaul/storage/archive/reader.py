@@ -135,6 +135,10 @@ class Reader:
     def uploads(self, shard: int) -> set[Upload]:
         return {each for s in self._contents.view.after(shard, 0) for each in s.info.uploads}
 
+    def uploads_with(self, key_hashes: Collection[bytes]) -> set[Upload]:
+        """Those that may hold some of them."""
+        return {each for s in self._contents.view.uploaded(key_hashes) for each in s.info.uploads}
+
     def stub_ranges(self, shard: int) -> list[tuple[int, int]]:
         infos = [each.info for each in self._contents.view.after(shard, 0)]
         return [(info.after, info.through) for info in infos if info.uploads]
