@@ -9,7 +9,6 @@ import pytest
 from support.job_calls import accept, ended
 from support.machines import Machines, unique_answer
 from support.model_servers import PAID, answer, chats, listing, model, refusal, said, taking
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, RESET, answering, event, framed
 from support.waiting import within
 
@@ -78,7 +77,6 @@ def rolling_restart(folder, restarted):
         completes(m, job)
 
 
-@open_bug("J126", "servers crashed while running it", always=False)
 def test_a_wide_job_outlives_a_rolling_restart_of_servers(tmp_path):
     rolling_restart(tmp_path, restarted=16)
 

@@ -3,7 +3,6 @@
 from collections import Counter
 
 import pytest
-from support.open_bugs import open_bug
 from support.scripted_partition import ScriptedPartition, pool
 from support.scripted_pool import ScriptedPool, models
 
@@ -168,16 +167,9 @@ RESTARTS = [
 
 
 @pytest.mark.parametrize("case", RESTARTS, ids=str)
-def test_restarts_under_different_items_do_not_add_up(case):
-    _, is_blamed = rolling_restart(*case)
-    assert not is_blamed
-
-
-@open_bug("J126", "a sound job failed")
-def test_a_wide_job_with_no_text_yet_outlives_a_rolling_restart():
-    for case in RESTARTS:
-        is_complete, _ = rolling_restart(*case)
-        assert is_complete, f"a sound job failed in {case}"
+def test_a_wide_job_with_no_text_yet_outlives_a_rolling_restart(case):
+    is_complete, is_blamed = rolling_restart(*case)
+    assert is_complete and not is_blamed
 
 
 @pytest.mark.parametrize(("broken_s", "is_done"), [(1, True), (20, True), (400, False)])

@@ -124,3 +124,41 @@ def test_a_long_step_survives_unrelated_crashes(seed):
         pool.crash(pool.sent[-1].server)
     pool.go(70)
     assert task in pool.completed
+
+
+def restart_each_under(pool, task, gap_s, jobs_a_tick=0):
+    """A rolling restart in the worst order: the job's server is next, if it has had no turn."""
+    left = list(pool.servers)
+    while left:
+        own = [url for url in left if any(a.task is task for a in pool.servers[url].streams)]
+        left.remove(url := (own or left)[0])
+        pool.crash(url)
+        pool.go(gap_s, jobs_a_tick)
+
+
+@pytest.mark.parametrize("prefill_s", [0.1, 14])
+@pytest.mark.parametrize("jobs_a_tick", [0, 1])
+@pytest.mark.parametrize(("restart_s", "gap_s"), [(1, 1.2), (2, 3), (10, 10.2)])
+def test_a_step_outlives_a_rolling_restart_that_follows_it(
+    restart_s, gap_s, jobs_a_tick, prefill_s
+):
+    pool = FragilePool(8, 1, restart_s=restart_s)
+    pool.length = lambda attempt: 1500 if attempt.task.request.input == "long" else 100
+    for server in pool.servers.values():
+        server.prefill_s = prefill_s
+    task = pool.submit(text="long")
+    pool.go(gap_s)
+    restart_each_under(pool, task, gap_s, jobs_a_tick)
+    pool.go(60)
+    assert task in pool.completed and not pool.failures
+
+
+@pytest.mark.parametrize("fuse_s", [0, 2])
+def test_a_harmful_job_costs_no_more_during_a_rolling_restart(fuse_s):
+    pool = FragilePool(8, 1, fuse_s, restart_s=1)
+    pool.length = lambda attempt: 400
+    poison = pool.submit(text="poison")
+    restart_each_under(pool, None, 1.2)
+    pool.go(30)
+    assert pool.failures == {poison: "attempts_exhausted"}
+    assert pool.crashes <= len(pool.servers) + 4

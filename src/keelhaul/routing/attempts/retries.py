@@ -207,7 +207,9 @@ class Retries:
         step.history.needs_life_after = max([step.history.needs_life_after, *pending])
         for model in fitting.allowed_models(step, self._state.models):
             others = (server for server in model.open if server not in step.history.avoided)
-            for server in itertools.islice(others, PROBED_FOR_SUSPECT):
+            # It prefers those of its own that are back, so it must know which are.
+            own = [server for server in step.former_hosts if server.model is model]
+            for server in *own, *itertools.islice(others, PROBED_FOR_SUSPECT):
                 if server.probed_at is None and server.alive_at < step.history.needs_life_after:
                     blame.probe(self._state, now, server)
         return max(pending) + VERDICT_S if pending else now

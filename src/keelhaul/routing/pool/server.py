@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from keelhaul.routing.interface import Failure, Fault
 from keelhaul.routing.pool.breaker import Breaker
-from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, Loss
+from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, MAX_CRASHES, Loss
 from keelhaul.routing.pool.work import SILENCE_S, RoutedJob, Run, Step
 
 if TYPE_CHECKING:
@@ -70,6 +70,8 @@ class Server:
     # Since when some request has been waiting for it to send anything at all.
     awaited_at: float = math.inf
     down_at: float | None = None
+    # The last two times that it came back from being down, in order.
+    returned_at: tuple[float, float] = (-math.inf, -math.inf)
     inspect_at: float = -math.inf
     probed_at: float | None = None
     # Whether its next probe goes out even though it has just shown life.
@@ -158,7 +160,26 @@ class Server:
     def has_worked_since(self, at: float) -> bool:
         return max(self.breaker.worked_at, self.controlled_at) >= at
 
+    def has_restarted_for(self, step: Step) -> bool:
+        """Whether it has started just once since the step's first crash, and not failed it since.
+
+        A rolling restart is done with such a server, whereas a harmful step would crash it too.
+        """
+        history, crashes = step.history, step.crashes_against
+        if len(crashes) < ISOLATING_CRASHES or self in history.judged_by:
+            return False
+        started_at, lost = max(self.returned_at[1], self.joined_at), history.lost_on.get(self)
+        return (
+            self.returned_at[0] <= crashes[0].at < started_at
+            and history.failed_at.get(self, -math.inf) < started_at
+            and (lost is None or lost.at < started_at)
+            and self not in history.cut_at
+            and all(run.host is not self for run in step.runs)
+        )
+
     def is_shunned_by(self, now: float, step: Step) -> bool:
+        if self.has_restarted_for(step):
+            return False
         if step.history.avoided.get(self, now) > now:
             return True
         failed_at = step.history.failed_at.get(self, -math.inf)
@@ -194,9 +215,22 @@ class Server:
             return False
         if step.history.suspected_until <= now:
             return True
+        if step.crashes_against and self._may_go_down_anyway(step):
+            return False
         return self.alive_at >= step.history.needs_life_after and all(
             max(len(step.history.crashes), len(other.history.crashes)) < ISOLATING_CRASHES
             for other in self.suspects_beside(now, step)
+        )
+
+    def _may_go_down_anyway(self, step: Step) -> bool:
+        """It has just lost a request, or a rolling restart may reach it in the step's last try."""
+        if any(loss.at >= self.alive_at for loss in self.lost.values() if not loss.is_lasting):
+            return True
+        if len(step.crashes_against) < MAX_CRASHES - 1 or self.has_restarted_for(step):
+            return False
+        return any(
+            other.model is self.model and other.counted_slots and other.has_restarted_for(step)
+            for other in step.former_hosts
         )
 
     def has_outlasted(self, now: float, step: Step) -> bool:
@@ -303,7 +337,7 @@ class Server:
         if at > self.alive_at:
             self.alive_at = at
         if self.down_at is not None and at >= self.down_at:
-            self.down_at = None
+            self.down_at, self.returned_at = None, (self.returned_at[1], at)
             self.breaker.reset()
             self._restore()
 

@@ -173,6 +173,18 @@ class Step(msgspec.Struct, eq=False):
         return self.job.footprint or self
 
     @property
+    def crashes_against(self) -> list[Loss]:
+        """Its own or its whole job's, whichever are more. Either can fail it."""
+        footprint = self.job.footprint
+        return max(self.history.crashes, footprint.crashes if footprint else [], key=len)
+
+    @property
+    def former_hosts(self) -> list[Server]:
+        """The servers that have failed it, or lost a request of its job."""
+        footprint = self.job.footprint
+        return list(self.history.avoided | (footprint.lost_on if footprint else {}))
+
+    @property
     def is_choosy(self) -> bool:
         """Whether it rules out some servers."""
         history, footprint = self.history, self.job.footprint

@@ -165,7 +165,9 @@ def _open_for_retry(now: float, step: Step, choice: Choice) -> list[Server]:
     if history.refused_until or history.lost_on or history.cut_at or step.job.footprint:
         servers = [server for server in servers if server.may_host(now, step)]
     if step.history.suspected_until > now:
-        counts = {s: len(s.suspects_beside(now, step)) for s in servers if s.may_host(now, step)}
+        servers = [server for server in servers if server.may_host(now, step)]
+        servers = [server for server in servers if server.has_restarted_for(step)] or servers
+        counts = {server: len(server.suspects_beside(now, step)) for server in servers}
         fewest = min(counts.values(), default=0)
         servers = [server for server, count in counts.items() if count == fewest]
     if (fit := step.history.fits.get(choice.model)) is not None and fit.taker is not None:
