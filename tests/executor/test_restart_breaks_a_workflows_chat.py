@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 import openai
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster, Workflow
 from keelhaul.jobs.request import StepRequest
@@ -45,7 +44,6 @@ def check(tmp_path, *, stops):
     assert not broken, f"Expected 12 answers, but {len(broken)} chats broke, as with: {broken[0]}"
 
 
-@open_bug("B109", "Expected 12 answers, but", always=False)
 def test_stopping_one_node_breaks_no_chat(tmp_path):
     check(tmp_path, stops=True)
 

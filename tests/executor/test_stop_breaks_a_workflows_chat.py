@@ -5,15 +5,15 @@ CHANGELOG.md: with `drain_s`, "a rolling restart redoes no step and breaks no ch
 """
 
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.machines import machines_in
 from support.model_servers import taking
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster, Workflow
-from keelhaul.jobs.bodies import StepBody
+from keelhaul.jobs.bodies import RepeatBody, StepBody, UntilBody
 
 
 def run(folder, steps):
@@ -33,9 +33,36 @@ def run(folder, steps):
         )
 
 
-@open_bug("B109", "The chat should be answered, but got", always=False)
 def test_a_chat_of_four_steps_is_answered(tmp_path):
     run(tmp_path, steps=4)
+
+
+def stop_during(folder, steps, workers):
+    """Returns the chat's status, and how long the stop took."""
+    settings = {
+        "cluster": Cluster(workers=workers, drain_s=4),
+        "workflows": (Workflow("review", steps),),
+    }
+    with machines_in(folder, 3, **settings) as machines, ThreadPoolExecutor(1) as thread:
+        chat = {"model": "review", "messages": [{"role": "user", "content": "Some code."}]}
+        reply = thread.submit(machines.call, "n1", "/v1/chat/completions", chat, timeout_s=60)
+        assert within(20, lambda: any(each.body for each in machines.servers["only"].requests))
+        began = time.monotonic()
+        assert machines.stop("n1") == [0]
+        assert "did not stop in time" not in machines.log("n1")
+        return reply.result()[0], time.monotonic() - began
+
+
+def test_all_workers_stay_for_the_rounds_of_a_loop(tmp_path):
+    repeat = RepeatBody("draft", UntilBody(contains="Approved"), 10)
+    steps = (StepBody("Take 1 s.", name="draft", repeat=repeat),)
+    assert stop_during(tmp_path, steps, workers=3)[0] == 200
+
+
+def test_a_chat_that_commits_no_more_steps_holds_the_stop_for_one_more_drain(tmp_path):
+    steps = StepBody("Take 2 s."), StepBody("Take 100 s.")
+    status, took_s = stop_during(tmp_path, steps, workers=2)
+    assert status == 504 and 4 < took_s < 2 + 4 + 4
 
 
 def test_control_a_chat_of_one_step(tmp_path):

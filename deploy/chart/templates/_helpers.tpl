@@ -30,7 +30,8 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 automountServiceAccountToken: false
 # Otherwise a Service named keelhaul would set variables that begin as the program's own do.
 enableServiceLinks: false
-terminationGracePeriodSeconds: {{ add $values.drainSeconds 10 }}
+# Each step of a workflow's chat begins the drain again, for 900 s at most by default.
+terminationGracePeriodSeconds: {{ add $values.drainSeconds 910 }}
 imagePullSecrets: {{ toJson $values.imagePullSecrets }}
 nodeSelector: {{ toJson .role.nodeSelector }}
 tolerations: {{ toJson .role.tolerations }}

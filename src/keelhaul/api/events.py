@@ -58,6 +58,23 @@ async def read_patiently(
             await asyncio.sleep(_PAUSE_S)
 
 
+async def report_steps_in_a_stop(call: Call, job_id: str) -> None:
+    """Errors end this quietly, since the reader of the job itself will report them."""
+    await call.shared.stop_began.wait()
+    version, from_step = 0, 0
+    with contextlib.suppress(Problem):
+        while True:
+            if (job := await next_change(call, job_id, version, from_step)) is None:
+                continue
+            if job.ended:
+                return
+            if version:
+                call.shared.on_chat_step()
+            # A job may be megabytes, so it is let go of before each wait.
+            version, from_step, job = job.version, job.finished_steps, None
+            await asyncio.sleep(_PAUSE_S)
+
+
 async def confirm_key_patiently(call: Call) -> None:
     """For a watcher. The job's reader may ride out a doubt, and the text must then go on too."""
     while True:

@@ -6,6 +6,7 @@ import resource
 import socket
 import ssl
 import sys
+from collections.abc import Callable
 from typing import cast
 
 from aiohttp import web
@@ -69,18 +70,19 @@ class ApiServer:
         most_connections = self.shared.capacity.connections.limit
         self._listener = Listener(sockets, self._connect, tls, most_connections)
 
-    async def drain(self, timeout_s: float) -> None:
+    async def drain(self, timeout_s: float, added_s: Callable[[], float] = lambda: 0.0) -> None:
         """Fail /readyz, take no new waits, streams or chats, and let those under way finish.
 
         Other requests are still served. The node must keep answering reads until this returns.
+        `added_s` gives the time by which the timeout has grown since.
         """
-        self.shared.stopping = True
+        self.shared.stop_began.set()
         now = asyncio.get_running_loop().time
         deadline, polls_end = now() + timeout_s, now() + _POLLS_S
         await asyncio.sleep(NOTICE_S)
         # Later uploads are not waited for, or steady traffic would hold every stop to the end.
         uploads = set(self.shared.uploading)
-        while now() < deadline and (
+        while now() < deadline + added_s() and (
             self.shared.waiting
             or uploads & self.shared.uploading
             # The request that follows the last stream would cross the closing of its connection.
@@ -95,7 +97,7 @@ class ApiServer:
 
     async def stop(self, within_s: float = math.inf) -> None:
         """Stop listening, end the waiters, and give other requests a few seconds to finish."""
-        self.shared.stopping = True
+        self.shared.stop_began.set()
         self._listener.close()
         self._key_watch.cancel()
         # Lets requests that have already arrived reach their handlers.

@@ -47,7 +47,7 @@ def command(
     """Run one node in the foreground.
 
     SIGHUP rereads the file. SIGTERM hands the node's work over, lets running steps finish, and
-    exits within 4 s more than `cluster.drain_s`.
+    exits within 4 s more than `cluster.drain_s`, which each step of a chat begins again.
     """
     with foreground():
         from keelhaul.runtime.node_process import NodeProcess, Removed

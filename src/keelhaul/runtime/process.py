@@ -41,7 +41,7 @@ from keelhaul.runtime.file_alerts import FileAlerts
 from keelhaul.runtime.file_changes import FileChanges
 from keelhaul.runtime.reloading import take_reloadable
 from keelhaul.runtime.siblings import Siblings, follow_parent, stop_parent
-from keelhaul.runtime.stopping import longest_stop_s, stop_working
+from keelhaul.runtime.stopping import Drain, stop_working
 from keelhaul.runtime.worker import Worker
 from keelhaul.settings.queries import with_queries_apart
 from keelhaul.telemetry.alerts import Alert
@@ -89,8 +89,8 @@ class Process(ABC):
         self._siblings = Siblings(first=profile.worker == 0)
         self._stop = asyncio.Event()
         self._starts_again = False
-        # As it was when the stop began.
-        self._drain_s = 0.0
+        # Replaced when the stop begins, with the settings of that moment.
+        self._drain = Drain(0.0, self._siblings)
         # Why the last reload was refused, if it was.
         self._refusal = ""
         self._reload_wanted = asyncio.Event()
@@ -145,11 +145,9 @@ class Process(ABC):
         """Stops the process as SIGTERM would."""
         if not self._stop.is_set():
             self._starts_again = and_start_again
-            self._drain_s = self.service.config.cluster.drain_s
+            self._drain = Drain(self.service.config.cluster.drain_s, self._siblings)
             self._stop.set()
-            last_resort = threading.Timer(longest_stop_s(self._drain_s), self._end_now)
-            last_resort.daemon = True
-            last_resort.start()
+            threading.Thread(target=self._end_if_overdue, daemon=True).start()
 
     def _terminate(self) -> None:
         if self._profile.worker and not self._stop.is_set():
@@ -158,8 +156,9 @@ class Process(ABC):
         self.stop()
         self._starts_again = False
 
-    def _end_now(self) -> None:
+    def _end_if_overdue(self) -> None:
         """To the other nodes this is a crash, which loses nothing."""
+        self._drain.sleep_until_overdue()
         _log.error("the process did not stop in time, and ends at once")
         self._siblings.kill()
         self._start_again_if_wanted()
@@ -201,7 +200,7 @@ class Process(ABC):
                 )
                 running = [tasks.create_task(each) for each in (*loops, collecting)]
                 await self._stop.wait()
-                await stop_working(api, self.service.worker, self._siblings, self._drain_s)
+                await stop_working(api, self.service.worker, self._siblings, self._drain)
                 for task in running:
                     task.cancel()
         except* (OSError, CannotStart) as errors:

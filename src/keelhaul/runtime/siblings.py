@@ -2,11 +2,16 @@
 
 import asyncio
 import logging
+import math
 import os
 import pickle
 import signal
+import struct
 import subprocess
+import sys
+import tempfile
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -21,16 +26,17 @@ _PARENT = "KEELHAUL_FIRST_WORKER"
 _SETTINGS = "KEELHAUL_FIRST_SETTINGS"
 _MEETINGS = 2
 _POLL_S = 0.02
+_TIME = struct.Struct("d")
 
 
 class Siblings:
     def __init__(self, *, first: bool) -> None:
-        # Pipes that nothing is written to. A reader sees the end of one once every worker has
-        # closed its copy of the other end, or has died.
-        self._barriers = (
-            [end for _ in range(_MEETINGS) for end in os.pipe()]
+        # The barriers are pipes that nothing is written to. A reader sees the end of one once every
+        # worker has closed its copy of the other end, or has died.
+        self._chat_step_file, *self._barriers = (
+            [_file_for_a_time(), *(end for _ in range(_MEETINGS) for end in os.pipe())]
             if first
-            else _inherited_descriptors()[: 2 * _MEETINGS]
+            else _inherited_descriptors()[: 1 + 2 * _MEETINGS]
         )
         self._processes: list[subprocess.Popen[bytes]] = []
         self._stopping = False
@@ -41,7 +47,7 @@ class Siblings:
         """Run one worker. If it dies, the whole node must, or a partition could lack a copy."""
         if self._stopping:
             return
-        passed, (reader, writer) = [*self._barriers, *self.shared], os.pipe()
+        passed, (reader, writer) = [self._chat_step_file, *self._barriers, *self.shared], os.pipe()
         on_own_thread(lambda: _send(settings, writer))
         # The event loop's own way to start a process would reset the signals.
         with open(reader, "rb"), signals.held_back():
@@ -73,13 +79,25 @@ class Siblings:
             with suppress(OSError):
                 os.write(process.stdin.fileno(), b".")
 
-    async def meet(self, until: float) -> None:
+    def note_chat_step(self) -> None:
+        os.pwrite(self._chat_step_file, _TIME.pack(time.monotonic()), 0)
+
+    @property
+    def chat_step_at(self) -> float:
+        """When any worker last called `note_chat_step`, by `time.monotonic`. Safe on any thread."""
+        return float(_TIME.unpack(os.pread(self._chat_step_file, _TIME.size, 0))[0])
+
+    async def meet(self, until: Callable[[], float]) -> None:
         """Return once every worker has got this far in stopping, or the time is up."""
         reader, writer, *self._barriers = self._barriers
         os.close(writer)
-        with suppress(TimeoutError):
-            async with asyncio.timeout_at(until):
-                await asyncio.wrap_future(on_own_thread(lambda: os.read(reader, 1)))
+        now = asyncio.get_running_loop().time
+        met = asyncio.wrap_future(on_own_thread(lambda: os.read(reader, 1)))
+        try:
+            while not met.done() and now() < until():
+                await asyncio.wait([met], timeout=until() - now())
+        finally:
+            met.cancel()
 
     async def wait(self, until: float) -> None:
         now = asyncio.get_running_loop().time
@@ -92,6 +110,17 @@ class Siblings:
             if process.returncode is None:
                 _log.error("a worker did not stop in time, and is killed")
                 process.kill()
+
+
+def _file_for_a_time() -> int:
+    if sys.platform == "linux":
+        # It is in memory, since the disk may be full, hung or read-only.
+        descriptor = os.memfd_create("keelhaul-stop")
+    else:
+        descriptor, path = tempfile.mkstemp()
+        os.unlink(path)
+    os.write(descriptor, _TIME.pack(-math.inf))
+    return descriptor
 
 
 def _inherited_descriptors() -> list[int]:
