@@ -1,12 +1,28 @@
-# B112: in a planned stop, a server gets more requests than its slots (open)
+# B112: in a planned stop, a server got more requests than its slots
 
-**Found by** the tester of steps. The lender's case was the known issue K43.
+**Found by** the tester of steps. The lender's case was the known issue K43. Both cases take two partitions.
 
-**Not fixed.** Both cases take two partitions. Neither idea below has been built, and the causes are not confirmed.
+## A slot that partitions share
 
-| How it shows | Likely cause | Idea |
-|---|---|---|
-| A server with one slot gets more requests while a stopping machine's request runs | An executor's overstays leave out the requests of its process's other executors on a shared slot | Report those too |
-| A server with 16 slots runs more than 16 requests after the lender's leader stops | The new leader hands out lent slots before the borrower's next plea | Leave unclaimed or occupied slots alone for about 1 s, which would delay steps after each such fail-over |
+**How it showed.** A server with one slot got six more requests while a stopping machine's request ran.
 
-**The tests,** expected to fail, are `tests/executor/test_stop_uses_a_shared_slot_twice.py` and `tests/executor/test_lent_slots_used_twice.py`.
+**The cause.** Partitions take turns at such a slot only within one process. When the slot moved, only the request's own partition knew that it was still filled.
+
+**The fix.** An executor that holds no slots reports all of its process's requests on shared slots as overstays. If a normal job waits for them, it preempts the background ones.
+
+**What remains,** from the code and not seen: leaders move their slots independently. If the old process is idle, and gets a step in the moment between two leaders' moves, that one step may overlap another.
+
+## A slot that was lent
+
+**How it showed.** A server with 16 slots ran more than 16 requests after the lender's leader stopped.
+
+**The cause.** Loans are not stored, and the new leader handed out lent slots before the borrower's next plea told it of them.
+
+**The fix.** A new leader counts as occupied every slot that none of its executors was free to use. That ends when each other partition has sent a plea, or has answered the leader's own first plea with `owes_nothing`, or after 3 s.
+A fixed wait of 1 s was considered. It is too short if the borrower changes its leader at the same time, and longer than needed otherwise.
+
+**The cost,** from the code and not measured on real nodes: with several partitions, the slots of a holder that died with its leader stand idle until the next round of pleas, which begins within 0.5 s. They wait the whole 3 s if another partition has no leader, and before `finalize`.
+
+## Tests
+
+`tests/executor/test_stop_uses_a_shared_slot_twice.py` and `tests/executor/test_lent_slots_used_twice.py`. `tests/leader/test_lending.py` no longer allows a lender's new leader to overfill a server.

@@ -6,7 +6,6 @@ import pytest
 from support.job_calls import job_in
 from support.machines import machines_in
 from support.model_servers import Gauge
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -36,9 +35,8 @@ def check(folder, node):
         assert most <= 16, f"the server has 16 slots, and ran {most} requests at once"
 
 
-@open_bug("B112", "the server has 16 slots, and ran", always=False)
 def test_a_lenders_planned_stop_does_not_overfill_a_server(tmp_path):
-    """The new leader races the borrower's next plea, and wins about three times in four."""
+    """The new leader races the borrower's next plea, and would win about three times in four."""
     for turn in range(5):
         check(tmp_path / str(turn), "n2")
 

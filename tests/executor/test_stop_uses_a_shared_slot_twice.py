@@ -1,17 +1,16 @@
 """A planned stop must not give a server more requests than its `slots`.
 
 docs/architecture.md: "A moved slot is used once its last holder's request has ended." Only an
-executor that is cut off, and a lender's fail-over, are excepted.
+executor that is cut off is excepted.
 """
 
 import signal
 import time
 
-from support.job_calls import ended
+from support.job_calls import ended, job_in
 from support.machines import machines_in
-from support.model_servers import said, taking
+from support.model_servers import Gauge, said, taking
 from support.monitoring import busiest
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -46,9 +45,22 @@ def run(folder, partitions):
         )
 
 
-@open_bug("B112", "The server has one slot, but got", always=False)
 def test_a_server_with_one_slot_gets_one_request_at_a_time(tmp_path):
     run(tmp_path, partitions=2)
+
+
+def test_another_partitions_background_step_gives_the_slot_up(tmp_path):
+    gauge, cluster = Gauge(), Cluster(workers=1, partitions=2)
+    models = {"only": {"slots": 1, "side_requests": False}}
+    with machines_in(tmp_path, 3, answer=gauge, models=models, cluster=cluster) as machines:
+        job_in(machines, 0, 2, [{"instruction": "Take 60 s."}], priority="background")
+        assert within(10, lambda: gauge.now)
+        holder = busiest(machines)
+        other = next(name for name in machines.founders if name != holder)
+        machines.children[holder].signal(signal.SIGTERM)
+        time.sleep(1)
+        job_id = job_in(machines, 1, 2, [{}], node=other)
+        assert ended(machines, job_id, other, wait_s=10)["status"] == "completed"
 
 
 def test_control_one_partition(tmp_path):

@@ -76,13 +76,13 @@ class Partitions:
     def running(self):
         return [sum(runner.running.total() for runner in each) for each in self.runners]
 
-    def run(self, seconds, *, may_overfill=False):
+    def run(self, seconds):
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
             for number in self.rng.sample(range(len(self.leaders)), len(self.leaders)):
                 self._tick(number)
                 used = sum((runner.running for each in self.runners for runner in each), Counter())
-                assert may_overfill or max(used.values(), default=0) <= self.model.slots
+                assert max(used.values(), default=0) <= self.model.slots
             for pair in [pair for pair in self._calls if self.rng.random() < 0.7]:
                 self._deliver(*pair)
 
@@ -221,9 +221,33 @@ def test_a_borrowers_next_leader_gives_the_slots_back_without_overfilling_them()
 def test_a_lenders_next_leader_learns_of_the_loan():
     partitions = starved(16, 1, 2)
     partitions.elect(1, 2)
-    partitions.run(4, may_overfill=True)
-    partitions.run(2)
+    partitions.run(6)
     assert partitions.running() == [4, 4]
+
+
+@pytest.mark.parametrize("elected", [[1], [0, 1], [0, 1, 2, 3]])
+@pytest.mark.parametrize("seed", range(4))
+def test_no_slot_is_used_twice_when_lenders_get_new_leaders(elected, seed):
+    partitions = starved(16, 1, 4, seed)
+    for term in 2, 3:
+        for number in elected:
+            partitions.elect(number, term)
+        partitions.run(0.2 * seed)
+    partitions.run(6)
+    assert partitions.running() == [3] * 4
+
+
+@pytest.mark.parametrize(("cut_off", "wait_s"), [(set(), 1.0), ({0}, 3.5)])
+def test_a_lost_holders_slots_wait_only_until_the_others_answer_or_stay_silent(cut_off, wait_s):
+    partitions = Partitions(16, 1, 2)
+    partitions.run(2)
+    partitions.cut_off, partitions.runners[1] = cut_off, [runner := Runner()]
+    runner.jobs = 8
+    partitions.elect(1, 2)
+    partitions.run(0.1)
+    assert partitions.running() == [0, 0]
+    partitions.run(wait_s)
+    assert partitions.running() == [0, 8]
 
 
 def test_a_loan_ends_when_the_leaders_cannot_reach_each_other():

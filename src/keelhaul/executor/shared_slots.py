@@ -4,7 +4,7 @@ Every partition needs a working slot of every model, so such a model's slots may
 holders. Their leaders then choose the same process, where the requests take turns.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from keelhaul.config.schema import Model
@@ -31,11 +31,26 @@ class SharedSlots:
             running[attempt] = preempt
             return True
         self._waiting[attempt.server][attempt] = start, preempt
-        for other in () if attempt.task.is_background else reversed(running):
+        if not attempt.task.is_background:
+            self._preempt_one(attempt.server)
+        return False
+
+    def filled(self) -> Counter[str]:
+        """The requests that run, by server."""
+        return Counter({url: len(running) for url, running in self._running.items()})
+
+    def vacate(self) -> None:
+        """Preempt every background request, since a normal job waits in another process."""
+        for url in self._running:
+            while self._preempt_one(url):
+                pass
+
+    def _preempt_one(self, url: str) -> bool:
+        for other in reversed(running := self._running[url]):
             if other.task.is_background and (give_way := running[other]) is not None:
                 running[other] = None
                 give_way()
-                break
+                return True
         return False
 
     def leave(self, attempt: Attempt) -> None:

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from random import Random
 
 from keelhaul.config.schema import Model
@@ -32,6 +32,8 @@ class SlotAssignment:
         self.hold = Hold(0, {}, {})
         # Open requests by server.
         self.running = Counter[str]()
+        # The whole process's open requests, on slots that partitions take turns at.
+        self.sharing: Callable[[], Counter[str]] = Counter
         self.down: list[str] = []
         self.lacks_models = 0
         self.reach = Reach()
@@ -113,7 +115,9 @@ class SlotAssignment:
         return "throttled" in self._states.values()
 
     def overstays(self) -> Slots:
-        slots = self.hold.slots
+        if not any((slots := self.hold.slots).values()):
+            # The holder is in another process, where it cannot take turns with these requests.
+            return dict(self.running | self.sharing())
         return {
             url: extra for url, n in self.running.items() if (extra := n - slots.get(url, 0)) > 0
         }

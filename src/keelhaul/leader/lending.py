@@ -3,6 +3,9 @@
 A job never leaves its partition, so the slots must come to it. The borrower's leader asks again
 and again, and each answer replaces the last. A slot is granted only once the lender's request on it
 has ended, and counts as occupied until the borrower says that its own has.
+
+Loans are not stored. So to a new leader, the slots that none of its executors was free to use count
+as occupied, until every other partition has said whether it fills them.
 """
 
 import math
@@ -105,6 +108,8 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     is_open: bool
     # Normal jobs may be waiting for slots that the borrower has lost and still fills.
     give_way: bool = False
+    # The one that answers fills none of the asker's slots. Otherwise it is about to ask in turn.
+    owes_nothing: bool = False
 
 
 @dataclass(slots=True)
@@ -127,6 +132,15 @@ class Lending:
         self._borrowed: dict[int, tuple[float, Slots]] = {}
         # The lenders whose last answer said to give way.
         self._pressing: set[int] = set()
+        # The slots that the last leader may have lent, and those that may have them.
+        self._in_doubt = Counter[str]()
+        self._unheard = set(self.creditors)
+        self._doubt_ends_at = math.inf
+
+    def doubt(self, now: float, slots: Counter[str]) -> None:
+        """A partition that stays silent is waited for as long as it may go on using a loan."""
+        if self._unheard:
+            self._in_doubt, self._doubt_ends_at = slots, now + _BORROWED_S
 
     @property
     def is_awaited(self) -> bool:
@@ -146,14 +160,16 @@ class Lending:
 
     @property
     def overstays(self) -> Counter[str]:
-        return sum((lease.out - lease.earmarked for lease in self._leases.values()), Counter())
+        return sum((x.out - x.earmarked for x in self._leases.values()), self._in_doubt.copy())
 
     def expire(self, now: float) -> bool:
-        """True if a loan has ended."""
-        count = len(self._leases) + len(self._borrowed)
+        """True if a loan has ended, or the doubt about one."""
+        count = len(self._leases) + len(self._borrowed) + len(self._in_doubt)
+        if now >= self._doubt_ends_at:
+            self._in_doubt.clear()
         self._leases = {p: x for p, x in self._leases.items() if now - x.heard_at < _LENT_S}
         self._borrowed = {p: x for p, x in self._borrowed.items() if now - x[0] < _BORROWED_S}
-        return count != len(self._leases) + len(self._borrowed)
+        return count != len(self._leases) + len(self._borrowed) + len(self._in_doubt)
 
     def plea(self, lender: int, need: Need, down: Collection[str], overstays: Slots) -> Plea:
         _, held = self._borrowed.get(lender, (0.0, {}))
@@ -162,19 +178,23 @@ class Lending:
         return Plea(self._partition, need, held, [url for url in held if url in down], overstays)
 
     def take(self, now: float, lender: int, grant: Grant) -> bool:
-        """True if the grant differs from the last."""
+        """True if the grant differs from the last, or ends a doubt."""
         _, held = self._borrowed.pop(lender, (0.0, {}))
         if grant.slots:
             self._borrowed[lender] = now, grant.slots
         (self._pressing.add if grant.give_way else self._pressing.discard)(lender)
         if not grant.is_open:
             self.creditors.discard(lender)
-        return held != grant.slots
+        had_doubts = bool(self._in_doubt)
+        if grant.owes_nothing:
+            self._note_heard(lender)
+        return held != grant.slots or had_doubts != bool(self._in_doubt)
 
     def hear(self, now: float, plea: Plea, own: Situation) -> bool:
         """Sets slots aside for the borrower, or takes them back. True if anything has changed."""
         filled = Counter(plea.held) + Counter(plea.overstays)
         before = self.lent, self.overstays
+        self._note_heard(plea.borrower)
         if (lease := self._leases.get(plea.borrower)) is None:
             # It may have slots from this partition's last leader.
             mine = Counter({u: part[u] for part in own.slots.values() for u in filled if u in part})
@@ -212,6 +232,11 @@ class Lending:
             del self._leases[borrower]
         is_in_the_way = lease.plea.need.has_only_background_jobs and lease.out - lease.earmarked
         return Grant(dict(slots), is_open, bool(is_in_the_way) and (has_jobs or self.is_awaited))
+
+    def _note_heard(self, partition: int) -> None:
+        self._unheard.discard(partition)
+        if not self._unheard:
+            self._in_doubt.clear()
 
     def _relief(self, now: float, plea: Plea, model: str, working: int, own: Situation) -> int:
         """If every lender gives this many, all partitions have about as many as each other."""

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import time
+from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from random import Random
@@ -25,6 +26,7 @@ from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.executor.usage import Usage
 from keelhaul.leader.drafts import Drafts
 from keelhaul.leader.protocol import Notice, Order, Profile
+from keelhaul.leader.slots import shares_slots
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import (
     TICK_S,
@@ -90,6 +92,7 @@ class ExecutorHost:
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._shared_slots = shared_slots
+        self.core.assignment.sharing = self._sharing
         self._spending = spending
         self.core.use_funds(spending.funds)
         # Requests that wait for money or for another executor's slot, and whether each is followed.
@@ -125,6 +128,9 @@ class ExecutorHost:
             self._early[node] = orders
             return
         self.core.receive(self._now(), node, orders)
+        hold = self.core.assignment.hold
+        if hold.give_way and not any(hold.slots.values()) and self._sharing():
+            self._shared_slots.vacate()
         self._pump()
 
     def disconnected(self, node: str) -> None:
@@ -155,6 +161,11 @@ class ExecutorHost:
         finally:
             self._is_running = False
             await self._client.aclose()
+
+    def _sharing(self) -> Counter[str]:
+        """Unless one process must run every job, each partition has slots of its own."""
+        is_shared = shares_slots(self.core.assignment.models, self._shared_slots.partitions)
+        return self._shared_slots.filled() if is_shared else Counter()
 
     def _follow_if_ready(self, now: float) -> None:
         """A leader gives its slots to the executors that say they reach a server."""
