@@ -5,7 +5,6 @@ up". A job whose step has been streaming for seconds on a sound server is not he
 import time
 
 from support.machines import machines_in, unique_answer
-from support.open_bugs import open_bug
 from support.scripted_server import reply
 
 
@@ -26,7 +25,6 @@ def check(folder, refusals):
         )
 
 
-@open_bug("B122", "nothing has held this job up for")
 def test_a_job_that_runs_again_is_not_held_up(tmp_path):
     check(tmp_path, refusals=1)
 

@@ -6,7 +6,6 @@ import time
 
 from support.machines import machines_in
 from support.monitoring import metric, status
-from support.open_bugs import open_bug
 from support.waiting import within
 
 POOL = {name: (1, {"slots": 4}) for name in ("small", "medium", "large")}
@@ -31,7 +30,6 @@ def check(folder, *, large_is_dead):
             )
 
 
-@open_bug("B120", "every waiting step may use only large, but the status")
 def test_steps_wait_for_the_dead_model_that_they_need(tmp_path):
     check(tmp_path, large_is_dead=True)
 

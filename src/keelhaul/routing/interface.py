@@ -25,6 +25,8 @@ from keelhaul.money.funds import Funds
 from keelhaul.routing.model_ids import ModelIds
 
 TICK_S = 0.1
+# The `cause` of a server that answers probes and nothing else.
+HUNG = "it takes requests, but sends no output"
 _NEW = JobProgress(JobRequest())
 
 
@@ -51,7 +53,7 @@ class Task:
     crashes: tuple[Crash, ...] = field(default=(), kw_only=True)
     # By index: the place in the queues of a step's items. A job's tasks share it, for the router.
     item_turns: dict[int, float] = field(default_factory=dict, kw_only=True)
-    # What last held the current step up, written by the router for the message of a time-out.
+    # What holds the current step up, written by the router for `explain` and for a time-out.
     obstacle: str = field(default="", kw_only=True)
     # Whether the driver may commit some steps itself, and call `advance` only after them.
     has_local_steps: bool = field(init=False)

@@ -13,6 +13,7 @@ from keelhaul.jobs.step_ids import NO_STEP, index_of, item_of
 from keelhaul.money.funds import Funds
 from keelhaul.routing.attempts import memo, record, requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
+from keelhaul.routing.attempts.obstacles import Obstacles
 from keelhaul.routing.attempts.retries import Retries
 from keelhaul.routing.attempts.watch import Watchdog
 from keelhaul.routing.conversations import Conversations
@@ -43,6 +44,7 @@ from keelhaul.routing.prediction.outlook import Ahead, Outlook
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
+from keelhaul.routing.queueing.waiting import count_waiting, forget_allowed_models
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.sessions import RECALLED_STEPS, Sessions, with_earlier_calls
@@ -82,6 +84,7 @@ class PolicyRouter:
         self._conversations = Conversations(self.state)
         self._retries = Retries(state, self._dispatcher)
         self._watch = Watchdog(state, self._dispatcher, self._retries)
+        self._obstacles = Obstacles(state)
         # This is true until the router first hears from another that has slots.
         self._is_new = True
         self._seed = seed
@@ -93,6 +96,7 @@ class PolicyRouter:
         self._watch.regroup(now)
         self.state.backlog.gauge()
         if list(configured) != list(self.state.permits.models):
+            forget_allowed_models(self.state)
             for model, config in before:
                 if (model.config.id, model.config.asked_for) != (config.id, config.asked_for):
                     self._forget_failures(model)
@@ -126,6 +130,7 @@ class PolicyRouter:
     def confine(self, now: float, tenants: TenantModels) -> None:
         if tenants != self.state.permits.tenants:
             self.state.permits.tenants = tenants
+            forget_allowed_models(self.state)
             for step in [step for model in self.state.models for step in model.waiting]:
                 self._recheck(now, step)
 
@@ -315,6 +320,7 @@ class PolicyRouter:
         self.state.backlog.gauge()
         self.policy.tick(now)
         self._dispatcher.tick(now)
+        self._obstacles.tick(now)
 
     def economize(self, on: bool) -> None:
         self._dispatcher.economizes = on
@@ -341,25 +347,20 @@ class PolicyRouter:
                 s.state,
                 len(s.runs),
                 self._watch.reserve(now, s),
-                s.cause or s.breaker.recent_trouble(now),
+                s.cause or s.recent_trouble(now),
                 self.state.model_ids.change(s.model.config, s.url),
             )
             for s in (*self.state.servers.values(), *leaving)
         ]
 
     def model_loads(self, now: float) -> list[ModelLoad]:
-        # Steps that wait for any model are counted against each in proportion to its slots.
-        # So are those that no server can take just now.
-        backlog = self.state.backlog
-        shared = len(self.state.shared_queue.places) + sum(backlog.tenants.parked.values())
-        slots = backlog.slots
-        even_share = 1 / max(len(self.state.models), 1)
+        waiting = count_waiting(self.state)
         return [
             ModelLoad(
                 model.name,
                 model.slots,
                 model.running + model.background,
-                len(model.waiting) + round(shared * (model.slots / slots if slots else even_share)),
+                waiting[model],
                 sum(self._watch.reserve(now, server) for server in model.servers),
                 self.policy.price(model),
                 1 / model.speed.token_s if model.speed.samples else 0.0,

@@ -196,7 +196,7 @@ class Dispatcher:
             self.sides.test(now, step, canary, server)
         if choice is None:
             self._strand(step, allowed)
-            if not step.history.setbacks:
+            if not (step.history.setbacks and step.job.task.obstacle):
                 step.job.task.obstacle = _lack_of_servers(allowed)
         else:
             self._place(now, step, choice)
@@ -236,10 +236,10 @@ class Dispatcher:
 
     def _strand(self, step: Step, allowed: MaxTokens) -> None:
         if step.job.task.is_background:
-            self._await_room(step, allowed)
+            self._await_room(step, allowed).is_blocked = True
         else:
             self._state.stranded[step] = None
-            self._park(step)
+            self._park(step).is_blocked = True
 
     def _await_room(self, step: Step, models: Iterable[ModelState]) -> Ticket:
         self._state.background_steps.join(step, models)
@@ -248,7 +248,7 @@ class Dispatcher:
     def _await_checks(self, step: Step) -> None:
         self.withdraw(step)
         self._state.slow_checks.join(step)
-        self._park(step)
+        self._park(step).is_blocked = True
         step.job.task.obstacle = SLOW_CHECKS
 
     def review(self, now: float, step: Step) -> None:

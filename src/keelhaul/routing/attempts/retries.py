@@ -240,7 +240,7 @@ def _code(failure: Failure) -> str:
 
 def _note(now: float, run: Run, failure: Failure) -> str:
     record.note_setback(now, run, "failed")
-    run.step.reason = "retry"
+    run.step.reason, run.step.history.last_failure_at = "retry", now
     run.task.obstacle = f"Model {run.model} said: {failure.message[:MESSAGE_CHARS]}"
     return run.task.obstacle
 

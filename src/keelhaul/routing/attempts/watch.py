@@ -179,6 +179,8 @@ class Watchdog:
         step, server = run.step, run.host
         silent_s = min(run.silent_s(now), now - self.clock.woke_at)
         patience_s = _patience_s(run)
+        if silent_s >= patience_s:
+            server.note_stall(now)
         if run is run.task.streaming:
             if run.stalled:
                 self._resume(now, run)
@@ -201,6 +203,7 @@ class Watchdog:
             self._dispatcher.sides.close(now, run)
         elif not run.stalled:
             run.stalled = True
+            run.task.obstacle = run.task.obstacle or f"Model {run.model} has fallen silent."
             if now - server.heard_at >= SUSPECT_S:
                 self._retries.may_have_hung(now, run)
             step.history.avoided[server] = math.inf

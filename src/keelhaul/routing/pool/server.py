@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import TYPE_CHECKING, NamedTuple
 
-from keelhaul.routing.interface import Failure, Fault
-from keelhaul.routing.pool.breaker import Breaker
+from keelhaul.routing.interface import HUNG, Failure, Fault
+from keelhaul.routing.pool.breaker import SHOWN_S, Breaker
 from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, MAX_CRASHES, Loss
 from keelhaul.routing.pool.work import SILENCE_S, RoutedJob, Run, Step
 
@@ -23,6 +23,8 @@ DYING_S = 0.6
 LIFELESS_S = 4.5
 # A request of this part of the size may pass where another was told to wait.
 SMALLER = 0.8
+# A server is shown as hung once its requests have stalled for this long, with no output between.
+HUNG_S = 30.0
 
 
 class Refused(NamedTuple):
@@ -69,6 +71,9 @@ class Server:
     failed_control: tuple[float, Failure] | None = None
     # Since when some request has been waiting for it to send anything at all.
     awaited_at: float = math.inf
+    # The first and the last time since its last output that a request was unusually silent.
+    first_stall_at: float = math.inf
+    last_stall_at: float = -math.inf
     down_at: float | None = None
     # The last two times that it came back from being down, in order.
     returned_at: tuple[float, float] = (-math.inf, -math.inf)
@@ -134,6 +139,15 @@ class Server:
             return "its answers are worse than those of the model's other servers"
         failure = self.breaker.failure
         return "" if self.healthy or failure is None else failure.message
+
+    def recent_trouble(self, now: float) -> str:
+        """What its latest requests have all met with, though it is still in service."""
+        is_hung = self.last_stall_at - self.first_stall_at >= HUNG_S
+        is_recent = now - self.last_stall_at < SHOWN_S
+        return HUNG if is_hung and is_recent else self.breaker.recent_trouble(now)
+
+    def note_stall(self, now: float) -> None:
+        self.first_stall_at, self.last_stall_at = min(self.first_stall_at, now), now
 
     @property
     def may_be_crashing(self) -> bool:
@@ -326,6 +340,7 @@ class Server:
         if at > self.heard_at:
             self.heard_at = at
             self.awaited_at = at if self.runs else math.inf
+            self.first_stall_at = math.inf
             self.show_life(at)
             if self.lost:
                 self.survive(at - DYING_S)

@@ -28,6 +28,7 @@ class StepHistory(msgspec.Struct, eq=False):
     spent: int = 0
     setbacks: int = 0
     first_setback_at: float = math.inf
+    last_failure_at: float = -math.inf
     # When a server first denied it, here or on an earlier executor.
     first_denied_at: float = math.inf
     # How often its oldest request was closed for silence. Each doubles the next one's time.

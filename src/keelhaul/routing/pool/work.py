@@ -285,6 +285,10 @@ class Ticket(msgspec.Struct, eq=False):
     # None once the step has left, since a timer may keep the ticket long after its job has ended.
     step: Step | None
     choice: Choice | None = None
+    # Whether the step waits for more than its turn or a timer, as it does for a server or money.
+    is_blocked: bool = False
+    # The models that the step may use, once its wait has been counted.
+    allowed: tuple[ModelState, ...] | None = None
 
 
 @dataclass(slots=True, eq=False, kw_only=True)

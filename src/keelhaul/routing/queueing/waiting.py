@@ -1,0 +1,40 @@
+"""Counts the steps that wait for each model."""
+
+from collections import Counter
+
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.state import RouterState
+
+
+def count_waiting(state: RouterState) -> Counter[ModelState]:
+    """A step with no model yet counts only for those that it may use, in proportion to slots."""
+    counts = Counter({model: len(model.waiting) for model in state.models})
+    for models, steps in _undecided(state).items():
+        weights = {model: model.slots for model in models if model.slots}
+        weights = weights or dict.fromkeys(models, 1)
+        weight_left = sum(weights.values())
+        for model, weight in weights.items():
+            counts[model] += (share := round(steps * weight / weight_left))
+            steps, weight_left = steps - share, weight_left - weight
+    return counts
+
+
+def forget_allowed_models(state: RouterState) -> None:
+    """Call when the models, or the tenants' limits, have changed."""
+    for job in state.backlog.jobs.values():
+        if job.step is not None and job.step.ticket is not None:
+            job.step.ticket.allowed = None
+
+
+def _undecided(state: RouterState) -> Counter[tuple[ModelState, ...]]:
+    """Those in the shared queue or parked, by the models that they may use."""
+    if not (state.shared_queue.places or state.backlog.tenants.parked):
+        return Counter()
+    found = []
+    for job in state.backlog.jobs.values():
+        if (step := job.step) is not None and (ticket := step.ticket) and ticket.choice is None:
+            if ticket.allowed is None:
+                ticket.allowed = tuple(fitting.allowed_models(step, state.models))
+            found.append(ticket.allowed)
+    return Counter(found)
