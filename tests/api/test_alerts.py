@@ -5,7 +5,7 @@ from support.scripted_api import SERVERS, report
 
 from keelhaul.api.service import ClusterHealth, NodeState
 from keelhaul.config.schema import Config, Model
-from keelhaul.routing.interface import ModelLoad, ServerLoad
+from keelhaul.routing.interface import HUNG, ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.counters import Counters, Histogram
 from keelhaul.telemetry.vitals import Vitals, VitalsRecorder
@@ -16,6 +16,8 @@ HEALTHY = [
 ]
 # The scripted cluster always has one of its three nodes down.
 ALWAYS = {"bare_majority", "node_down"}
+BOTH = ["busy", "unavailable"]
+ENDED_WAITS = {"others_turned_away": 50, "others_refused": {"unavailable": 50}}
 
 
 async def alerts(api, **fields_of_a):
@@ -41,6 +43,13 @@ def syncs(slow):
         ({"jobs_on_time": 850}, {"jobs_late": []}),
         ({"jobs_failed": {"timed_out": 53}}, {"jobs_failing": ["timed_out"]}),
         ({"requests_refused": {"busy": 50}}, {"requests_refused": ["busy"]}),
+        ({"requests_refused": {"busy": 8, "unavailable": 8}}, {"requests_refused": BOTH}),
+        ({"requests_refused": {"unavailable": 50}, **ENDED_WAITS}, {}),
+        (
+            {"requests_refused": {"unavailable": 50, "busy": 50}, **ENDED_WAITS},
+            {"requests_refused": ["busy"]},
+        ),
+        ({"jobs_cancelled_late": 150, "jobs_failed": {"cancelled": 150}}, {"jobs_late": []}),
         ({"requests_refused": {"internal": 1}}, {"internal_errors": []}),
         ({"sync_duration": syncs(20)}, {"disk_slow": ["a"]}),
         ({"elections_won": 30}, {"leaders_changing": []}),
@@ -139,3 +148,56 @@ async def test_it_warns_when_a_crash_would_need_an_operator(api, size, down, war
     api.service.worker_reports = [report(name) for name in names[: size - down]]
     warnings = (await api.ask("GET", "/v1/status")).data["warnings"]
     assert any("without an operator" in warning for warning in warnings) == warns
+
+
+@pytest.mark.parametrize(
+    ("size", "down", "troubled", "expected"),
+    [
+        (3, 0, 1, ["bare_majority"]),
+        (5, 0, 1, []),
+        (5, 1, 1, ["bare_majority"]),
+        (3, 0, 2, ["no_majority"]),
+        (3, 1, 1, ["no_majority"]),
+        (1, 0, 1, ["no_majority"]),
+    ],
+)
+async def test_a_node_that_cannot_save_is_no_part_of_a_majority(
+    api, size, down, troubled, expected
+):
+    names = "abcde"[:size]
+    states = [
+        NodeState(name, "up" if n < size - down else "down", saves=n >= troubled)
+        for n, name in enumerate(names)
+    ]
+    api.service.health = AsyncMock(return_value=ClusterHealth(None, states, []))
+    api.service.worker_reports = [report(name) for name in names[: size - down]]
+    found = (await api.ask("GET", "/v1/status")).data["alerts"]
+    assert [each["kind"] for each in found if "majority" in each["kind"]] == expected
+
+
+@pytest.mark.parametrize(("on_time", "overdue", "pages"), [(0, 3, 1), (920, 80, 0), (920, 150, 1)])
+async def test_unfinished_jobs_are_late_too_but_only_once(api, on_time, overdue, pages):
+    recent = Counters(jobs_completed=on_time and 1000, jobs_on_time=on_time)
+    found = await alerts(api, vitals=Vitals(recent, 60.0), jobs_overdue=overdue)
+    assert list(found) == ["jobs_late"] * pages
+
+
+@pytest.mark.parametrize(("cause", "severity"), [(HUNG, "page"), ("HTTP 500", "ticket")])
+async def test_hung_servers_count_as_out(api, cause, severity):
+    suspect = ServerLoad(SERVERS[0], "small", "up", 1, 0, cause)
+    api.service.worker_reports = [report("a", [suspect, *HEALTHY[1:]]), report("c")]
+    found = (await api.ask("GET", "/v1/status")).data["alerts"]
+    assert [each["severity"] for each in found if each["kind"] == "servers_suspect"] == [severity]
+
+
+async def test_each_partitions_jobs_count_once_from_the_replica_that_saw_most(api):
+    def saw(*accepted):
+        return {n: Counters(count, elections_won=count // 10) for n, count in enumerate(accepted)}
+
+    api.service.worker_reports = [
+        report("a", vitals=Vitals(Counters(5), 60.0), committed=saw(100, 40)),
+        report("c", vitals=Vitals(Counters(5), 20.0), committed=saw(30, 50)),
+    ]
+    status = (await api.ask("GET", "/v1/status")).data
+    assert (status["recent"]["jobs_accepted"], status["recent"]["elections_won"]) == (150, 15)
+    assert (status["recent_s"], status["recent_lacks"]) == (60, ["b", "c"])

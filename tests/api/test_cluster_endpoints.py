@@ -89,6 +89,19 @@ async def test_the_servers_metric_sums_over_nodes_to_the_pool(api):
         assert sum(values.get(("keelhaul_servers", "small", state), 0) for values in scrapes) == 1
 
 
+async def test_a_stopping_node_leaves_the_count_of_servers_to_another(api):
+    api.service.worker_reports = [report("a", is_stopping=True), report("c", [small(0, "up")])]
+    counts = []
+    for api.service.name in "ac":
+        counts.append((await scrape(api))["keelhaul_servers", "small", "up"])
+    assert counts == [0, 1]
+
+
+async def test_a_minority_does_not_say_that_no_server_is_up(api):
+    api.service.worker_reports = [report("a", [small(0, "up")])]
+    assert not [series for series in await scrape(api) if series[0] == "keelhaul_servers"]
+
+
 async def test_no_label_comes_from_a_client(api):
     api.service.worker_reports = [report("a", counters=api.service.counters)]
     series = []

@@ -1,7 +1,9 @@
 """The dashboard while things go wrong, on slow links and on phones, in a real browser."""
 
+import re
 import time
 
+import pytest
 from msgspec.structs import replace
 from playwright.async_api import expect
 from support.browser import dashboard, needs_chromium, submit
@@ -160,3 +162,17 @@ async def test_a_paid_model_shows_what_it_has_spent():
         api.service.worker_reports[0] = report("a", balances=balances)
         await page.goto(api.url)
         await expect(page.locator("#models")).to_contain_text("46.00 of 50.00")
+
+
+@pytest.mark.parametrize(("nodes", "caveat"), [("abc", ""), ("ac", "at least ")])
+async def test_a_fresh_page_says_when_a_lost_machine_took_counts_with_it(nodes, caveat):
+    async with dashboard() as (api, page):
+        counted = Counters(output_tokens={"small": 600})
+        api.service.worker_reports = [
+            report(node, vitals=Vitals(counted if node == "a" else Counters(), 60.0))
+            for node in nodes
+        ]
+        await page.goto(api.url)
+        tokens = page.locator("#models tbody tr").first.locator("td").last
+        # The rate falls as the page watches idle nodes.
+        await expect(tokens).to_have_text(re.compile(rf"^{caveat}(10|9|8)$"))

@@ -8,7 +8,7 @@ from support.scripted_partition import ScriptedPartition, pool
 from keelhaul.admission.load import LoadSignal
 from keelhaul.leader.job import JobStage
 from keelhaul.leader.protocol import Offer
-from keelhaul.routing.interface import Refusal
+from keelhaul.routing.interface import Failure, Fault, Refusal
 
 
 @pytest.fixture
@@ -194,9 +194,10 @@ def test_a_cancelled_jobs_request_is_closed(partition):
 def test_a_time_out_says_what_held_the_job_up(partition):
     executor = partition.add_executor()
     job = partition.submit(timeout_s=2)
-    executor.runs[job.record.key_hash].branches[0].obstacle = "The quota is spent."
+    (attempt,) = executor.attempts
+    executor.failed(partition.now, attempt, Failure(Fault.OVERLOADED, "The quota is spent."))
     partition.run(3)
-    assert partition.state(job).error.message.endswith("2 s. The quota is spent.")
+    assert partition.state(job).error.message.endswith("2 s. Model m0 said: The quota is spent.")
 
 
 def test_inherited_patient_jobs_neither_count_as_lag_nor_delay_urgent_ones(partition):
@@ -236,3 +237,17 @@ def test_an_executor_with_cpu_to_spare_economizes_while_its_leader_refuses_jobs(
         partition.pump()
         executor.note_load(LoadSignal())
     assert told == [True, False]
+
+
+def test_a_job_is_overdue_under_any_leader_unless_it_waits_for_its_client(partition):
+    executor = partition.add_executor()
+    partition.submit(deadline_s=1, timeout_s=600, open=True)
+    partition.answer(executor)
+    partition.submit(deadline_s=1, timeout_s=600)
+    partition.submit(deadline_s=100, timeout_s=600)
+    partition.run(3)
+    assert partition.leader.count_overdue(partition.now, 60) == 1
+    partition.resign()
+    partition.elect()
+    assert partition.leader.count_overdue(partition.now, 60) == 1
+    assert partition.leader.count_overdue(partition.now + 60, 60) == 0

@@ -9,7 +9,6 @@ import time
 import pytest
 from support.machines import job, machines_in
 from support.monitoring import status, traffic
-from support.open_bugs import open_bug
 
 from keelhaul.client import Client
 from keelhaul.config.schema import Cluster
@@ -46,7 +45,6 @@ def check(folder, waiters):
         assert not pages, f"all {len(replies)} jobs were accepted, but it paged: {min(pages)}"
 
 
-@open_bug("B121", "jobs were accepted, but it paged", always=False)
 def test_a_planned_stop_with_waiting_clients_pages_nobody(tmp_path):
     check(tmp_path, waiters=40)
 

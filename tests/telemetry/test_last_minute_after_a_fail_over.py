@@ -8,7 +8,6 @@ import time
 import pytest
 from support.machines import job, machines_in
 from support.monitoring import alerts, status, traffic
-from support.open_bugs import open_bug
 from support.waiting import within
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -43,9 +42,11 @@ def after_40_s_of_traffic(folder, *, kill):
             f"counts {counted}. 40 timed out, and it counts {shown['recent']['jobs_failed']}. "
             f"Its alerts are {kinds}"
         )
+        assert counted <= 1.2 * real
+        assert shown["recent"]["jobs_failed"] == {"timed_out": 40} and "jobs_failing" in kinds
+        assert shown["recent_lacks"] == [name for name in m.founders if not m.alive(name)]
 
 
-@open_bug("B119", "jobs were accepted in the last", always=False)
 def test_the_last_minute_is_right_after_the_leader_dies(tmp_path):
     after_40_s_of_traffic(tmp_path, kill="leader")
 
@@ -72,7 +73,6 @@ def after_seven_elections(folder, *, by_crashing):
         )
 
 
-@open_bug("B119", "the leader changed 7 times in", always=False)
 def test_leaders_that_crash_in_turn_raise_an_alert(tmp_path):
     after_seven_elections(tmp_path, by_crashing=True)
 

@@ -9,7 +9,6 @@ import time
 import pytest
 from support.machines import job, machines_in, unique_answer
 from support.monitoring import alerts, status, traffic
-from support.open_bugs import open_bug
 from support.scripted_server import HANG, reply
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -39,11 +38,11 @@ def check(folder, broken_script):
             "are past their deadline, but there was no alert at any time. The servers are "
             f"{ {each['state'] for each in shown['servers']} }"
         )
+        return seen
 
 
-@open_bug("B114", "accepted since are past their deadline, but there was")
 def test_an_alert_is_raised_when_every_server_hangs(tmp_path):
-    check(tmp_path, [HANG])
+    assert ("jobs_late", "page") in check(tmp_path, [HANG])
 
 
 def test_control_when_every_server_answers_503(tmp_path):

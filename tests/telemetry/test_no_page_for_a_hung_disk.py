@@ -10,7 +10,6 @@ import pytest
 from support.disk_faults import WornDisk
 from support.machines import job, machines_in
 from support.monitoring import alerts, status, traffic
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
@@ -34,7 +33,6 @@ def check(folder, fault):
         )
 
 
-@open_bug("B115", "), so `bare_majority` was due. But the alerts were")
 def test_a_hung_disk_on_one_of_three_pages(tmp_path):
     check(tmp_path, "disk")
 

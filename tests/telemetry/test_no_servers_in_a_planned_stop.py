@@ -11,7 +11,6 @@ import time
 import pytest
 from support.machines import machines_in
 from support.monitoring import busiest
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cluster
 
@@ -51,7 +50,6 @@ def check(folder, *, first_node_stops):
         assert set(seen) == {4}, f"4 servers are up, but the sum, every 2 s, was {seen}"
 
 
-@open_bug("B121", "4 servers are up, but the sum, every 2 s, was", always=False)
 def test_servers_are_counted_while_the_first_node_drains(tmp_path):
     check(tmp_path, first_node_stops=True)
 

@@ -12,12 +12,12 @@ from keelhaul.api.shapes import ClusterStatus, NodeStatus
 from keelhaul.api.totals import latest_balance
 from keelhaul.config.schema import Config, Model
 from keelhaul.jobs.problem import TURNED_AWAY
-from keelhaul.routing.interface import ServerLoad
+from keelhaul.routing.interface import HUNG, ServerLoad
 from keelhaul.telemetry.alerts import Alert, Severity
 from keelhaul.telemetry.counters import Counters
 
 _SERVERS_OUT_SHARE = 0.2
-# A suspect server is still `up`, but its latest requests have all failed.
+# A suspect server is still `up`, but its latest requests have all failed. Hung ones are out.
 _NOT_OUT = ("draining", "suspect")
 _LATE_SHARE = 0.1
 _FAILED_SHARE = 0.02
@@ -42,6 +42,7 @@ def find_alerts(
         *_about_disks(status.nodes, reports),
         *_about_refusals(status.recent),
         *_about_jobs(status.recent),
+        *_about_lateness(status.recent, sum(report.jobs_overdue for report in reports)),
         *dict.fromkeys(alert for report in reports for alert in report.alerts),
     ]
     # In a minority, the servers that other nodes watch would all look lost.
@@ -62,13 +63,20 @@ def spoken(seconds: float) -> str:
 
 def _about_majority(status: ClusterStatus) -> Iterator[Alert]:
     voters = [node for node in status.nodes if node.votes]
-    up = sum(node.state == "up" for node in voters)
+    up = [node for node in voters if node.state == "up"]
+    saving, majority = sum(node.saves for node in up), len(voters) // 2 + 1
     if not status.majority:
         message = f"Node {status.node} reaches no majority, so it reports only itself."
         yield Alert("no_majority", "page", message, (status.node,))
-    elif up < len(voters) and up == len(voters) // 2 + 1:
-        message = "Only a bare majority of the nodes is up, so one more failure stops the cluster."
-        if len(voters) % 2:
+    elif saving < min(majority, len(up)):
+        message = "Too few nodes have a disk that takes writes, so new jobs are refused."
+        yield Alert("no_majority", "page", message, (status.node,))
+    elif majority == saving < len(voters):
+        able = "is up" if saving == len(up) else "can save"
+        message = (
+            f"Only a bare majority of the nodes {able}, so one more failure stops the cluster."
+        )
+        if len(voters) % 2 and saving == len(up):
             message += " A node that crashes now cannot rejoin without an operator."
         yield Alert("bare_majority", "page", message)
     shards = sum(node.load.shards_led for node in status.nodes if node.load)
@@ -142,14 +150,15 @@ def _about_disks(nodes: list[NodeStatus], reports: Sequence[WorkerReport]) -> It
 
 
 def _about_refusals(recent: Counters) -> Iterator[Alert]:
-    for code in TURNED_AWAY:
-        count = recent.requests_refused.get(code, 0)
-        if count > _REFUSED_SHARE * recent.jobs_accepted:
-            message = (
-                f"In the last minute {_counted(count, 'request')} got `{code}`, and "
-                f"the cluster accepted {_counted(recent.jobs_accepted, 'job')}."
-            )
-            yield Alert("requests_refused", "page", message, (code,))
+    """A wait or a read that is turned away, as by a stopping node, costs no job."""
+    if (refused := recent.jobs_refused) > _REFUSED_SHARE * recent.jobs_accepted:
+        every, others = recent.requests_refused, recent.others_refused
+        codes = tuple(code for code in TURNED_AWAY if every.get(code, 0) > others.get(code, 0))
+        message = (
+            f"In the last minute {_counted(refused, 'request')} got `{'` or `'.join(codes)}`, and "
+            f"the cluster accepted {_counted(recent.jobs_accepted, 'job')}."
+        )
+        yield Alert("requests_refused", "page", message, codes)
     if count := recent.requests_refused.get("internal", 0):
         message = f"In the last minute {_counted(count, 'request')} got 500. The logs have traces."
         yield Alert("internal_errors", "ticket", message)
@@ -165,12 +174,17 @@ def _about_jobs(recent: Counters) -> Iterator[Alert]:
                 "`keelhaul jobs --status failed` lists them."
             )
             yield Alert("jobs_failing", "page", message, (code,))
-    late = recent.jobs_completed - recent.jobs_on_time
-    if late > _LATE_SHARE * recent.jobs_completed:
+
+
+def _about_lateness(recent: Counters, overdue: int) -> Iterator[Alert]:
+    """Jobs that stay late for long show both as they fall due and as they end, but count once."""
+    late = max(recent.jobs_completed - recent.jobs_on_time, overdue) + recent.jobs_cancelled_late
+    if late > _LATE_SHARE * (decided := late + recent.jobs_on_time):
         message = (
-            f"In the last minute {late:,} of {_counted(recent.jobs_completed, 'completed job')} "
-            "missed their deadline."
+            f"In the last minute {late:,} of {_counted(decided, 'job')} missed their deadline."
         )
+        if overdue:
+            message += f" Past it and still unfinished: {overdue:,}."
         yield Alert("jobs_late", "page", message)
 
 
@@ -184,6 +198,7 @@ def _about_servers(model: Model, servers: list[ServerLoad]) -> Iterator[Alert]:
         if (server.state != "up" or server.cause) and server.url in listed:
             by_state["suspect" if server.state == "up" else server.state].append(server)
     out = sum(len(alike) for state, alike in by_state.items() if state not in _NOT_OUT)
+    out += sum(server.cause == HUNG for server in by_state.get("suspect", ()))
     severity: Severity = "page" if out > _SERVERS_OUT_SHARE * len(model.servers) else "ticket"
     for state, alike in by_state.items():
         urls = [server.url for server in alike]

@@ -8,6 +8,7 @@ from aiohttp import web
 from keelhaul.api import replies
 from keelhaul.api.alerts import find_alerts
 from keelhaul.api.call import Call
+from keelhaul.api.last_minute import machines_lacking, recent_s, recent_total
 from keelhaul.api.parsing import decode_query
 from keelhaul.api.service import NodeState, Service, WorkerReport
 from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool, ReadyQuery, Runner
@@ -15,7 +16,7 @@ from keelhaul.api.totals import model_totals, node_total, server_totals
 from keelhaul.jobs.full_disks import stops_only_new_jobs
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.telemetry.bucket import bucket_total
-from keelhaul.telemetry.counters import BUCKETS_S, Counters, combine
+from keelhaul.telemetry.counters import BUCKETS_S
 
 
 async def alive(call: Call) -> web.Response:
@@ -68,7 +69,9 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
     for state in [*states, *(NodeState(name, "up") for name in sorted(runners))]:
         workers = [report for report in reports if report.node == state.name]
         load = node_total(service.config, workers) if workers else None
-        machines.append(NodeStatus(state.name, state.state, state.detail, state.votes, load))
+        machines.append(
+            NodeStatus(state.name, state.state, state.detail, state.votes, state.saves, load)
+        )
     summary = ClusterStatus(
         node=service.name,
         ready=health.unready is None,
@@ -78,8 +81,9 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
         models=model_totals(service.config, reports),
         servers=server_totals(service.config, reports),
         buckets_s=BUCKETS_S,
-        recent=combine([Counters(), *(report.vitals.recent for report in reports)]),
-        recent_s=max((report.vitals.recent_s for report in reports), default=0.0),
+        recent=recent_total(reports),
+        recent_s=recent_s(reports),
+        recent_lacks=machines_lacking([machine.name for machine in machines], reports),
     )
     summary.bucket = bucket_total(report.bucket for report in reports)
     guard, now = service.scale_down_guard, time.monotonic()

@@ -79,7 +79,7 @@ async def scrape(call: Call) -> web.Response:
         _gauge("ready", "1 if this node can accept jobs.", status.ready),
         _peers(status.nodes),
         _alerts(status.alerts),
-        _servers(status),
+        _servers(status, everyone),
         _servers_wanted(status),
         *_budgets(status.models),
         *_models(model_totals(service.config, reports)),
@@ -128,14 +128,17 @@ def _alerts(alerts: list[Alert]) -> Metric:
     return family
 
 
-def _servers(status: ClusterStatus) -> Metric:
+def _servers(status: ClusterStatus, reports: list[WorkerReport]) -> Metric:
     """Several nodes watch a server, so only one counts it, and the sum over nodes is right."""
     family = GaugeMetricFamily(
         "keelhaul_servers", "Model servers, each counted by one node.", labels=["model", "state"]
     )
+    if not status.majority:
+        return family
     counts = Counter({(m.name, state): 0 for m in status.models for state in ("up", "down")})
-    counter = min((n.name for n in status.nodes if n.load and n.state == "up"), default=None)
-    if status.majority and counter == status.node:
+    stopping = {report.node for report in reports if report.is_stopping}
+    up = [node.name for node in status.nodes if node.load and node.state == "up"]
+    if min(up, key=lambda name: (name in stopping, name), default=None) == status.node:
         counts.update((server.model, server.state) for server in status.servers)
     for labels, count in counts.items():
         family.add_metric(labels, count)

@@ -4,7 +4,6 @@ from keelhaul.api.alerts import spoken
 from keelhaul.api.shapes import ClusterStatus, NodeLoad, NodeStatus
 from keelhaul.cli._remote import harmless, print_json, print_table, remote
 from keelhaul.client import AsyncClient
-from keelhaul.jobs.problem import TURNED_AWAY
 from keelhaul.routing.interface import ModelLoad
 
 
@@ -51,7 +50,7 @@ def _node_row(node: NodeStatus, *, is_runner: bool = False) -> tuple[object, ...
         load.jobs_in_flight,
         load.counters.jobs_completed + load.counters.background_jobs_completed,
         sum(load.counters.jobs_failed.values()),
-        sum(load.counters.requests_refused.get(code, 0) for code in TURNED_AWAY),
+        load.counters.jobs_refused,
         *(() if is_runner else _disk_cells(load)),
     )
 

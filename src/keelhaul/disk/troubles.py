@@ -26,9 +26,14 @@ class DiskTroubles:
         self._said = DiskTrouble()
 
     @property
+    def troubled(self) -> set[int]:
+        """The nodes whose disks are in trouble, which may include this one."""
+        return self.current().keys() | ({self._replica.me} if self._said.cause else set())
+
+    @property
     def are_too_many(self) -> bool:
         """Whether a node in trouble is needed for a majority, counting only those that save."""
-        troubled = self.current().keys() | ({self._replica.me} if self._said.cause else set())
+        troubled = self.troubled
         return bool(troubled) and not self._replica.membership.is_quorum(self._saving - troubled)
 
     def is_own_disk_needed(self) -> bool:

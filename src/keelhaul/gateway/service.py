@@ -431,7 +431,11 @@ class NodeService(Generic[_Worker]):
         nodes = [
             min(
                 (state for view in views for state in view if state.name == node.name),
-                key=lambda state: (_STATES_WORST_FIRST.index(state.state), not state.detail),
+                key=lambda each: (
+                    _STATES_WORST_FIRST.index(each.state),
+                    each.saves,
+                    not each.detail,
+                ),
             )
             for node in views[0]
         ]

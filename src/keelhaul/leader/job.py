@@ -85,6 +85,12 @@ class LiveJob(msgspec.Struct, eq=False):
     def due_at(self) -> float:
         return self.accepted_at + self.appended_after_s + self.deadline_s
 
+    def overdue_s(self, now: float) -> float:
+        """How long it has been late. An open job that waits for its client is not."""
+        is_waiting = self.is_open and self.proposed_steps == self.total_steps
+        is_timed = self.stage is ACCEPTED and not (is_waiting or self.record.is_background)
+        return max(now - self.due_at, 0.0) if is_timed else 0.0
+
     def note_append(self, record: Appended, after_s: float) -> None:
         self.total_steps, self.is_open = record.after + record.count, not record.close
         self.appended_after_s = after_s

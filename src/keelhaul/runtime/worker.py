@@ -65,7 +65,7 @@ from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.bucket import bucket_total
 from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.token_window import UsageNews
-from keelhaul.telemetry.vitals import VitalsRecorder
+from keelhaul.telemetry.vitals import RECENT_S, VitalsRecorder
 
 _log = logging.getLogger(__name__)
 _T = TypeVar("_T")
@@ -99,6 +99,7 @@ class Worker:
         self._counters = counters
         self._now = asyncio.get_running_loop().time
         self._vitals = vitals
+        self._is_stopping = False
         self.load = load = LoadSignal()
         self.cpu = CpuQueue(lambda: load.late_s)
         self.model_ids = ModelIds()
@@ -278,6 +279,7 @@ class Worker:
 
     async def hand_over(self) -> None:
         """Give up leadership, slots and waiting jobs, as far as others can take them."""
+        self._is_stopping = True
         for executor in self.executors.values():
             executor.drain()
         await asyncio.gather(*(partition.hand_over() for partition in self.partitions.values()))
@@ -308,6 +310,7 @@ class Worker:
         now, kept = self._now(), self.partitions.values()
         routers = [executor.core.router for executor in self.executors.values()]
         full_in = [p.space.full_in_s for p in kept if p.space.full_in_s is not None]
+        vitals = self._vitals.report(now)
         report = WorkerReport(
             node=self.profile.machine,
             worker=self.profile.worker,
@@ -325,7 +328,10 @@ class Worker:
             is_runner=self.profile.is_runner,
             bucket=bucket_total(p.offloader.load() for p in kept),
             balances=self.funds.balances,
-            vitals=self._vitals.report(now),
+            vitals=vitals,
+            jobs_overdue=sum(p.leader.count_overdue(now, RECENT_S) for p in kept),
+            is_stopping=self._is_stopping,
+            committed={n: p.tally.recent(now, vitals.recent_s) for n, p in self.partitions.items()},
             alerts=[*self.alerts, *self.uplinks[0].alerts()],
         )
         for each in kept:

@@ -6,6 +6,8 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 
+from keelhaul.jobs.problem import TURNED_AWAY
+
 _T = TypeVar("_T")
 
 BUCKETS_S = (
@@ -39,6 +41,10 @@ class Counters(msgspec.Struct):
     # second counts the requests that were turned away and would have started no job.
     background_jobs_failed: int = 0
     others_turned_away: int = 0
+    # The second again, by error code. Release 0.6.0 reports only the total.
+    others_refused: dict[str, int] = {}
+    # Normal jobs that were cancelled when they were already past their deadline.
+    jobs_cancelled_late: int = 0
     elections_won: int = 0
     # By error code.
     jobs_failed: dict[str, int] = {}
@@ -55,6 +61,12 @@ class Counters(msgspec.Struct):
     job_duration: Histogram = msgspec.field(default_factory=Histogram)
     commit_duration: Histogram = msgspec.field(default_factory=Histogram)
     sync_duration: Histogram = msgspec.field(default_factory=Histogram)
+
+    @property
+    def jobs_refused(self) -> int:
+        """Sound requests for new jobs that were turned away."""
+        turned_away = sum(self.requests_refused.get(code, 0) for code in TURNED_AWAY)
+        return turned_away - self.others_turned_away
 
 
 def usage_key(model: str, tenant: str) -> str:

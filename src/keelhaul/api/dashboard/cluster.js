@@ -21,6 +21,10 @@ export function showCluster(status) {
   showNodes(status);
 }
 
+function atLeast({ isPartial }, value) {
+  return `${isPartial ? "at least " : ""}${whole(value)}`;
+}
+
 function showTiles({ nodes, runners, models, servers }, recent) {
   const tile = (label, value, note, className = "") =>
     el("div", { className: "card" }, span("soft", label), el("b", { className }, value), span("soft", note));
@@ -34,7 +38,7 @@ function showTiles({ nodes, runners, models, servers }, recent) {
     tile("Accepted a minute", whole(60 * recent.rate("accepted")), `over the last ${whole(recent.span_s)} s`),
     tile("On time", percent(onTime), `${whole(failed)} failed`, onTime < 0.9 ? "warn" : ""),
     tile("Mean job time", seconds(recent.mean_s()), `p99 about ${seconds(recent.quantile_s(0.99))}`),
-    tile("Refused", percent(refused), `${whole(60 * recent.rate("refused"))} a minute`, refused > 0.01 ? "warn" : ""),
+    tile("Refused", percent(refused), `${atLeast(recent, 60 * recent.rate("refused"))} a minute`, refused > 0.01 ? "warn" : ""),
     tile("Jobs in flight", whole(inFlight), `${counted(sum(models.map((m) => m.waiting)), "step waits", "steps wait")} for a slot`),
     ...(background || recent.count("background")
       ? [tile("Background jobs waiting", whole(background), `${whole(60 * recent.rate("background"))} complete a minute`)]
@@ -72,7 +76,7 @@ function showModels({ models }, recent) {
     whole(model.reserved_tokens),
     price(model.price),
     percent(recent.count(`steps ${model.name}`) / steps),
-    whole(recent.rate(`tokens ${model.name}`)),
+    atLeast(recent, recent.rate(`tokens ${model.name}`)),
     ...(hasBudgets ? [spending(model)] : []),
   ]);
   const headings = ["model", "slots busy", ">waiting", ">predicted tokens", ">price", ">share of steps", ">tokens a second"];

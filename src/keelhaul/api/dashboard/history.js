@@ -54,7 +54,7 @@ export class History {
       // What the page did not see, as when it is fresh, the nodes remember of the last minute.
       this.samples = this.samples.filter((sample) => sample.at <= at - status.recent_s);
       const remembered = countersOf({ counters: status.recent, cpu_s: 0 }, status.turned_away);
-      this.samples.push({ at, span_s: status.recent_s, gained: remembered, prices });
+      this.samples.push({ at, span_s: status.recent_s, gained: remembered, prices, isPartial: status.recent_lacks?.length > 0 });
     } else if (this.#lastAt !== null) {
       this.samples.push({ at, span_s: at - this.#lastAt, gained, prices });
     }
@@ -71,6 +71,8 @@ export class History {
     const each = (prefix) => [...this.#bounds, Infinity].map((_, index) => count(`${prefix} ${index}`));
     return {
       span_s,
+      // Of refusals, steps and tokens, which only the machine that saw them remembers.
+      isPartial: samples.some((sample) => sample.isPartial),
       count,
       rate: (key) => count(key) / span_s,
       mean_s: () => sum(each("sum")) / sum(each("bucket")),
