@@ -120,7 +120,8 @@ def sglang(m, base, adapters):
 class Gauge:
     """A server's script that notes the most requests that it had at once."""
 
-    def __init__(self):
+    def __init__(self, answer=unique_answer):
+        self._answer = answer
         self.now = self.most = 0
         self._lock = threading.Lock()
 
@@ -130,7 +131,7 @@ class Gauge:
             self.most = max(self.most, self.now)
         held = None
         try:
-            for piece in unique_answer(body):
+            for piece in self._answer(body):
                 if held is not None:
                     yield held
                 held = piece
