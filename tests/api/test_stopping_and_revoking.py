@@ -63,6 +63,14 @@ async def test_a_chat_that_outlasts_the_stop_is_told_its_job_which_goes_on(api):
     assert [job.status for job in api.service.jobs.values()] == ["accepted"]
 
 
+async def test_a_chat_that_a_stopping_node_sends_on_is_no_refused_job(api):
+    await api.server.drain(0)
+    chat = CHAT | {"model": "review"}
+    assert (await api.ask("POST", "/v1/chat/completions", json=chat)).status == 503
+    counters = api.service.counters
+    assert (counters.requests_refused, counters.jobs_refused) == ({"unavailable": 1}, 0)
+
+
 async def test_a_chat_ends_whose_key_went_while_it_was_submitted():
     async with scripted_api(keys=(Key("kept"), Key("gone", "acme"))) as api:
         api.service.submit_gate = gate = asyncio.Event()

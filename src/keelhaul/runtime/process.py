@@ -187,6 +187,7 @@ class Process(ABC):
         watch = None if self._profile.worker else await _on_thread(partial(FileWatch, self._file))
         await self._reload()
         api, tls = ApiServer(service), api_context(lambda: service.config)
+        api.shared.is_starting = True
         listen = partial(api.listen, self._own.api, reuse_port=True, tls=tls)
         if not (is_late := self._profile.is_runner and self._profile.worker > 0):
             await listen()
@@ -194,7 +195,7 @@ class Process(ABC):
             async with asyncio.TaskGroup() as tasks:
                 loops = [self._start_working(tasks), self._reload_on_signal(), self._discover()]
                 loops += [self._watch_file(watch)] if watch else []
-                loops += [self._listen_once_ready(listen)] if is_late else []
+                loops.append(self._end_the_start(api, listen if is_late else None))
                 collecting = collect_garbage(
                     partial(self._items_in_hand, api), partial(self._bytes_in_hand, api)
                 )
@@ -206,11 +207,14 @@ class Process(ABC):
         except* (OSError, CannotStart) as errors:
             raise CannotStart(str(_first(errors))) from errors
 
-    async def _listen_once_ready(self, listen: Callable[[], Awaitable[None]]) -> None:
-        """A runner's first worker says that it is ready without asking the others."""
+    async def _end_the_start(
+        self, api: ApiServer, listen: Callable[[], Awaitable[None]] | None
+    ) -> None:
+        """A runner's first worker says that it is ready without asking the others, so they wait."""
         while (await self.service.health()).unready is not None:
             await asyncio.sleep(_READY_POLL_S)
-        if not self._stop.is_set():
+        api.shared.is_starting = False
+        if listen is not None and not self._stop.is_set():
             await listen()
 
     def _items_in_hand(self, api: ApiServer) -> int:

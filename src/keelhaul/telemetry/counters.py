@@ -38,7 +38,8 @@ class Counters(msgspec.Struct):
     jobs_on_time: int = 0
     background_jobs_completed: int = 0
     # These two are parts of `jobs_failed` (without the cancelled) and of `requests_refused`. The
-    # second counts the requests that were turned away and would have started no job.
+    # second counts the requests that were turned away and would have started no job, or were only
+    # sent on to another machine by one that starts or stops.
     background_jobs_failed: int = 0
     others_turned_away: int = 0
     # The second again, by error code. Release 0.6.0 reports only the total.
