@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.job_calls import send
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 pytestmark = pytest.mark.heavy
 
@@ -46,7 +45,6 @@ def story(folder, whom):
         assert not split, "deadlines differ"
 
 
-@open_bug("W204", "deadlines differ", always=False)
 def test_the_leader_is_stopped(tmp_path):
     story(tmp_path, "leader")
 

@@ -13,9 +13,10 @@ from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway import session_home, session_recall
 from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.traffic import Traced
-from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.ledger import Ledger, LedgerImage
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.saved_sessions import SavedSessions
 from keelhaul.jobs.sessions import MAX_CALLS, SessionCall
 from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import JoinSession
@@ -27,6 +28,7 @@ class Calls:
     def __init__(self, loop):
         self.loop, self.wall_offset_s = loop, 0
         self.homes, self.shards, self.jobs, self.gone = [], [], {}, set()
+        self.took_s = {}
         self.loses_reports = self.finds_jobs = False
         self.repartition()
 
@@ -47,10 +49,17 @@ class Calls:
         self.loop.run_until_complete(add())
 
     def call(self, deadline_s=None, key=None, name="s"):
-        """Returns the job's deadline."""
+        return self.loop.run_until_complete(self.send(deadline_s, key, name))
+
+    async def send(self, deadline_s=None, key=None, name="s", *, after_s=0, is_refused=False):
+        """Returns the job's deadline. Its submit takes `after_s`."""
         key = key or str(len(self.jobs))
 
         async def submit(stamped):
+            if after_s:
+                await asyncio.sleep(after_s)
+            if is_refused:
+                raise Problem(503, "busy", "No room.")
             if created := key not in self.jobs:
                 self.jobs[key] = stamped, self.wall_time()
             return SimpleNamespace(id=key), created
@@ -60,30 +69,33 @@ class Calls:
                 raise Problem(404, "not_found", "No such job.")
             return SimpleNamespace(ended=False)
 
-        async def run():
-            session = SessionCall(name, deadline_s, shares_deadline=True)
-            request = JobRequest("", (StepRequest(),), session=session)
-            recall = session_recall.SessionRecall(self._latest, self._by_id)
-            await submit_call(request, submit, self.homes, read, recall, in_time())
-
-        self.loop.run_until_complete(run())
+        session = SessionCall(name, deadline_s, shares_deadline=True)
+        request = JobRequest("", (StepRequest(),), session=session)
+        recall = session_recall.SessionRecall(self._latest, self._by_id)
+        await submit_call(request, submit, self.homes, read, recall, in_time())
         return self.jobs[key][0].deadline_s
 
     async def _ask(self, home, shard, request):
-        if isinstance(request, JoinSession):
-            return msgspec.to_builtins(await home.join(request, partial(asyncio.sleep, 0)))
-        if not self.loses_reports and (saved := home.report(request)):
+        async def commit(saved):
             shard.ledger.sessions.apply(saved, self.loop.now)
+
+        if isinstance(request, JoinSession):
+            return msgspec.to_builtins(await home.join(request, partial(asyncio.sleep, 0), commit))
+        if not self.loses_reports and (saved := home.report(request)):
+            await commit(saved)
         return None
 
-    async def _latest(self, tenant, name):
-        return await self._by_id(tenant, [*self.jobs][-1]) if self.finds_jobs else []
+    async def _latest(self, tenant, name, most, within_s):
+        keys = [key for key, (request, _) in self.jobs.items() if request.session.id == name]
+        keys = [key for key in reversed(keys) if self.finds_jobs and key not in self.gone]
+        return [(await self._by_id(tenant, key))[0] for key in keys[:most]]
 
     async def _by_id(self, tenant, job_id):
         request, created_at = self.jobs[job_id]
-        call, trace = request.session, SimpleNamespace(created_at=created_at, outcome="running")
+        call, outcome = request.session, "failed" if self.took_s.get(job_id) else "running"
+        trace = SimpleNamespace(created_at=created_at, outcome=outcome, duration_s=None)
         session = call.deadline_s and (call.id, call.deadline_s)
-        return [Traced(trace, session, call.has_begun, call.elapsed_s)]
+        return [Traced(trace, session, call.has_begun, call.elapsed_s, self.took_s.get(job_id))]
 
 
 @pytest.fixture
@@ -208,3 +220,91 @@ def test_a_session_is_idle_only_if_no_call_runs(calls, later_calls, then, still_
     calls.gone = {key for key in calls.jobs if key != "long" or not still_runs}
     calls.loop.now += 325
     assert calls.call() == left_s
+
+
+def overlapping(calls, *sends):
+    """Sends one each 0.1 s, and None is a fail-over. Returns the accepted calls' deadlines."""
+
+    async def run():
+        tasks = []
+        for number, send in enumerate(sends):
+            if send is None:
+                calls.shards[-1].term += 1
+            else:
+                tasks.append(asyncio.create_task(calls.send(key=f"at {number}", **send)))
+            await asyncio.sleep(0.1)
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    calls.loop.run_until_complete(run())
+    return [request.session.deadline_s for request, _ in calls.jobs.values()]
+
+
+SLOW = {"deadline_s": 1000, "after_s": 2}
+
+
+@pytest.mark.parametrize("fail_overs", [0, 1, 2])
+@pytest.mark.parametrize("second_s", [None, 1000, 2000])
+def test_a_first_call_keeps_its_place_across_fail_overs(calls, fail_overs, second_s):
+    assert overlapping(calls, SLOW, *[None] * fail_overs, {"deadline_s": second_s}) == [1000] * 2
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_a_refused_offer_is_withdrawn_for_later_leaders_too(calls, order):
+    refused = {"deadline_s": 1000, "after_s": 0.15, "is_refused": True}
+    overlapping(calls, refused, *[None] * order[0])
+    assert not calls.shards[0].ledger.sessions.image()
+    calls.shards[0].term += order[1]
+    began_at = calls.loop.now
+    assert (calls.call(2000), calls.loop.now) == (2000, began_at)
+
+
+def test_one_refusal_does_not_withdraw_another_calls_equal_offer(calls):
+    refused = {"deadline_s": 1000, "after_s": 0.15, "is_refused": True}
+    assert overlapping(calls, refused, SLOW, {"deadline_s": 2000}) == [1000] * 2
+
+
+def test_a_later_call_reports_the_deadline_that_it_was_given(calls):
+    calls.call(1000)
+    calls.shards[0].ledger.sessions = SavedSessions({})
+    overlapping(calls, {"deadline_s": 2000, "after_s": 1}, None)
+    calls.call()
+    assert {request.session.deadline_s for request, _ in calls.jobs.values()} == {1000}
+
+
+@pytest.mark.parametrize("fail_overs", [0, 1])
+def test_every_call_looks_for_an_unreported_offer(calls, fail_overs):
+    unreported(calls, 11)
+    calls.shards[0].term += fail_overs
+    calls.finds_jobs = True
+    later = [{"deadline_s": 2000, "after_s": 1}] * 2
+    assert overlapping(calls, *later) == [600] * 3
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+@pytest.mark.parametrize(("took_s", "left_s"), [(None, 600), (200, 600), (50, None)])
+def test_a_call_that_the_home_never_heard_of_keeps_its_session_from_idling(
+    calls, is_first, took_s, left_s
+):
+    if not is_first:
+        calls.call(1000, "heard")
+    calls.loses_reports = True
+    calls.call(1000, "unheard")
+    calls.loses_reports, calls.finds_jobs = False, True
+    calls.gone, calls.took_s = {"heard"}, {"unheard": took_s}
+    calls.loop.now += 400
+    assert calls.call() == left_s
+
+
+def test_a_session_that_the_log_had_no_room_for_keeps_its_deadline(calls):
+    ledger, calls.finds_jobs = calls.shards[0].ledger, True
+    ledger.sessions = SavedSessions({}, most=16)
+    for number in range(40):
+        calls.call(9000, name=str(number))
+    assert not ledger.sessions.find("default", "0")
+    image = msgspec.msgpack.decode(msgspec.msgpack.encode(ledger.image(0)), type=LedgerImage)
+    calls.shards[0].ledger, calls.shards[0].term = Ledger(image), 2
+    calls.call(name="begins the term")
+    calls.loop.now += 400
+    assert (calls.call(name="0"), calls.call(30, name="new")) == (8600, 30)
+    calls.shards[0].ledger.sessions.expire(20_000)
+    assert not calls.shards[0].ledger.sessions.dropped.size

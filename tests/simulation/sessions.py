@@ -61,7 +61,7 @@ class SessionWorkload(JobWorkload):
         def read(job_id, tenant):
             return front.read(Read(naming.key_hash_of_id(job_id), job_id, tenant))
 
-        async def no_calls(tenant, name):
+        async def no_calls(*_):
             """Stored jobs are dated by the wall clock, which is not simulated."""
             return []
 

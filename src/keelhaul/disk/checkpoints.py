@@ -51,7 +51,8 @@ class Checkpoints:
     @property
     def live_bytes(self) -> int:
         """What every checkpoint holds: the unfinished jobs and the saved sessions."""
-        return sum([s.ledger.live_bytes + s.ledger.sessions.size for s in self._replica.shards])
+        ledgers = [shard.ledger for shard in self._replica.shards]
+        return sum([e.live_bytes + e.sessions.size + e.sessions.dropped.size for e in ledgers])
 
     def begin_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown, live = self._wal.segment_bytes, self.live_bytes

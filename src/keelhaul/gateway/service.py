@@ -56,7 +56,6 @@ from keelhaul.jobs.spans import Timing
 from keelhaul.jobs.tag_bounds import TagBound
 from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
-from keelhaul.leader.sessions import KEPT_S
 from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.membership.waiting import Waiting
 from keelhaul.peers import requests
@@ -73,7 +72,6 @@ _FEED_MOST_S = 7.5
 _SLOW_FEED = "The feed could not be read in time."
 # News of more partitions reaches every sound process well within this time.
 _NEWS_S = 2.0
-_CALLS_RECALLED = 4
 _READS_FIRST = Refusal("This node needs its CPU for reads of the jobs that it has accepted.", 2.0)
 _PAGE_WITH_ANY_TIMES: Any = TimedPage | list[JobSummary]
 _STATES_WORST_FIRST = ("down", "recovering", "up")
@@ -123,9 +121,11 @@ class NodeService(Generic[_Worker]):
             partition, requests.ReadTraces([job_id], every_job=True), list[Traced]
         )
 
-    async def _latest_calls(self, tenant: str, session: str) -> list[Traced]:
-        tag, since = session_tag(session), time.time() - KEPT_S
-        jobs = await self.list_jobs(tenant, None, None, _CALLS_RECALLED, tag, None, since)
+    async def _latest_calls(
+        self, tenant: str, session: str, most: int, within_s: float
+    ) -> list[Traced]:
+        tag, since = session_tag(session), time.time() - within_s
+        jobs = await self.list_jobs(tenant, None, None, most, tag, None, since)
         calls = await all_of([self._call_by_id(tenant, job.id) for job in jobs])
         return list(chain.from_iterable(calls))
 

@@ -17,7 +17,7 @@ from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sessions import MAX_EARLIER_STEPS
 from keelhaul.jobs.view import CompletedStep, Job, Rendered, parts_of
-from keelhaul.leader.sessions import CallReport, Ended, Standing, Unread, earlier_step
+from keelhaul.leader.sessions import IDLE_S, CallReport, Ended, Standing, Unread, earlier_step
 from keelhaul.peers.requests import JoinSession, ReportCall
 
 _READ_S, _REPORT_S = 0.5, 0.5
@@ -40,20 +40,25 @@ async def submit_call(
     deadline_s = request.session.deadline_s
     ended: dict[str, Ended] = {}
 
-    async def join(home: Home, idle_s: float | None = None) -> Standing:
-        found = msgspec.convert(await home(JoinSession(tenant, name, deadline_s, idle_s)), Standing)
+    async def join(home: Home, offer_s: float | None, idle_s: float | None = None) -> Standing:
+        found = msgspec.convert(await home(JoinSession(tenant, name, offer_s, idle_s)), Standing)
         if found.serial:
             return found
         await hear_of(found.unread)
-        return await join(home, found.idle_s(ended))
+        if (idle_s := found.idle_s(ended)) > IDLE_S and found.deadline_s is not None:
+            idle_s = min(idle_s, await recall.idle_s(tenant, name, found))
+        return await join(home, offer_s, idle_s)
 
     async def inherit() -> Standing:
         found = standing
         for home in reversed(homes[:-1]):
-            former = await join(home)
+            former = await join(home, None)
             await home(ReportCall(tenant, name, CallReport.of(former.serial, request, {}, None)))
+            if former.needs_search:
+                former = await recall.restore(tenant, name, former)
             if former.has_begun:
                 found = replace(former, serial=standing.serial, is_contended=standing.is_contended)
+                found = replace(found, deadline_s=former.deadline_s or standing.deadline_s)
                 if former.is_successor or not former.is_presumed:
                     return found
             elif former.is_successor:
@@ -85,7 +90,7 @@ async def submit_call(
 
     async def report(job_id: str | None) -> None:
         news = CallReport.of(standing.serial, request, ended, job_id)
-        # The deadline in its stamp may be borrowed from a call that has since been refused.
+        # A home on 0.6.0 may stamp it with the deadline of a call that has since been refused.
         news = replace(news, deadline_s=deadline_s, elapsed_s=standing.elapsed_s)
         if is_inherited:
             news = replace(
@@ -98,13 +103,14 @@ async def submit_call(
                 await homes[-1](ReportCall(tenant, name, news))
 
     async with context:
-        standing = at_home = await join(homes[-1])
+        standing = at_home = await join(homes[-1], deadline_s)
     is_inherited = False
     try:
         async with context:
             is_known = standing.is_successor or (standing.has_begun and not standing.is_presumed)
             standing = await (search() if is_known else inherit())
-            if is_inherited := standing.has_begun and standing != at_home:
+            is_inherited = standing.has_begun and standing != at_home
+            if standing.has_begun:
                 deadline_s = standing.deadline_s
             await hear_of(standing.latest)
         request = standing.stamp(request, ended)

@@ -7,7 +7,8 @@ from collections.abc import Awaitable, Callable
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.records import SessionSaved
-from keelhaul.leader.sessions import SessionBook, Standing
+from keelhaul.jobs.saved_sessions import key_hash_of
+from keelhaul.leader.sessions import CallReport, SessionBook, Standing
 from keelhaul.leader.timekeeping import has_clock_stopped
 from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import JoinSession, ReportCall
@@ -22,25 +23,49 @@ class SessionHome:
         self._book = SessionBook()
         self._now = asyncio.get_running_loop().time
 
-    async def join(self, request: JoinSession, confirm: Callable[[], Awaitable[None]]) -> Standing:
-        """`confirm` raises a Problem unless this node still leads."""
+    async def join(
+        self,
+        request: JoinSession,
+        confirm: Callable[[], Awaitable[None]],
+        commit: Callable[[SessionSaved], Awaitable[None]],
+    ) -> Standing:
+        """`confirm` and `commit` raise a Problem unless this node still leads."""
         session, until = (request.tenant, request.session), self._now() + _VERDICT_S
-        if not self._book_with(*session).has_begun(self._now(), *session):
-            # It may have begun under a later leader.
-            await confirm()
         while self._book_with(*session).is_undecided(*session, request.deadline_s, self._now()):
             if self._now() > until:
                 raise unavailable("The call that gives this session its deadline is undecided.")
             await asyncio.sleep(_LOOK_S)
-        return self._book.join(self._now(), *session, request.deadline_s, request.idle_s)
+        now, shard, book = self._now(), self._replica.shards[0], self._book
+        had_begun = book.has_begun(now, *session)
+        may_be_dropped = shard.ledger.sessions.dropped.may_have(
+            key_hash_of(*session), shard.clock(now)
+        )
+        standing = book.join(
+            now, *session, request.deadline_s, request.idle_s, may_be_dropped=may_be_dropped
+        )
+        try:
+            if self._can_save and book.has_offer(*session, standing.serial):
+                # The next leader must hold other deadlines back until this call's verdict.
+                await commit(book.record(now, *session, time.time()))
+            elif not (had_begun and standing.has_begun):
+                # It may have begun under a later leader.
+                await confirm()
+        except BaseException:
+            book.report(self._now(), *session, CallReport(standing.serial, False, "", 0, "", {}))
+            raise
+        return standing
 
     def report(self, request: ReportCall) -> SessionSaved | None:
         """Returns any record that must be committed before the call is answered."""
         now, session = self._now(), (request.tenant, request.session)
-        self._book_with(*session).report(now, *session, request.report)
-        if not request.report.counts or self._replica.shards[0].committed_protocol < AFTER_0_6:
-            return None
-        return self._book.record(now, *session, time.time())
+        book, report = self._book_with(*session), request.report
+        is_news = report.counts or book.has_offer(*session, report.serial)
+        book.report(now, *session, report)
+        return book.record(now, *session, time.time()) if is_news and self._can_save else None
+
+    @property
+    def _can_save(self) -> bool:
+        return self._replica.shards[0].committed_protocol >= AFTER_0_6
 
     def _book_with(self, tenant: str, name: str) -> SessionBook:
         now, shard = self._now(), self._replica.shards[0]

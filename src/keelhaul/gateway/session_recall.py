@@ -1,9 +1,10 @@
-"""Finds the deadline of a session that its home's log lacks, in its latest jobs.
+"""Finds in a session's jobs what its home's log lacks.
 
-It may have begun before `finalize`, or its first report may have been lost.
+It may have begun before `finalize`, a report may have been lost, or the log may have had no room.
 """
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
@@ -13,31 +14,52 @@ from msgspec.structs import replace
 
 from keelhaul.gateway.traffic import Traced
 from keelhaul.jobs.problem import Problem
-from keelhaul.leader.sessions import AFTER_DEADLINE_S, IDLE_S, Standing
+from keelhaul.jobs.sessions import MAX_CALLS
+from keelhaul.leader.sessions import AFTER_DEADLINE_S, IDLE_S, KEPT_S, Standing
 
 _PATIENCE_S = 1.0
+_CALLS_RECALLED = 4
 # Each search lists jobs in every partition, and for a while every new session wants one. So a
 # process makes only this many in this time, or they would overload a cluster after a fail-over.
 _MOST_SEARCHES, _PERIOD_S = 100, 20.0
 
-_Calls = Callable[[str, str], Awaitable[list[Traced]]]
+_LatestCalls = Callable[[str, str, int, float], Awaitable[list[Traced]]]
+_CallById = Callable[[str, str], Awaitable[list[Traced]]]
 
 
 class SessionRecall:
-    def __init__(self, latest_calls: _Calls, call_by_id: _Calls) -> None:
-        """Both take a tenant. `latest_calls` gives a few of a session's, newest first."""
+    def __init__(self, latest_calls: _LatestCalls, call_by_id: _CallById) -> None:
+        """`latest_calls` takes a tenant, a session, the most to give, and their greatest age."""
         self._latest_calls, self._call_by_id = latest_calls, call_by_id
         self._searched_at = deque[float](maxlen=_MOST_SEARCHES)
 
     async def restore(self, tenant: str, name: str, standing: Standing) -> Standing:
+        async def search() -> Standing:
+            calls = await self._latest_calls(tenant, name, _CALLS_RECALLED, KEPT_S)
+            return resumed(standing, calls, time.time())
+
+        if standing.needs_search:
+            return await search()
         now, searched_at = time.monotonic(), self._searched_at
         if len(searched_at) < _MOST_SEARCHES or now - searched_at[0] > _PERIOD_S:
             searched_at.append(now)
             with suppress(Problem, TimeoutError):
                 async with asyncio.timeout(_PATIENCE_S):
-                    calls = await self._latest_calls(tenant, name)
-                return resumed(standing, calls, time.time())
+                    return await search()
         return standing
+
+    async def idle_s(self, tenant: str, name: str, standing: Standing) -> float:
+        """By its jobs, since the home has not heard of one whose call got 504 or lost its node."""
+        calls = await self._latest_calls(tenant, name, MAX_CALLS, standing.elapsed_s + KEPT_S)
+        calls = [call for call in calls if call.session == (name, standing.deadline_s)]
+        began_at = [call.trace.created_at - call.session_elapsed_s for call in calls]
+        idle_s = math.inf
+        for call, at in zip(calls, began_at, strict=True):
+            # An earlier session of its name began at least this long before it.
+            if began_at[0] - at < AFTER_DEADLINE_S:
+                since_s = standing.elapsed_s - call.session_elapsed_s - call.duration_s
+                idle_s = min(idle_s, 0.0 if call.is_running else max(since_s, 0.0))
+        return idle_s
 
     async def restore_from(
         self, job_id: str, tenant: str, name: str, standing: Standing, within_s: float
@@ -60,9 +82,7 @@ def resumed(standing: Standing, calls: Sequence[Traced], now: float) -> Standing
     next_at = now
     for call in calls:
         job = call.trace
-        is_idle = (
-            job.outcome != "running" and next_at - job.created_at - (job.duration_s or 0) > IDLE_S
-        )
+        is_idle = not call.is_running and next_at - job.created_at - call.duration_s > IDLE_S
         if call.session is None or is_idle:
             break
         deadline_s = call.session[1]

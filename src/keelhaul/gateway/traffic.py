@@ -68,6 +68,16 @@ class Traced(msgspec.Struct, array_like=True):
     continues_a_session: bool
     # How long that session had run when the call came.
     session_elapsed_s: float = 0.0
+    # How long it took, if it has ended in any way. Release 0.6.0 leaves it out.
+    ended_after_s: float | None = None
+
+    @property
+    def is_running(self) -> bool:
+        return self.trace.outcome == "running"
+
+    @property
+    def duration_s(self) -> float:
+        return self.ended_after_s or self.trace.duration_s or 0.0
 
 
 async def read_traces(
@@ -106,7 +116,8 @@ def _traced(job: JobState) -> Traced:
         trace.timeout_s += job.appended_after_s
     if (call := job.request.session) is None or call.deadline_s is None:
         return Traced(trace, None, False)
-    return Traced(trace, (call.id, call.deadline_s), call.has_begun, call.elapsed_s)
+    ended_after_s = job.changed_s - job.accepted_s if job.ended else None
+    return Traced(trace, (call.id, call.deadline_s), call.has_begun, call.elapsed_s, ended_after_s)
 
 
 def pool_of(

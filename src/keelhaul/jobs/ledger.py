@@ -61,6 +61,7 @@ class LedgerImage(msgspec.Struct, array_like=True):
     documents: dict[str, Document] = {}
     uploads: Uploads = msgspec.field(default_factory=Uploads)
     sessions: SessionsImage = {}
+    dropped_sessions: bytes = b""
 
 
 class History(list[Entry]):
@@ -173,7 +174,7 @@ class Ledger:
         self.last_created_at = image.last_created_at
         self.documents = dict(image.documents)
         self.uploads = image.uploads.copy()
-        self.sessions = SavedSessions(image.sessions)
+        self.sessions = SavedSessions(image.sessions, image.dropped_sessions)
 
     def apply_all(self, after: int, entries: list[Entry]) -> None:
         """As `apply` for each in turn, with a short cut for a plain job's next step."""
@@ -291,7 +292,7 @@ class Ledger:
         rows, after = self.rows_since(archived), max(archived, self.rows_after)
         times = self.expired_through_s, self.last_ended_s, self.last_expiry, self.last_created_at
         rest = dict(self.documents), self.uploads.copy(), self.sessions.image()
-        return LedgerImage(live, rows, after, *times, *rest)
+        return LedgerImage(live, rows, after, *times, *rest, self.sessions.dropped.image())
 
     def _end(self, index: int, key_hash: bytes) -> None:
         history = self.live.pop(key_hash)

@@ -186,7 +186,7 @@ class Labelled(_Record, frozen=True, tag=8):
 
 
 class SessionSaved(_Record, frozen=True, tag=9):
-    """How a session stood after an accepted call. Release 0.6.0 cannot read it."""
+    """How a session stood after a call or its offer. Release 0.6.0 cannot read it."""
 
     # See `saved_sessions.key_hash_of`.
     key_hash: bytes
@@ -202,6 +202,10 @@ class SessionSaved(_Record, frozen=True, tag=9):
     latest: tuple[tuple[str, int, float], ...]
     # Set in a copy of an earlier record, to say that the shard's clock has since stood still.
     spans_outage: bool = False
+    # The deadlines of calls with no verdict yet: each call's serial, its deadline and its age.
+    offers: tuple[tuple[int, float, float], ...] = ()
+    # Whether an earlier session of its name has ended.
+    is_successor: bool = False
 
 
 class Expired(_Record, frozen=True, tag=6):

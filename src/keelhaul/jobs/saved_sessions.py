@@ -1,15 +1,18 @@
 """The last committed state of each session, from which a new leader carries it on."""
 
 import hashlib
+import math
 from collections import defaultdict
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from keelhaul.jobs.records import SessionSaved
 
 MOST_SESSIONS = 32_000
-_SESSION_BYTES, _CALL_BYTES = 100, 64
+_SESSION_BYTES, _CALL_BYTES, _OFFER_BYTES = 104, 64, 28
+_SLOTS, _LAST_SECOND = 1 << 19, (1 << 32) - 1
 # By key hash, in the order of their last calls. The time is the entry's, on the shard's clock.
 SessionsImage = dict[bytes, tuple[float, SessionSaved]]
 
@@ -18,9 +21,42 @@ def key_hash_of(tenant: str, name: str) -> bytes:
     return hashlib.blake2b(msgspec.msgpack.encode((tenant, name)), digest_size=16).digest()
 
 
+class DroppedSessions:
+    """A filter of those that were dropped for lack of room, and whose deadlines may still bind.
+
+    Each slot has the second on the shard's clock by which all that hash to it are over.
+    """
+
+    def __init__(self, image: bytes = b"") -> None:
+        self._until_s = np.frombuffer(image, "<u4").copy()
+
+    @property
+    def size(self) -> int:
+        return self._until_s.nbytes
+
+    def image(self) -> bytes:
+        return self._until_s.tobytes()
+
+    def add(self, key_hash: bytes, until_s: float) -> None:
+        if not self.size:
+            self._until_s = np.zeros(_SLOTS, "<u4")
+        slot, second = _slot(key_hash), math.ceil(min(max(until_s, 0), _LAST_SECOND))
+        self._until_s[slot] = max(int(self._until_s[slot]), second)
+
+    def may_have(self, key_hash: bytes, time_s: float) -> bool:
+        return self.size > 0 and int(self._until_s[_slot(key_hash)]) > time_s
+
+    def expire(self, time_s: float) -> None:
+        if self.size and self._until_s.max() <= time_s:
+            self._until_s = np.zeros(0, "<u4")
+
+
 class SavedSessions:
-    def __init__(self, image: SessionsImage, most: int = MOST_SESSIONS) -> None:
+    def __init__(
+        self, image: SessionsImage, dropped: bytes = b"", most: int = MOST_SESSIONS
+    ) -> None:
         self._saved, self._most = dict(image), most
+        self.dropped = DroppedSessions(dropped)
         # The most that they take in a checkpoint.
         self.size = sum([_size(record) for _, record in image.values()])
 
@@ -39,6 +75,8 @@ class SavedSessions:
             return
         if record.key_hash in self._saved:
             self._remove(record.key_hash)
+        if not (record.calls or record.offers or record.is_successor):
+            return
         self.size += _size(record)
         self._saved[record.key_hash] = time_s, record
         # The slack spreads the cost of a pass over many records.
@@ -50,6 +88,7 @@ class SavedSessions:
         over = [key for key, (at, record) in self._saved.items() if time_s - at > record.lasts_s]
         for key_hash in over:
             self._remove(key_hash)
+        self.dropped.expire(time_s)
 
     def _remove(self, key_hash: bytes) -> None:
         self.size -= _size(self._saved.pop(key_hash)[1])
@@ -64,8 +103,16 @@ class SavedSessions:
             share = min(len(own), room // (len(by_tenant) - place))
             room -= share
             for key_hash in own[share:]:
+                time_s, record = self._saved[key_hash]
+                if record.deadline_s is not None or record.offers:
+                    self.dropped.add(key_hash, time_s + record.lasts_s)
                 self._remove(key_hash)
 
 
+def _slot(key_hash: bytes) -> int:
+    return int.from_bytes(key_hash[:4]) % _SLOTS
+
+
 def _size(record: SessionSaved) -> int:
-    return _SESSION_BYTES + len(record.tenant.encode()) + _CALL_BYTES * len(record.latest)
+    calls_size = _CALL_BYTES * len(record.latest) + _OFFER_BYTES * len(record.offers)
+    return _SESSION_BYTES + len(record.tenant.encode()) + calls_size

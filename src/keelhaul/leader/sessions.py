@@ -2,7 +2,8 @@
 
 A call's job lives wherever its key says, so each call first asks its session's home how the session
 stands, and then reports what became of it. The log keeps a session's times and its unread calls
-for the next leader, but not the earlier steps, which only guide routing.
+for the next leader, but not the earlier steps, which only guide routing. It also keeps each
+deadline that a call has offered, from before that call's job can exist until its verdict.
 """
 
 import itertools
@@ -10,6 +11,7 @@ import math
 from collections import OrderedDict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -63,8 +65,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     # Whether another call is on its way to being accepted.
     is_contended: bool = False
     earlier: tuple[EarlierStep, ...] = ()
-    # Whether its jobs are worth a search: it may have begun under an earlier leader, or a call
-    # that gave it a deadline was never reported.
+    # Whether its jobs are worth a search, as when it may have begun under an earlier leader.
     may_be_inherited: bool = False
     # Whether the home has no deadline for it, though a job may.
     may_lack_deadline: bool = False
@@ -73,6 +74,9 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     accepted_calls: int = 0
     # Whether it has begun only by calls that were never reported, and so brought nothing along.
     is_presumed: bool = False
+    # Whether the home knows that only its jobs can tell: a call that offered a deadline was never
+    # reported, or the log may have dropped the session.
+    needs_search: bool = False
 
     @property
     def latest(self) -> tuple[Unread, ...]:
@@ -145,6 +149,11 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
         return cls(serial, job_id is not None, job_id or "", call.depth, kind, ended, *times_s)
 
 
+class _Offer(NamedTuple):
+    deadline_s: float
+    made_at: float
+
+
 @dataclass(slots=True)
 class _Session:
     # Its calls have higher serials, and those of an earlier session of its name lower ones.
@@ -152,13 +161,11 @@ class _Session:
     began_at: float
     called_at: float
     deadline_s: float | None = None
-    # That of a call which has yet to be reported, while the session has none.
-    offered_deadline_s: float | None = None
     calls: int = 0
     # Those of them that are yet to be reported.
     pending: int = 0
     # By serial: the deadlines of the calls that were not reported, however long ago they came.
-    offers: dict[int, float] = field(default_factory=dict)
+    offers: dict[int, _Offer] = field(default_factory=dict)
     # Each with when it was accepted, in the place of its age.
     unread: list[Unread] = field(default_factory=list)
     earlier: tuple[EarlierStep, ...] = ()
@@ -174,6 +181,10 @@ class _Session:
         return now > self.lapses_at
 
     @property
+    def is_empty(self) -> bool:
+        return self.calls <= 0 and not (self.offers or self.is_successor)
+
+    @property
     def is_owed_deadline(self) -> bool:
         return self.deadline_s is None and bool(self.offers)
 
@@ -182,6 +193,14 @@ class _Session:
         if self.deadline_s is None:
             return self.called_at + KEPT_S
         return self.began_at + self.deadline_s + AFTER_DEADLINE_S
+
+    def awaited_deadlines_s(self, now: float) -> list[float]:
+        """Those that it may yet be given by a call's report."""
+        offers = self.offers.values() if self.deadline_s is None else ()
+        return [each.deadline_s for each in offers if now - each.made_at <= _REPORT_S]
+
+    def has_unreported_offer(self, now: float) -> bool:
+        return self.is_owed_deadline and len(self.offers) > len(self.awaited_deadlines_s(now))
 
     def inherit(self, now: float, calls: tuple[Unread, ...]) -> None:
         known = {each.job_id for each in self.unread}
@@ -215,9 +234,13 @@ class SessionBook:
         session = self._find(tenant, name)
         return session is not None and session.calls > session.pending and not session.is_over(now)
 
-    def record(self, now: float, tenant: str, name: str, wall_time: float) -> SessionSaved | None:
-        if (session := self._find(tenant, name)) is None or session.calls <= session.pending:
-            return None
+    def has_offer(self, tenant: str, name: str, serial: int) -> bool:
+        session = self._find(tenant, name)
+        return session is not None and session.deadline_s is None and serial in session.offers
+
+    def record(self, now: float, tenant: str, name: str, wall_time: float) -> SessionSaved:
+        session = self._find(tenant, name) or _Session(0, now, now)
+        offers = session.offers.items() if session.deadline_s is None else ()
         return SessionSaved(
             key_hash_of(tenant, name),
             tenant,
@@ -225,8 +248,12 @@ class SessionBook:
             session.deadline_s,
             now - session.began_at,
             session.lapses_at - now,
-            session.calls - session.pending,
+            session.calls - session.pending if session.has_reported_call else 0,
             tuple([(each.job_id, each.depth, each.age_s) for each in session.unread_at(now)]),
+            offers=tuple(
+                [(serial, each.deadline_s, now - each.made_at) for serial, each in offers]
+            ),
+            is_successor=session.is_successor,
         )
 
     def restore(self, now: float, name: str, saved: SessionSaved, age_s: float) -> None:
@@ -234,7 +261,9 @@ class SessionBook:
         if self._find(saved.tenant, name) is None:
             then = now - age_s
             session = _Session(next(self._serials), then - saved.elapsed_s, then, saved.deadline_s)
-            session.calls, session.has_reported_call = saved.calls, True
+            session.calls, session.has_reported_call = saved.calls, saved.calls > 0
+            session.is_successor = saved.is_successor
+            session.offers = {serial: _Offer(s, then - age) for serial, s, age in saved.offers}
             session.unread = [Unread(job, depth, "", then - s) for job, depth, s in saved.latest]
             self._add(now, saved.tenant, name, session)
 
@@ -243,43 +272,54 @@ class SessionBook:
     ) -> bool:
         """Whether a call would now get its deadline from another, which may yet be refused."""
         session = self._find(tenant, name)
-        if session is None or session.deadline_s is not None or not session.pending:
-            return False
-        is_awaited = now - session.called_at <= _REPORT_S
-        return is_awaited and session.offered_deadline_s not in (None, deadline_s)
+        return session is not None and any(
+            s != deadline_s for s in session.awaited_deadlines_s(now)
+        )
 
     def join(
-        self, now: float, tenant: str, name: str, deadline_s: float | None, idle_s: float | None
+        self,
+        now: float,
+        tenant: str,
+        name: str,
+        deadline_s: float | None,
+        idle_s: float | None,
+        *,
+        may_be_dropped: bool = False,
     ) -> Standing:
         """`idle_s` is for a second try, after a standing with no serial."""
         session = self._find(tenant, name)
-        is_known = session is not None
-        if session is not None and (session.calls == 0 or session.is_over(now)):
+        is_known, offers = session is not None, {}
+        if session is not None and (not (session.calls or session.offers) or session.is_over(now)):
             session = None
         if session is not None and now - session.called_at > IDLE_S:
             if idle_s is None:
-                return Standing(0, session.unread_at(now))
+                return Standing(
+                    0, session.unread_at(now), session.deadline_s, now - session.began_at
+                )
             if idle_s > IDLE_S:
                 # A call that was never reported may still run, and only its job can tell.
                 is_known = session.is_successor or not session.is_owed_deadline
-                session = None
-        session = session or _Session(next(self._serials), now, now, is_successor=is_known)
+                offers, session = {} if is_known else session.offers, None
+        if session is None:
+            session = _Session(next(self._serials), now, now, offers=offers, is_successor=is_known)
         self._remove(tenant, name)
         if now - session.called_at > _REPORT_S:
             session.pending = 0
-        if not session.pending or session.offered_deadline_s is None:
-            session.offered_deadline_s = deadline_s
+        awaited_s = session.awaited_deadlines_s(now)
+        if not (session.calls or awaited_s):
+            session.began_at = now
         has_begun = session.calls > session.pending
         lasts_s = IDLE_S if deadline_s is None else min(deadline_s + AFTER_DEADLINE_S, KEPT_S)
         is_term_young = now - self._term_began_at < max(lasts_s, IDLE_S)
         is_owed_deadline = session.is_owed_deadline
-        is_in_doubt = (is_term_young and not has_begun) or (
-            is_owed_deadline and not session.pending
+        needs_search = not session.is_successor and (
+            session.has_unreported_offer(now) or (may_be_dropped and not session.has_reported_call)
         )
+        is_in_doubt = needs_search or (is_term_young and not has_begun)
         standing = Standing(
             next(self._serials),
             session.unread_at(now),
-            session.deadline_s or session.offered_deadline_s,
+            session.deadline_s or next(iter(awaited_s), deadline_s),
             now - session.began_at,
             has_begun,
             session.pending > 0,
@@ -289,9 +329,10 @@ class SessionBook:
             is_successor=session.is_successor,
             accepted_calls=session.calls - session.pending,
             is_presumed=has_begun and not session.has_reported_call,
+            needs_search=needs_search,
         )
         if deadline_s is not None and session.deadline_s is None:
-            session.offers[standing.serial] = deadline_s
+            session.offers[standing.serial] = _Offer(deadline_s, now)
         session.calls, session.pending = session.calls + 1, session.pending + 1
         session.called_at = now
         self._add(now, tenant, name, session)
@@ -301,11 +342,14 @@ class SessionBook:
         session = self._find(tenant, name)
         if session is not None and any(each.job_id == report.job_id for each in session.unread):
             return
+        offer = session.offers.pop(report.serial, None) if session is not None else None
         is_of_this_term = report.serial // _SERIALS_PER_TERM == self._term % _TERM_DIGESTS
         if session is None or not is_of_this_term or report.serial < session.serial:
-            if not report.counts or (session is not None and is_of_this_term):
+            if not report.counts or (session is not None and is_of_this_term and offer is None):
+                if session is not None and session.is_empty:
+                    self._remove(tenant, name)
                 return
-            if report.deadline_s == _AS_OFFERED:
+            if report.deadline_s == _AS_OFFERED and offer is None:
                 # Its offer is lost, and a session that has begun is not looked for in its jobs.
                 return
             # The call was accepted, and the leader that it joined under has gone or forgotten it.
@@ -314,7 +358,7 @@ class SessionBook:
             session.calls, session.pending = session.calls + 1, session.pending + 1
             session.called_at = now
         self._remove(tenant, name)
-        offer_s = session.offers.pop(report.serial, None)
+        offer_s = offer.deadline_s if offer else None
         deadline_s = offer_s if report.deadline_s == _AS_OFFERED else report.deadline_s
         if report.counts:
             session.has_reported_call = True
@@ -325,8 +369,6 @@ class SessionBook:
         else:
             if session.calls == session.pending:
                 session.began_at = now
-            if session.offered_deadline_s == deadline_s:
-                session.offered_deadline_s = None
             session.calls -= 1
         session.pending = max(session.pending - 1, 0)
         if report.job_id:
@@ -337,7 +379,7 @@ class SessionBook:
             unread.append(Unread(report.job_id, report.depth, report.kind, now))
             session.unread = unread
         # A session whose first call was refused has not begun, and nor has its deadline.
-        if session.calls > 0 or session.is_successor:
+        if not session.is_empty:
             self._add(now, tenant, name, session)
 
     def _find(self, tenant: str, name: str) -> _Session | None:
