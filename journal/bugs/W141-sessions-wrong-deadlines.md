@@ -30,3 +30,20 @@ Our first try put the term into a session's serial, to recognise a report from b
 
 **Limits.** Before `finalize` the log can hold no session, and only the limited search helps. W195 to W199 were found in this fix.
 A call that joined and was never reported, because its node died, counts as accepted after 10 s, so the session's time may count from it.
+
+## What the log lacks
+
+**A call that got 504** left no job in its session, which then seemed idle after 5 minutes while that job ran. Reporting the ids that were tried would not do, since the outage behind a 504 loses the report too.
+So before a session with a deadline is ended as idle, the call lists its jobs. That also covers a call whose node died.
+
+**Over 32,000 sessions** pushed some out of the log. Refusing new ones would cap a partition at 32,000 for each deadline's length, which with 900 s is 33 a second.
+So a filter of 2 MiB now remembers which were pushed out, and until when they bind. A call that it matches searches its jobs with no ration, and gets 503 if it cannot.
+
+## Still open
+
+The deadline starts again if the log lacks the session and its jobs are deleted or expired too. Before `finalize` the search is also rationed.
+
+Before `finalize` no fix is whole. Let a session begin under a leader on 0.6.0, which keeps it only in memory. Delete its jobs, and kill that leader. No disk or process now has the deadline, so the next call looks like a first one to any system.
+Past 32,000, any bounded memory must at last forget a session or refuse a new one.
+
+**Tests.** `tests/gateway/test_session_calls.py` has both fixes, and an expected failure for each case that is open.

@@ -8,6 +8,6 @@
 
 **Fix.** Wall clocks count only if the log's clock has stood still since the record, which the node's own reboot shows. We did not go by the start of the process, since a rolling restart would bring the error back.
 
-**Limits.** A leader that does not know of an outage, because it was restarted again or refilled, leaves it out of the session's age. The session then lasts longer.
+**Limits.** A leader that does not know of an outage, because it was restarted again or refilled, left it out of the session's age, until the second fix of [W205](W205-one-boot-with-a-fast-clock.md).
 
 **Tests.** `test_session_and_wall_clocks.py` and `test_session_calls.py` in `tests/gateway`.

@@ -6,6 +6,15 @@
 
 **Cause.** A pending offer is only in the leader's memory. The next leader lets another call stamp its own before the first is reported or its job can be found.
 
-**Open.** No fix has been tried, for lack of time. The home could commit the offer before the first call's job. A refused first call would then write to the log too, so that needs measuring under overload. The test is a race, and passes now and then.
+**Fix.** The home commits each offer before it lets the call go on, in place of the read barrier that it made there. The next leader holds other deadlines back until that call's verdict, or for 10 s, and then looks in the session's jobs. A refusal withdraws the offer.
+We did not have each new leader wait out its predecessor's calls, since no session could then begin for 10 s after a fail-over.
 
-**Tests.** `tests/gateway/test_session_begun_in_a_hand_over.py`.
+Three more ways to two deadlines were found by reading, and closed:
+
+- One call's refusal withdrew an equal offer of another call, so a third deadline got through.
+- A later call reported its own header, which a new leader could take for the session's.
+- While one call searched for an offer that was never reported, a second went on without a search.
+
+**Cost.** A first call with a deadline makes one more commit, and two if it is refused.
+
+**Tests.** `tests/gateway/test_session_begun_in_a_hand_over.py`, which is a race, and `test_session_calls.py`, which is not.

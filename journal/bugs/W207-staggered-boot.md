@@ -8,7 +8,7 @@
 
 **Fix.** Each record of the write-ahead log carries shard 0's `Reboot`, from peer protocol 5 on, so a later process of the same boot knows what the first did. We did not keep it only until the marks commit, since a follower cannot tell when they all have.
 
-**Limits.** A leader whose disk was refilled after the outage still does not know of it.
+**Limits.** A leader whose disk was refilled after the outage did not know of it, until the second fix of [W205](W205-one-boot-with-a-fast-clock.md).
 
 **Cost.** Up to 29 bytes in each record of the write-ahead log.
 

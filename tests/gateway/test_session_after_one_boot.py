@@ -13,7 +13,7 @@ pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 STEPS, HEADERS = [{"output": "An answer."}], {"Keelhaul-Session": "s", "Keelhaul-Deadline": "600"}
 
 
-def story(folder, offset, *, boots=True):
+def story(folder, offset, *, boots=True, restarts_others=False):
     if (library := next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)) is None:
         pytest.skip("needs libfaketime")
     env = {
@@ -31,6 +31,9 @@ def story(folder, offset, *, boots=True):
         accept(m, STEPS, headers=HEADERS)
         began_at = time.monotonic()
         m.stop("n1")
+        for other in ("n2", "n3") * restarts_others:
+            m.kill(other)
+            m.start(other)
         m.start("n1", env=env)
         m.wait_ready("n1")
         for _ in range(8):
@@ -45,8 +48,9 @@ def story(folder, offset, *, boots=True):
         assert left_s == pytest.approx(600 - (time.monotonic() - began_at), abs=3)
 
 
-def test_one_machine_boots_with_a_fast_clock(tmp_path):
-    story(tmp_path, "+120")
+@pytest.mark.parametrize("restarts_others", [False, True])
+def test_one_machine_boots_with_a_fast_clock(tmp_path, restarts_others):
+    story(tmp_path, "+120", restarts_others=restarts_others)
 
 
 @pytest.mark.control

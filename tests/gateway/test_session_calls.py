@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from support.open_bugs import open_bug
 from support.virtual_loop import VirtualLoop
 
-from keelhaul.consensus.messages import Reboot
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway import session_home, session_recall
 from keelhaul.gateway.session_calls import submit_call
@@ -43,7 +43,7 @@ class Calls:
             await self.homes[-1](JoinSession("t", "other", None, None))
 
         shard = SimpleNamespace(
-            term=1, ledger=Ledger(), clock=float, reboot=None, committed_protocol=AFTER_0_6
+            term=1, ledger=Ledger(), clock=float, clock_term=1, committed_protocol=AFTER_0_6
         )
         self.shards.append(shard)
         self.loop.run_until_complete(add())
@@ -164,22 +164,31 @@ def test_calls_at_a_former_home_count_toward_the_last(calls, before):
 
 
 @pytest.mark.parametrize(
-    ("reboot", "left_s"),
+    ("clock_term", "left_s"),
     [
-        pytest.param(None, 90, id="no reboot"),
-        pytest.param(Reboot(55, 54), 90, id="the others ran on"),
-        pytest.param(Reboot(55, 235, 55.1), 90, id="a peer that ran on belies the wall clock"),
-        pytest.param(Reboot(50, 230, 230), 100, id="a peer ran on, but the log lost its clock"),
-        pytest.param(Reboot(20, 500), 90, id="all were off before the session"),
-        pytest.param(Reboot(50, 230), 100, id="all were off until it was over"),
+        pytest.param(1, 90, id="the clock has always run"),
+        pytest.param(2, 90, id="all were off before the session"),
+        pytest.param(3, 100, id="all were off until it was over"),
+        pytest.param(0, 100, id="nobody can tell"),
     ],
 )
-def test_wall_clocks_count_only_if_every_machine_was_off(calls, reboot, left_s):
-    calls.loop.now = 50
+def test_wall_clocks_count_only_if_every_machine_was_off(calls, clock_term, left_s):
+    calls.loop.now, calls.shards[0].term = 50, 2
     calls.call(100)
     calls.loop.now, calls.wall_offset_s = 60, 180
-    calls.shards[0].term, calls.shards[0].reboot = 2, reboot
+    calls.shards[0].term, calls.shards[0].clock_term = 3, clock_term
     assert calls.call(100) == left_s
+
+
+@pytest.mark.parametrize(("later_calls", "left_s"), [(0, 70), (1, 90)])
+def test_an_outage_ages_only_the_records_from_before_it(calls, later_calls, left_s):
+    calls.call(100)
+    calls.shards[0].term = calls.shards[0].clock_term = 2
+    for _ in range(later_calls):
+        calls.call()
+    calls.loop.now += 10
+    calls.shards[0].term, calls.wall_offset_s = 3, 20
+    assert calls.call() == left_s
 
 
 @pytest.mark.parametrize("later_repartitions", [0, 1])
@@ -190,19 +199,6 @@ def test_an_unreported_call_at_a_new_home_does_not_hide_the_old_one(calls, later
     for _ in range(later_repartitions):
         calls.repartition()
     assert [calls.call(), calls.call(9000)] == [89, 89]
-
-
-@pytest.mark.parametrize(("later_calls", "left_s"), [(0, 70), (1, 90)])
-def test_the_mark_of_an_outage_ages_only_the_record_that_it_copies(calls, later_calls, left_s):
-    calls.call(100)
-    sessions = calls.shards[0].ledger.sessions
-    [(_, saved)] = sessions.image().values()
-    for _ in range(later_calls):
-        calls.call()
-    sessions.apply(msgspec.structs.replace(saved, spans_outage=True), calls.loop.now + 5)
-    calls.loop.now += 10
-    calls.shards[0].term, calls.wall_offset_s = 2, 20
-    assert calls.call() == left_s
 
 
 @pytest.mark.parametrize("later_calls", [0, 3, 200])
@@ -308,3 +304,18 @@ def test_a_session_that_the_log_had_no_room_for_keeps_its_deadline(calls):
     assert (calls.call(name="0"), calls.call(30, name="new")) == (8600, 30)
     calls.shards[0].ledger.sessions.expire(20_000)
     assert not calls.shards[0].ledger.sessions.dropped.size
+
+
+@open_bug("W141", "the deadline began again")
+@pytest.mark.parametrize("cause", ["not finalized", "no room"])
+def test_a_deadline_outlasts_its_jobs_though_the_log_lacks_it(calls, cause):
+    shard, calls.finds_jobs = calls.shards[0], True
+    if cause == "no room":
+        shard.ledger.sessions = SavedSessions({}, most=16)
+    else:
+        shard.committed_protocol -= 1
+    for number in range(40):
+        calls.call(600, name=str(number))
+    calls.gone, shard.term = set(calls.jobs), 2
+    calls.loop.now += 10
+    assert calls.call(600, name="0") == 590, "the deadline began again"

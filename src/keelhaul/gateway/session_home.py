@@ -9,7 +9,6 @@ from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.records import SessionSaved
 from keelhaul.jobs.saved_sessions import key_hash_of
 from keelhaul.leader.sessions import CallReport, SessionBook, Standing
-from keelhaul.leader.timekeeping import has_clock_stopped
 from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import JoinSession, ReportCall
 
@@ -73,7 +72,8 @@ class SessionHome:
         if (found := shard.ledger.sessions.find(tenant, name)) is not None:
             time_s, saved = found
             age_s = max(shard.clock(now) - time_s, 0.0)
-            if saved.spans_outage or has_clock_stopped(shard, since_s=time_s):
+            # Wall clocks may differ, so they count only if the shard's clock may have stood still.
+            if saved.term < (shard.clock_term or shard.term):
                 age_s = max(age_s, time.time() - saved.saved_at)
             self._book.restore(now, name, saved, age_s)
         return self._book

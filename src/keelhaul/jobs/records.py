@@ -200,8 +200,8 @@ class SessionSaved(_Record, frozen=True, tag=9):
     calls: int
     # The calls that are not known to have ended: each one's job, depth and age in seconds.
     latest: tuple[tuple[str, int, float], ...]
-    # Set in a copy of an earlier record, to say that the shard's clock has since stood still.
-    spans_outage: bool = False
+    # That of the leader that saved it.
+    term: int = 0
     # The deadlines of calls with no verdict yet: each call's serial, its deadline and its age.
     offers: tuple[tuple[int, float, float], ...] = ()
     # Whether an earlier session of its name has ended.

@@ -6,12 +6,11 @@ from collections import defaultdict
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from keelhaul.jobs.records import SessionSaved
 
 MOST_SESSIONS = 32_000
-_SESSION_BYTES, _CALL_BYTES, _OFFER_BYTES = 104, 64, 28
+_SESSION_BYTES, _CALL_BYTES, _OFFER_BYTES = 112, 64, 28
 _SLOTS, _LAST_SECOND = 1 << 19, (1 << 32) - 1
 # By key hash, in the order of their last calls. The time is the entry's, on the shard's clock.
 SessionsImage = dict[bytes, tuple[float, SessionSaved]]
@@ -67,12 +66,6 @@ class SavedSessions:
         return self._saved.get(key_hash_of(tenant, name))
 
     def apply(self, record: SessionSaved, time_s: float) -> None:
-        if record.spans_outage:
-            found = self._saved.get(record.key_hash)
-            # A later call may have been saved while the copy was on its way.
-            if found is not None and replace(found[1], spans_outage=True) == record:
-                self._saved[record.key_hash] = found[0], record
-            return
         if record.key_hash in self._saved:
             self._remove(record.key_hash)
         if not (record.calls or record.offers or record.is_successor):

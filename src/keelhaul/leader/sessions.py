@@ -250,6 +250,7 @@ class SessionBook:
             session.lapses_at - now,
             session.calls - session.pending if session.has_reported_call else 0,
             tuple([(each.job_id, each.depth, each.age_s) for each in session.unread_at(now)]),
+            self._term,
             offers=tuple(
                 [(serial, each.deadline_s, now - each.made_at) for serial, each in offers]
             ),
