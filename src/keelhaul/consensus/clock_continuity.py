@@ -22,11 +22,11 @@ class ClockContinuity:
         """Takes what an earlier process of this boot saved."""
         shard.clock_term, self._offset_s = clock_term, shard.clock_offset_s
 
-    def review(self, shard: Shard) -> bool:
-        """Brings `shard.clock_term` up to date, and returns whether it changed."""
-        before, offset_s = shard.clock_term, shard.clock_offset_s
+    def review(self, shard: Shard) -> None:
+        """Brings `shard.clock_term` up to date. The next write saves it."""
+        offset_s = shard.clock_offset_s
         # A leader that has lost time sets its followers' clocks back.
-        terms = [0 if offset_s < self._offset_s - _DELAY_S else before]
+        terms = [0 if offset_s < self._offset_s - _DELAY_S else shard.clock_term]
         self._offset_s = offset_s
         if shard.current_at > -math.inf:
             # This machine was on while a leader was, so it has that leader's clock.
@@ -36,4 +36,3 @@ class ClockContinuity:
             if copy.clock_s - self._detector.peers[node].received_at < offset_s + _DELAY_S:
                 terms.append(copy.clock_term)
         shard.clock_term = min(filter(None, terms), default=0)
-        return shard.clock_term != before
