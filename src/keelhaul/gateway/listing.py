@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.consensus.status import ReplicaStatus
-from keelhaul.eventloop.request_context import PATIENCE_S, in_time
+from keelhaul.eventloop.request_context import PATIENCE_S, RELAY_S, in_time
 from keelhaul.eventloop.room import Room
 from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.naming import key_hash_of_id
@@ -27,6 +27,9 @@ _PAGE = 1000
 _LISTED_AT_ONCE, _LEAST_LISTED = 2500, 250
 # Hundreds of thousands of background jobs may be waiting, and the loop must not stop for all.
 _LIVE_A_TURN = 2000
+# A list that is under way keeps most of the time in which a second node could be tried, since that
+# would have to start again.
+_UNDER_WAY_S = RELAY_S - 0.25
 _UNFINISHED = ("accepted", "in_progress", "unfinished")
 _CROWD = "This node has too many lists to make."
 _SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
@@ -70,12 +73,13 @@ async def list_jobs(
         await read_barrier.catch_up_all()
     search = _Search(query)
     with suppress(TimeoutError):
-        async with asyncio.timeout_at(until):
-            async with room.holding(query.tenant, max(query.limit, _LEAST_LISTED)):
+        async with asyncio.timeout_at(until) as limit:
+            async with room.holding(query.tenant, search.claim):
                 await search.read_memory(replica)
                 is_done = query.status in _UNFINISHED or await search.read_archive(archived)
+            limit.reschedule(until + _UNDER_WAY_S)
             while not is_done:
-                async with room.holding(query.tenant, _PAGE):
+                async with room.holding(query.tenant, search.claim):
                     is_done = await search.read_archive(archived)
             return search.found
     raise unavailable(search.obstacle)
@@ -93,6 +97,11 @@ class _Search:
         self._page = ArchivePage(
             query.tenant, failed, query.before, query.limit, {}, query.tag, query.workflow
         )
+
+    @property
+    def claim(self) -> int:
+        """The room that its next page takes. Too large a claim would leave a busy node idle."""
+        return max(self._page.limit, _LEAST_LISTED)
 
     async def read_memory(self, replica: ReplicaStatus) -> None:
         query = self._query
