@@ -69,6 +69,14 @@ def test_over_tls_it_also_takes_a_busy_worker_and_longer_streams(streams, chunks
     assert learned.pays("a", "url", secure=True) is worth
 
 
+def test_only_so_many_servers_are_remembered():
+    learned = Batching(streams=())
+    for number in range(batching.MOST_SERVERS):
+        learned.observe_close(f"gone {number}", prompt=True)
+        learned.observe_close("in use", prompt=True)
+    assert learned.closed_promptly("in use") and not learned.closed_promptly("gone 0")
+
+
 @pytest.fixture
 def batched_tls(monkeypatch, tls):
     monkeypatch.setattr(batching, "SECURE_CONNECTION_COST_READS", -1000)

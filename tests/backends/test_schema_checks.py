@@ -13,7 +13,6 @@ import jsonschema
 import psutil
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import answering, until
 from support.waiting import repeating, within
 
@@ -278,7 +277,6 @@ async def test_many_tenants_short_but_slow_checks_do_not_hold_up_a_trivial_one(c
     assert ahead <= MOST_PROCESSES, f"a trivial check waited for {ahead} of 20 slow ones"
 
 
-@open_bug("C102", "its pipe is still in memory")
 async def test_a_checker_that_has_ended_is_freed_without_a_collection(checker):
     gc.disable()
     try:

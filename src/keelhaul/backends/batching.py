@@ -5,6 +5,7 @@ back instead, but then only a closed connection shows promptly that the stream h
 batched stream costs a new connection, and pays only where chunks come much faster than sweeps.
 """
 
+from collections import OrderedDict
 from collections.abc import Callable, Sized
 
 # A stream is read and decoded this often, and at its first token and its end. To the router the
@@ -25,6 +26,9 @@ LATE_CLOSES_IN_A_ROW = 8
 # Some servers close when asked to, without announcing it in a header. They get this long to do so.
 CLOSING_S = 0.1
 
+# Discovered servers come and go, so the one that was used longest ago is forgotten.
+MOST_SERVERS = 16_384
+
 _WEIGHT_OF_NEWEST = 0.05
 
 
@@ -33,7 +37,7 @@ class Batching:
         """`turn_s` gives about how long a turn of the loop takes."""
         self._streams, self._turn_s = streams, turn_s
         self._reads_saved_by_model: dict[str, float] = {}
-        self._late_closes_by_server: dict[str, int] = {}
+        self._late_closes_by_server = OrderedDict[str, int]()
 
     def pays(self, model: str, server: str, *, secure: bool) -> bool:
         if secure and len(self._streams) < SECURE_FROM_STREAMS:
@@ -52,8 +56,10 @@ class Batching:
         self._reads_saved_by_model[model] = mean + _WEIGHT_OF_NEWEST * (saved - mean)
 
     def observe_close(self, server: str, *, prompt: bool) -> None:
-        late_closes = self._late_closes_by_server.get(server, 0)
+        late_closes = self._late_closes_by_server.pop(server, 0)
         self._late_closes_by_server[server] = 0 if prompt else late_closes + 1
+        if len(self._late_closes_by_server) > MOST_SERVERS:
+            self._late_closes_by_server.popitem(last=False)
 
     def closed_promptly(self, server: str) -> bool:
         return self._late_closes_by_server.get(server) == 0

@@ -119,8 +119,8 @@ class FormatChecker:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        for process in list(self._idle):
-            await _end(process)
+        while self._idle:
+            await _end(self._idle.popitem()[0])
 
     def _check(
         self, text: str, schema: object, tenant: str | None, rigour: Rigour
@@ -164,6 +164,8 @@ class FormatChecker:
             expiry.cancel()
         else:
             process = await asyncio.create_subprocess_exec(*_COMMAND, stdin=PIPE, stdout=PIPE)
+            # The library's protocol and writer name each other, and would outlast the process.
+            process._protocol.stdin = None  # type: ignore[attr-defined]
         try:
             yield process
         except BaseException:
