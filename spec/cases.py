@@ -26,6 +26,7 @@ TWO_LEADERS = "newest["
 
 HARM = "ONLY_VISIBLE_HARM"
 LEAN = "UNSYNCED=0 READS=0"
+INHERITING = "N=3 TERMS=3 INHERITS=1 UNSYNCED=0"
 THREE_CRASHES = f"N=4 TERMS=1 CRASHES=3 ELECTED=1 OLD_DISKS=0 {LEAN}"
 FORGOTTEN = "recovered_node_holds_what_it_acked"
 BESIDE = f"N=4 TERMS=1 CRASHES=2 {LEAN} OLD_BESIDE_EMPTY"
@@ -118,6 +119,9 @@ MUST_HOLD = [
     Case("5 nodes", f"N=5 TERMS=1 CRASHES=1 {LEAN}"),
     Case("an archive ahead of its log", f"N=3 ARCHIVES=1 {LEAN}"),
     Case("an archive and a planned stop", f"{STOP} ARCHIVES=1 CRASHES=1"),
+    Case("votes commit a log", f"{INHERITING} CRASHES=0 READS=1"),
+    large("votes commit a log, a crash", f"{INHERITING} CRASHES=1 READS=0"),
+    large("votes commit a change", change("01", "12", "INHERITS=1", terms=3, crashes=0)),
     large("2 nodes", "N=2 TERMS=2 ENTRIES=2 CRASHES=2"),
     large("3 nodes, 2 crashes", f"N=3 TERMS=2 CRASHES=2 {LEAN}"),
     large("3 nodes, 3 terms", f"N=3 TERMS=3 CRASHES=1 {LEAN}"),
@@ -197,6 +201,8 @@ MUST_FAIL = [
     Case("ack before fsync", "ACK_BEFORE_FSYNC N=3 READS=0", THIN),
     Case("votes ignore positions", f"NO_POSITION_CHECK N=3 CRASHES=0 {LEAN}", LOST),
     Case("no fencing", f"NO_FENCING N=3 CRASHES=0 {LEAN}", LOST),
+    Case("a voter skips a term", f"SKIPS_TERMS {INHERITING} CRASHES=0 READS=0", LOST),
+    large("an old disk names its term", f"RECOVERING_KNOWS_ITS_TERMS {INHERITING} READS=0", LOST),
     Case("no read round", "NO_READ_ROUND N=3 CRASHES=0", STALE),
     Case("read before the no-op", "READ_BEFORE_NO_OP N=3 CRASHES=0", STALE),
     Case("no witnesses", f"NO_WITNESSES {STOP} CRASHES=2 VICTIMS=4", THIN),

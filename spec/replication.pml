@@ -56,6 +56,10 @@
 #define ARCHIVES 0  /* 1 checks that a node may commit as far as its archive reached at its start */
 #endif
 
+#ifndef INHERITS
+#define INHERITS 0  /* 1 lets the votes commit the winner's log, as on slow disks */
+#endif
+
 /* The voters before and after the change of membership, as sets of bits. */
 #define EVERYONE ((1 << N) - 1)
 #ifndef FROM
@@ -119,6 +123,7 @@ typedef Node {
     byte role = FOLLOWER;
     byte term, position;
     byte disk_term, disk_position;
+    byte left_term;             /* in memory: its term before this one, if it was up in that */
     byte disk;                  /* what the last crash did to it, until the node has recovered */
     byte commit;                /* as leader */
     byte incarnations[N];       /* the crash vector */
@@ -178,6 +183,11 @@ inline written(n) {
 inline raise_term(n, t) {
     if
     :: t > node[n].term ->
+#ifdef RECOVERING_KNOWS_ITS_TERMS
+        node[n].left_term = node[n].term;
+#else
+        node[n].left_term = (INHERITS && is_up(n) -> node[n].term : 0);
+#endif
         node[n].term = t;
         if :: is_up(n) -> node[n].role = FOLLOWER; forget_replies(n) :: else fi
     :: else
@@ -253,6 +263,13 @@ inline campaign(n, t) {
 #define vote_counts(n, m) (node[n].position >= node[m].position)
 #endif
 
+/* A voter that came straight from the term of its last entry has helped no term in between to win. */
+#ifdef SKIPS_TERMS
+#define pledged(m) node[m].position
+#else
+#define pledged(m) (node[m].left_term == term_of(node[m].position) -> node[m].position : 0)
+#endif
+
 inline take_office(n) {
     assert(newest[node[n].term] == 0);      /* one leader a term */
     if
@@ -277,7 +294,8 @@ inline take_office(n) {
 #ifdef CHANGE_BEFORE_COMMIT
 #define may_change(n) (stage(n) != AFTER)
 #else
-#define may_change(n) (stage(n) != AFTER && node[n].commit && stage_of[node[n].commit] == stage(n))
+#define may_change(n) (stage(n) != AFTER && term_of(node[n].commit) == node[n].term && \
+    stage_of[node[n].commit] == stage(n))
 #endif
 #ifdef NO_JOINT_STAGE
 #define next_stage(n) AFTER
@@ -308,11 +326,23 @@ inline commit_through(n, p) {
     node[n].commit = p;
     /* An ack that can commit nothing more is as good as none, which makes for fewer states. */
     for (j : 0 .. N - 1) { node[n].tally[j] = node[n].tally[j] * (node[n].tally[j] > 1 + p) }
-    for (j : node[n].term + 1 .. TERMS) {
+    for (j : term_of(p) + 1 .. TERMS) {
         if :: newest[j] -> assert_log_holds(base[j], p) :: else fi
     }
     if :: p > committed -> committed = p :: else fi;
     assert_durable()
+}
+
+/* The winner's log is committed at once if a quorum has pledged that very log. */
+inline win(n) {
+    set = 0;
+    for (i : 0 .. N - 1) { set = set | (node[n].tally[i] == 1 + node[n].position) << i }
+    if
+    :: INHERITS && node[n].position && is_quorum(set, stage(n)) ->
+        take_office(n);
+        commit_through(n, base[node[n].term])
+    :: else -> take_office(n)
+    fi
 }
 
 /* A read is followed only if the first commit of its term would not already cover it. */
@@ -321,7 +351,7 @@ inline commit_through(n, p) {
 #define may_be_stale(t) true
 #else
 #define may_read(n) (node[n].commit > 0)
-#define may_be_stale(t) (no_op(t) < committed)
+#define may_be_stale(t) (no_op(t) < committed || INHERITS)
 #endif
 
 inline echo_read(n) {
@@ -352,6 +382,7 @@ inline restart(n) {
     forget_replies(n);
     node[n].term = node[n].disk_term;
     node[n].position = node[n].disk_position;
+    node[n].left_term = 0;
     node[n].successor = 0;
     node[n].archived = ARCHIVES * committed;
 #ifdef OWN_MEMBERSHIP
@@ -550,7 +581,7 @@ inline finish_recovery(n) {
 
 #define GET_VOTE(x) node[me].role == CANDIDATE && x < N && hears(me, x) && may_vote(x) && \
     node[x].term == node[me].term && vote_counts(me, x) -> \
-    merge_vector(me, x); node[me].tally[x] = 1
+    merge_vector(me, x); node[me].tally[x] = 1 + INHERITS * pledged(x)
 
 #define GET_ACK(x) node[me].role == LEADER && x < N && hears(me, x) && may_ack(x) && \
     ack_counts(me, x) -> \
@@ -601,7 +632,7 @@ end:
     :: d_step {
         node[me].role == CANDIDATE && node[me].tally[me] ->
         tally_above(me, 0);
-        if :: is_quorum(set, stage(me)) -> take_office(me) :: else fi
+        if :: is_quorum(set, stage(me)) -> win(me) :: else fi
     }
 
     :: d_step { may_append(me) && (FILLERS || stage(me) == AFTER) -> append(me, stage(me)) }

@@ -9,7 +9,6 @@ from simulation.agents import AgentWorkload
 from simulation.cluster import Cluster
 from simulation.script import Script
 from simulation.tuning import Setup
-from support.open_bugs import open_bug
 
 FSYNC_S = 1.4
 
@@ -45,7 +44,6 @@ def test_the_fail_over_and_a_request_take_under_10_s(shards, is_steady, slow_fir
     assert cluster.within(left_s - 0.1, lambda: all(done() for done in proposals))
 
 
-@open_bug("B8", "took over 10 s")
 def test_the_fail_over_and_a_request_take_under_10_s_if_every_write_takes_three():
     cluster = Script(3, shards=1)
     for node in cluster.nodes:
@@ -56,6 +54,21 @@ def test_the_fail_over_and_a_request_take_under_10_s_if_every_write_takes_three(
     until = cluster.timeline.now + 10
     assert cluster.within(10, cluster.is_led), "the fail-over took over 10 s"
     assert cluster.within(until - cluster.timeline.now, cluster.propose(0)), "they took over 10 s"
+
+
+@pytest.mark.parametrize(("size", "shards"), [(3, 1), (3, 4), (5, 1)])
+@pytest.mark.parametrize("seed", range(4))
+def test_so_they_do_in_a_busy_cluster(size, shards, seed):
+    cluster = Script(size, shards=shards, seed=seed, requests_per_s=50)
+    for node in cluster.nodes:
+        node.process.disk_delay_s = lambda: 3.0
+    cluster.wait(cluster.random.uniform(10, 13))
+    cluster.kill(cluster.nodes[cluster.leader()])
+    until = cluster.timeline.now + 10
+    assert cluster.within(10, cluster.is_led)
+    cluster.wait(0.1)
+    proposals = [cluster.propose(shard) for shard in range(shards)]
+    assert cluster.within(until - cluster.timeline.now, lambda: all(done() for done in proposals))
 
 
 @pytest.mark.parametrize("seed", range(2))

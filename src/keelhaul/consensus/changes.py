@@ -72,7 +72,7 @@ class Changes:
     @property
     def coordinates(self) -> bool:
         """Whether this replica leads the shard that orders the stages."""
-        return self._ordering is not None and self._elections.serves(self._ordering)
+        return self._ordering is not None and self._elections.may_reconfigure(self._ordering)
 
     def review(self, now: float, saved: DurableState, audited_version: int) -> None:
         """Copy a newly ordered stage to the other shards that this node leads."""
@@ -223,7 +223,7 @@ class Changes:
         return (
             shard.membership.version + 1 == ordered.version
             and shard.memberships.newest_index <= shard.commit
-            and self._elections.serves(shard.number)
+            and self._elections.may_reconfigure(shard.number)
         )
 
     def _lacking(self, membership: Membership) -> str:

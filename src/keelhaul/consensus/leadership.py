@@ -16,9 +16,12 @@ _MOST_REPACKED_BYTES = 1 << 20
 
 
 class Leadership:
-    def __init__(self, now: float, shard: Shard, me: int, outbox: Outbox, cause: str) -> None:
+    def __init__(
+        self, now: float, shard: Shard, me: int, outbox: Outbox, cause: str, *, inherits: bool
+    ) -> None:
+        """It `inherits` if the votes have committed its whole log."""
         self.shard = shard
-        # True from the commit of this term's first entry until a hand-over begins.
+        # True from when the shard `is_open` until a hand-over begins.
         self.serving = False
         self.read_index = ReadIndex(me, outbox)
         self._outbox = outbox
@@ -30,15 +33,16 @@ class Leadership:
         # The indexes and sizes of the repacked jobs that may be uncommitted.
         self._repacked = deque[tuple[int, int]]()
         self._repacked_bytes = 0
+        if inherits:
+            shard.inheriting_term = shard.term
+            shard.commit_through(shard.log.last_index)
+            self._begin_serving()
         self.propose(now, None)
 
     @property
     def is_open(self) -> bool:
-        """Whether an entry of this term is committed.
-
-        Until then the commit index may be out of date.
-        """
-        return self.shard.commit >= self._first
+        """Until then the commit index may be out of date."""
+        return self.shard.is_open
 
     def propose(self, now: float, record: Record | None, summary: Summary | None = None) -> None:
         shard = self.shard
@@ -65,6 +69,7 @@ class Leadership:
             shard.clock(now),
             self.read_index.stamps if self.is_open else {},
             shard.repacked_after(sent),
+            shard.inheriting_term == shard.term,
         )
 
     def acknowledged(self, node: int, durable: DurableState) -> None:
@@ -86,8 +91,7 @@ class Leadership:
             self._outbox.tell_all = True
             if not was_open:
                 shard.current_at = self.read_index.confirmed_stamp
-                self.serving = True
-                self._outbox.events.append(Gained(number, self._cause))
+                self._begin_serving()
 
     def echoed(self, node: int, stamp: float) -> bool:
         """Note that `node` followed this term after the heartbeat `stamp`. True on a new quorum."""
@@ -100,6 +104,10 @@ class Leadership:
         """The node restarted, and may have lost what it acknowledged."""
         self._matched.pop(node, None)
         self.read_index.forget(node)
+
+    def _begin_serving(self) -> None:
+        self.serving = True
+        self._outbox.events.append(Gained(self.shard.number, self._cause))
 
     def _take_room(self, size: int) -> bool:
         """Whether the next entry may carry a repacked job of this size."""
