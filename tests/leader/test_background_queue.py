@@ -163,6 +163,19 @@ def test_a_batch_with_one_cut_off_times_out_at_over_ten_thousand_a_second(partit
     assert not partition.replica.shards[0].ledger.live
 
 
+def test_a_batch_times_out_unadopted_and_a_request_that_meets_one_finds_it_ending(partition):
+    jobs, leader = submit(partition, 10, timeout_s=5), partition.leader
+    partition.run(4.9)
+    partition.now += 0.2
+    leader.tick(partition.now, 3600)
+    assert not leader.jobs
+    assert leader.find(jobs[0].record.key_hash).ending
+    partition.pump()
+    assert statuses(partition, jobs) == {"failed"} and not leader.jobs
+    assert leader._counters.jobs_failed == {"timed_out": 10}
+    assert (leader._counters.background_jobs_failed, leader.background_jobs_waiting) == (10, 0)
+
+
 def test_a_job_that_only_a_busy_model_can_do_keeps_its_attempts_for_it(partition):
     executor = partition.add_executor()
     jobs = submit(partition, 100)

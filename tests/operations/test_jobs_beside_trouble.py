@@ -9,7 +9,6 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 from support.machines import Machines, job, machines_in, unique_answer
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HANG, HEAD, delta, finish, framed
 from support.waiting import repeating, within
 
@@ -145,9 +144,7 @@ def test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model(
     assert max(sum(began <= at < ended for began, ended in spans) for at, _ in spans) == 1
 
 
-# Not strict, since this batch is near that limit, and a fast machine ends it in time.
 @pytest.mark.heavy
-@open_bug("J10", "time-outs are late", always=False)
 async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off(tmp_path):
     async def submit(session, numbers):
         for _ in numbers:

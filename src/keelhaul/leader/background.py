@@ -63,7 +63,8 @@ class BackgroundQueue:
             self._overdue = [
                 key_hash for jobs in queues for key_hash, at in jobs.items() if at < now
             ]
-            first_at = min((min(jobs.values()) for jobs in queues), default=math.inf)
+            times = [now] if self._overdue else [min(jobs.values()) for jobs in queues]
+            first_at = min(times, default=math.inf)
             self._sweep_at = max(first_at, now + _SWEEP_S)
         overdue = self._overdue[-_TIMED_OUT_A_TICK:]
         del self._overdue[-_TIMED_OUT_A_TICK:]
