@@ -12,7 +12,7 @@ at 1,500 a tick (one run each). The promise is 10 s.
 
 **Test.** `test_a_batch_with_one_cut_off_times_out_at_over_ten_thousand_a_second` in
 `tests/leader/test_background_queue.py`. `test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off`
-in `tests/operations/test_jobs_beside_trouble.py` is expected to fail.
+in `tests/operations/test_jobs_beside_trouble.py` runs 200,000 on a real node.
 
 **Cost.** Ticks of about 0.1 s while a batch times out.
 
@@ -31,6 +31,20 @@ That leaves no slack, and a partition may hold 262,144, so the issue stands.
 
 **The cap for each tick is not the limit.** In one more run on busy cores, with at most 200,000 jobs (they were not counted), the loop used 8.2 s of CPU and another thread 2.9 s.
 The last job was up to 13.7 s late, and the loop had waited 4.1 s for a core. So it was seldom idle, and a higher cap would gain little.
+
+**A third attempt.** A profile put a quarter of the time in making a `LiveJob` for each waiting job, only to drop it at the commit. A small job that has not started is now failed straight from the ledger.
+A request that meets it meanwhile finds it ending. The sweep also no longer looks for the next time-out while it has overdue jobs in hand.
+
+| 200,000 jobs, one node on two cores | the last was late by, s | CPU of the loop, s |
+| --- | --- | --- |
+| before | 7.8, 7.4, 7.9 | 5.9, 5.9, 5.7 |
+| a prototype, in turn with those | 5.4, 6.0 | 4.1, 4.4 |
+| as kept | 6.7 | 4.7 |
+
+The prototype's third run ended in an error while other tests filled its cores. Its output was not kept.
+
+**What stays.** The pace is about 30,000 a second for each worker, so several full partitions on one worker with one cut-off are still late. So may be a batch that is traced, or whose jobs have begun.
+No test runs that many. To end them all at one moment, a single record would have to stand for them, and reads, lists, the feed and deletions would each have to show jobs as ended before they have rows. That was not built.
 
 **Options.** One record for many jobs would not spare each replica the work of making their rows. Refusing a batch past about 100,000 jobs with one cut-off would keep
 the promise, but would turn away batches that finish in time, to save seconds for those that do not.

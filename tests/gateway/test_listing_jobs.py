@@ -82,11 +82,31 @@ async def test_a_list_that_runs_out_of_time_says_why(monkeypatch, call_s, cause)
         return Listing([], (1.0, ""))
 
     monkeypatch.setattr(listing, "PATIENCE_S", 0.05)
+    monkeypatch.setattr(listing, "_UNDER_WAY_S", 0.0)
     replica, archive = SimpleNamespace(shards=[]), SimpleNamespace(summaries=summaries)
     with pytest.raises(Problem, match=cause):
         await list_jobs(
             ListJobs(None, None, None, 5), replica, archive, AsyncMock(), room_for_lists()
         )
+
+
+async def test_lists_under_way_claim_only_their_pages_and_outlast_the_first_limit(monkeypatch):
+    """Each takes two pages, as one does whose jobs are in the bucket."""
+    reading, crowds = set(), []
+
+    async def summaries(page):
+        if page.before is None:
+            return Listing([], (1.0, ""))
+        reading.add(page.tenant)
+        await asyncio.sleep(0.6)
+        crowds.append(len(reading))
+        return Listing([], None)
+
+    monkeypatch.setattr(listing, "PATIENCE_S", 0.5)
+    replica, archive = SimpleNamespace(shards=[]), SimpleNamespace(summaries=summaries)
+    room, queries = room_for_lists(), [ListJobs(str(n), None, None, 250) for n in range(10)]
+    await asyncio.gather(*(list_jobs(q, replica, archive, AsyncMock(), room) for q in queries))
+    assert crowds == [10] * 10
 
 
 async def test_a_crowd_of_lists_takes_turns_and_lets_another_tenant_by():
