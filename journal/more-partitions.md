@@ -44,7 +44,7 @@ Three nodes and 20 simulated servers ran at three times their speed, on three sh
 No job failed or was lost. In each run 3 to 7 were unfinished 70 s after the last offer, and count as misses. The command took under 3 s, and the slowest acknowledgement 0.37 s.
 In one pair at normal speed, a cluster that grew missed 12.8% and one that did not 11.4%. We did not measure how much of that is the lasting cost of twelve queues on so small a pool.
 
-Background jobs and waiting open jobs get no loan, since they could hold it for hours. A step that runs in a slot as it moves is not waited for, so that slot may be used twice for one step.
+Background jobs and waiting open jobs get no loan, since they could hold it for hours. A step that runs in a slot as it moves [is waited for](bugs/B113-overfilled-after-repartition.md).
 
 ## What failed
 

@@ -10,4 +10,9 @@
 
 **Tests.** `test_loan_returns_after_restart.py`, `test_scarce_slots_after_growth.py` and `test_repartition_overfills.py`, in `tests/executor`.
 
-**Limit.** A step that is running at the moment of the growth is still not waited for, so its slot may be used twice until it ends.
+**Second fix.** A step that was running at the moment of the growth was not waited for: a server with 2 slots ran 4 requests. A parent that asked for a loan did name such requests, but only to its heirs, and not at all where partitions share slots.
+Now every partition tells every other after a growth. Slots that a partition has gained count as occupied until all the earlier ones have said, since a slot can also pass from one earlier partition to another.
+
+**Tests of that.** `test_no_slot_is_used_twice_in_a_growth` in `tests/leader/test_lending.py`, and `test_the_slots_of_running_steps_are_not_used_twice`.
+
+**Cost.** A new partition's first steps wait for those messages, and then for the running steps to end. An earlier partition that is silent is waited for 8 s, as a borrower is.

@@ -49,15 +49,20 @@ class Partitions:
         (model,) = pool((servers, slots))
         self.model = replace(model, draining=model.servers[:draining])
         self.now, self.rng, self.dead, self.cut_off = 0.0, Random(seed), set(), set()
-        self.leaders = [Executors(number, count, lambda _: None) for number in range(count)]
-        self.runners = [[Runner() for _ in range(runners)] for _ in range(count)]
+        self.leaders, self.runners = [], []
         # By borrower and lender: a plea that is on its way, or its answer.
         self._calls = {}
-        for number, leader in enumerate(self.leaders):
-            leader.configure([self.model])
-            for place in range(runners):
-                leader.connected(-1 - place)
-            self.elect(number, 1)
+        for _ in range(count):
+            self.add(count, runners)
+
+    def add(self, count, runners=1):
+        number = len(self.leaders)
+        self.leaders.append(leader := Executors(number, count, lambda _: None))
+        self.runners.append([Runner() for _ in range(runners)])
+        leader.configure([self.model])
+        for place in range(runners):
+            leader.connected(-1 - place)
+        self.elect(number, 1)
 
     def elect(self, number, term):
         self._calls = {pair: call for pair, call in self._calls.items() if number not in pair}
@@ -267,6 +272,41 @@ def test_no_slot_is_used_twice_however_needs_change(seed):
         if rng.random() < 0.3:
             partitions.dead = {url for url in partitions.model.servers if rng.random() < 0.5}
         partitions.run(rng.choice([0.1, 0.3, 1.5]))
+
+
+def founded(servers, slots, parents, count, seed=1):
+    """The earlier partitions are full, and the others have just been founded."""
+    partitions = Partitions(servers, slots, parents, seed=seed)
+    for (runner,) in partitions.runners:
+        runner.jobs = servers * slots
+    partitions.run(2)
+    for number in range(parents, count):
+        partitions.add(parents)
+        partitions.leaders[number].recount(count, parents=parents, is_founding=True)
+        partitions.runners[number][0].jobs = servers * slots
+    return partitions
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("servers", "slots"), [(2, 16), (5, 3), (12, 1)])
+@pytest.mark.parametrize(("parents", "count"), [(1, 4), (2, 4), (3, 6)])
+def test_no_slot_is_used_twice_in_a_growth(servers, slots, parents, count, seed):
+    partitions = founded(servers, slots, parents, count, seed)
+    for leader in partitions.rng.sample(partitions.leaders, count):
+        leader.recount(count, parents=parents)
+        partitions.run(partitions.rng.choice([0, 0.1, 0.5]))
+    partitions.run(4)
+    assert partitions.running() == [sum(partitions.own(n).values()) for n in range(count)]
+    assert not any(leader.pleas() for leader in partitions.leaders)
+
+
+def test_a_new_partition_does_not_wait_for_ever_to_hear_from_an_earlier_one():
+    partitions = founded(2, 16, 1, 2)
+    partitions.cut_off = {0}
+    for leader in partitions.leaders:
+        leader.recount(2, parents=1)
+    partitions.run(10)
+    assert partitions.running() == [16, 16]
 
 
 def test_real_partitions_finish_their_jobs_on_the_only_server_that_is_left(tmp_path):

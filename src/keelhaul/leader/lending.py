@@ -100,6 +100,8 @@ class Plea(msgspec.Struct, frozen=True, array_like=True):
     down: list[str]
     # All of the borrower's requests on slots that it no longer holds.
     overstays: Slots
+    # How many partitions the borrower has dealt its slots for.
+    partitions: int = 0
 
 
 class Grant(msgspec.Struct, frozen=True, array_like=True):
@@ -121,13 +123,24 @@ class _Lease:
     out: Counter[str]
 
 
+@dataclass(slots=True)
+class _Inheritance:
+    """Slots that a growth gave to this partition. Their former holders' requests may fill them."""
+
+    slots: Counter[str]
+    # The partitions that have yet to say, and until when they are waited for.
+    unheard: set[int]
+    until: float = math.inf
+
+
 class Lending:
     """One leader's side of the loans of its term."""
 
     def __init__(self, partition: int, partitions: int) -> None:
         # Those that are asked even with no need. The last leader may have borrowed from any.
         self.creditors = set(range(partitions)) - {partition}
-        self._partition = partition
+        self._partition, self._partitions = partition, partitions
+        self._inherited: _Inheritance | None = None
         self._leases: dict[int, _Lease] = {}
         self._borrowed: dict[int, tuple[float, Slots]] = {}
         # The lenders whose last answer said to give way.
@@ -160,10 +173,36 @@ class Lending:
 
     @property
     def overstays(self) -> Counter[str]:
-        return sum((x.out - x.earmarked for x in self._leases.values()), self._in_doubt.copy())
+        unknown = self._in_doubt + self._inherited.slots if self._inherited else self._in_doubt
+        return sum((x.out - x.earmarked for x in self._leases.values()), unknown.copy())
+
+    def for_next_term(self) -> "Lending":
+        lending = Lending(self._partition, self._partitions)
+        lending._inherited = self._inherited
+        return lending
+
+    def recount(self, partitions: int) -> None:
+        """Every other partition must be told which lost slots this one still fills."""
+        self.creditors |= set(range(partitions)) - {self._partition}
+        self._partitions = partitions
+
+    def inherit(self, slots: Counter[str], parents: int) -> None:
+        """They count as occupied until each of the earlier partitions has said that."""
+        if self._inherited is not None:
+            slots += self._inherited.slots
+        if slots and (unheard := set(range(parents)) - {self._partition}):
+            self._inherited = _Inheritance(slots, unheard)
+
+    def end_founding(self, now: float) -> None:
+        """From now on, an earlier partition that is silent is like a borrower that is."""
+        if self._inherited is not None:
+            self._inherited.until = min(self._inherited.until, now + _LENT_S)
 
     def expire(self, now: float) -> bool:
-        """True if a loan has ended, or the doubt about one."""
+        """True if a loan has ended, or the doubt about any slots."""
+        if self._inherited is not None and now >= self._inherited.until:
+            self._inherited = None
+            return True
         count = len(self._leases) + len(self._borrowed) + len(self._in_doubt)
         if now >= self._doubt_ends_at:
             self._in_doubt.clear()
@@ -175,7 +214,8 @@ class Lending:
         _, held = self._borrowed.get(lender, (0.0, {}))
         # The answer may be lost.
         self.creditors.add(lender)
-        return Plea(self._partition, need, held, [url for url in held if url in down], overstays)
+        failing = [url for url in held if url in down]
+        return Plea(self._partition, need, held, failing, overstays, self._partitions)
 
     def take(self, now: float, lender: int, grant: Grant) -> bool:
         """True if the grant differs from the last, or ends a doubt."""
@@ -199,6 +239,11 @@ class Lending:
             # It may have slots from this partition's last leader.
             mine = Counter({u: part[u] for part in own.slots.values() for u in filled if u in part})
             lease = self._leases[plea.borrower] = _Lease(plea, now, mine & Counter(plea.held), mine)
+        inherited = self._inherited
+        if inherited and plea.borrower in inherited.unheard and plea.partitions >= self._partitions:
+            lease.out |= inherited.slots
+            inherited.unheard.remove(plea.borrower)
+            self._inherited = inherited if inherited.unheard else None
         lease.plea, lease.heard_at, lease.out = plea, now, lease.out & filled
         had, lease.earmarked = lease.earmarked, Counter()
         for model in own.slots.keys() & {
@@ -228,7 +273,9 @@ class Lending:
             slots |= lease.earmarked - overstays - self.overstays
         lease.out |= slots
         # One that waits for its turn must keep its place in the line.
-        if not (is_open := bool(lease.out or lease.earmarked or lease.plea.need.left)):
+        is_open = bool(lease.out or lease.earmarked or lease.plea.need.left)
+        # One that was first to hear of a growth must ask again, once this partition has its share.
+        if not (is_open := is_open or lease.plea.partitions > self._partitions):
             del self._leases[borrower]
         is_in_the_way = lease.plea.need.has_only_background_jobs and lease.out - lease.earmarked
         return Grant(dict(slots), is_open, bool(is_in_the_way) and (has_jobs or self.is_awaited))

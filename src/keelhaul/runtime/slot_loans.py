@@ -44,12 +44,17 @@ class SlotLoans:
         self._is_past_0_6 = is_past_0_6
         # How many partitions there were before the newest were added.
         self._parents = 0
+        self._known: Generations | None = None
         self._count_at = -math.inf
 
     def recount(self, known: Generations) -> None:
         self._parents, self._count_at = max(known.counts[:-1], default=0), -math.inf
-        is_new = self._number >= known.partitions
-        self._leader.executors.partitions = known.opened if is_new else known.partitions
+        executors, before, self._known = self._leader.executors, self._known, known
+        # A partition that is being founded may get a job before this process hears that it can.
+        if self._number >= known.partitions:
+            executors.recount(known.opened, parents=known.partitions, is_founding=True)
+        else:
+            executors.recount(known.partitions, parents=before.partitions if before else 0)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
