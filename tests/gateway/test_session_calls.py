@@ -1,8 +1,9 @@
 """A session's calls and their homes, on a virtual clock."""
 
 import asyncio
+import gc
 from functools import partial
-from types import SimpleNamespace
+from types import FunctionType, SimpleNamespace
 
 import msgspec
 import pytest
@@ -106,6 +107,21 @@ def calls(monkeypatch):
         monkeypatch.setattr(module, "time", clocks)
     yield calls
     loop.close()
+
+
+def test_a_call_is_freed_without_a_collection(calls):
+    def closures():
+        functions = [each for each in gc.get_objects() if type(each) is FunctionType]
+        return sum(each.__qualname__.startswith("submit_call.") for each in functions)
+
+    gc.disable()
+    try:
+        before = closures()
+        calls.call(600)
+        calls.call()
+        assert closures() == before
+    finally:
+        gc.enable()
 
 
 def unreported(calls, after_s):

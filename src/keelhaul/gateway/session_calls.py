@@ -40,14 +40,16 @@ async def submit_call(
     deadline_s = request.session.deadline_s
     ended: dict[str, Ended] = {}
 
-    async def join(home: Home, offer_s: float | None, idle_s: float | None = None) -> Standing:
-        found = msgspec.convert(await home(JoinSession(tenant, name, offer_s, idle_s)), Standing)
-        if found.serial:
-            return found
-        await hear_of(found.unread)
-        if (idle_s := found.idle_s(ended)) > IDLE_S and found.deadline_s is not None:
-            idle_s = min(idle_s, await recall.idle_s(tenant, name, found))
-        return await join(home, offer_s, idle_s)
+    async def join(home: Home, offer_s: float | None) -> Standing:
+        # A closure that called itself would be a cycle, and keep each call's state in memory.
+        idle_s = None
+        while True:
+            answer = await home(JoinSession(tenant, name, offer_s, idle_s))
+            if (found := msgspec.convert(answer, Standing)).serial:
+                return found
+            await hear_of(found.unread)
+            if (idle_s := found.idle_s(ended)) > IDLE_S and found.deadline_s is not None:
+                idle_s = min(idle_s, await recall.idle_s(tenant, name, found))
 
     async def inherit() -> Standing:
         found = standing
