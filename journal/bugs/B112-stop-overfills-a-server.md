@@ -10,7 +10,7 @@
 
 **The fix.** An executor that holds no slots reports all of its process's requests on shared slots as overstays. If a normal job waits for them, it preempts the background ones.
 
-**What remains,** from the code and not seen: leaders move their slots independently. If the old process is idle, and gets a step in the moment between two leaders' moves, that one step may overlap another.
+**What remains,** from the code and not seen: leaders move their slots independently. If the old process is idle, and gets a step in the moment between two leaders' moves, that one step may overlap another. In 72 planned restarts under steady load, with 1, 2 or 8 slots and 2 to 4 partitions, no server had more requests than its slots.
 
 ## A slot that was lent
 
@@ -21,7 +21,8 @@
 **The fix.** A new leader counts as occupied every slot that none of its executors was free to use. That ends when each other partition has sent a plea, or has answered the leader's own first plea with `owes_nothing`, or after 3 s.
 A fixed wait of 1 s was considered. It is too short if the borrower changes its leader at the same time, and longer than needed otherwise.
 
-**The cost,** from the code and not measured on real nodes: with several partitions, the slots of a holder that died with its leader stand idle until the next round of pleas, which begins within 0.5 s. They wait the whole 3 s if another partition has no leader, and before `finalize`.
+**The cost.** With several partitions, the slots of a holder that died with its leader stand idle until the next round of pleas, which begins within 0.5 s. With three nodes and two partitions, a step restarted 0.23 to 0.59 s after such a kill, where it had taken 0.03 to 0.04 s (nine runs each, in alternate sets of three).
+By the code, they wait the whole 3 s if another partition has no leader, and before `finalize`.
 
 ## Tests
 
