@@ -100,3 +100,22 @@ The options were tried with a warm-up of 45 s and no checks. The counts are for 
 Deferring fails because each deferred job goes on being polled. The last row refused almost nothing for 50 s, and is the next thing to try on more cores.
 But its jobs in flight grew from 13,000 to 15,500, later acknowledgements took 2.9 s, and its misses were not counted.
 Most runs started fewer requests from about 30 s after the kill. Profiles kept their shape, and we did not find the cause.
+
+## Tolerating late executors
+
+That last option (`one-worker-nodes-tolerating.patch`) then had three runs of the scenario as shipped, in turn with the kept code, on 32 quiet cores. **It is worse, and was not kept.**
+
+| | kept, `85224834` | admission divides the executors' lateness by 3.5 |
+| --- | --- | --- |
+| Checks passed | 32, 32, 32 | 31, 30, 32 |
+| Refusals in `majority_serves` | 0, 0, 0 | 25,452, 10,234, 0 |
+| Slowest acknowledgement, s | 3.9, 2.8, 3.1 | 1.6, 3.4, 1.6 |
+| Misses before, % | 19.1, 16.3, 16.0 | 17.7, 16.8, 15.6 |
+| In the minute after, % | 64.9, 40.0, 47.5 | 65.2, 63.9, 38.2 |
+| Jobs of that minute's 29,500 that were refused | 16,939, 8,095, 10,804 | 13,115, 12,087, 5,097 |
+| That were late | 727, 982, 935 | 4,642, 5,152, 3,125 |
+
+The jobs that it lets in come late, and their polls crowd out other reads. `few_extra_misses` allows three points, so seven workers must finish nearly all of 500 jobs a second in time.
+With the mildest refusals that we tried they finished 21,300 of the minute's 29,500. No order of refusals makes up for that: it needs less CPU for each job.
+
+The kept code passes `majority_serves`, which 0.6.0 did not, and refused more jobs than 0.6.0 did on another day. The host withheld 39 s of CPU in its first run, and 14 to 17 s in the others.

@@ -10,6 +10,6 @@
 
 We rejected hiding the protocol in a field that 0.6.0 ignores. That release would then open a log with committed records that it misreads.
 
-**Still open.** If the other nodes all restart too, between the announcement's commit and the order's, nobody carries it on. The leader then has to be ready on the new release once before it can roll back.
+**Still open.** If the other nodes all restart too, between the announcement's commit and the order's, nobody carries it on. The leader then has to be ready on the new release once before it can roll back. A later tester (a model) showed the same with two nodes of which only the leader dies, since the survivor is no majority.
 
 **Tests.** `tests/membership/test_roll_back_before_finalize.py`.

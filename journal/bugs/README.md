@@ -559,15 +559,15 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C131](C131-backup-after-erasing-ahead.md): `backup` refused a sound archive after a deletion on a full disk
 - [C132](C132-bad-sector-in-a-torn-write.md): a bad sector in an unconfirmed write kept a single node's jobs unreadable
 - [C133](C133-journal-with-a-bad-block.md): a bad block in a journal stopped a node's archive
-- [C145](C145-growth-never-ends.md): a `repartition` behind a closed port can stay unfinished
-- [C146](C146-no-roll-back-after-a-failed-finalize.md): the leader of a `finalize` that never committed cannot roll back
+- [C145](C145-growth-never-ends.md): a `repartition` behind a closed port can stay unfinished (partly open)
+- [C146](C146-no-roll-back-after-a-failed-finalize.md): the leader of a `finalize` that never committed cannot roll back (partly open)
 - [C147](C147-sole-node-waits-for-removed-ones.md): after a change to one node, a restart waited for the removed ones
 - [C148](C148-ending-long-jobs-stalls-leaders.md): long jobs that timed out together stalled every leader in turn
 - [C135](C135-rest-of-a-stub-hides-text.md): what is left of a stub hides recovered text
 - [C140](C140-two-lost-steps-hung-a-job.md): a job hung when two of its parallel steps were lost
 - [C141](C141-parallel-steps-went-two-at-a-time.md): sound parallel steps started two at a time
 - [C142](C142-a-batch-narrowed-other-jobs.md): a batch made its tenant's other jobs run one item at a time
-- [C125](C125-busy-node-refuses-old-jobs.md): a busy node answers 503 for jobs in a sound bucket (open)
+- [C125](C125-busy-node-refuses-old-jobs.md): a busy node answered 503 for jobs in a sound bucket
 - [C150](C150-combining-marks-freeze-nodes.md): 400 KB of accents stopped a cluster that had a paid model
 - [C151](C151-long-numbers-freeze-readers.md): `skip_if` tests of long numbers froze two nodes of three
 - [C152](C152-template-read-for-each-item.md): a long template was scanned anew for each item
@@ -592,6 +592,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C117](C117-distant-node-cannot-join.md): a distant node could not be added
 - [C168](C168-wide-job-drains-a-budget.md): a brief outage under one wide job used up a day's budget
 - [C169](C169-model-change-after-a-new-query.md): an `apply` of `model` shut a model off on machines with their own queries
+- [C171](C171-restart-loop-never-ends.md): after a bad change and a rollback, the manual's loop never brought the broken pod back
+- [C172](C172-leaving-pod-cannot-restart.md): a pod that the chart kept for its vote could not restart
 
 ## Jobs and routing
 
@@ -698,7 +700,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J78](J78-wide-job-beside-a-broken-server.md): one broken server failed a job with many items
 - [J79](J79-step-tried-only-its-executors-servers.md): a step gave up with most servers untried
 - [J80](J80-lone-job-misses-the-working-servers.md): sound jobs failed beside two working servers of twelve
-- [J81](J81-executor-without-money.md): an executor that could not report kept its slots (partly open)
+- [J81](J81-executor-without-money.md): an executor that could not report kept its slots
 - [J85](J85-list-of-models-strands-jobs.md): a large or slow list of models kept a sound server from every step
 - [J86](J86-false-context-exceeded.md): sound jobs failed as `context_exceeded`
 - [J89](J89-score-costs-the-job.md): a hung scorer or odd logprobs cost the job
@@ -715,7 +717,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J123](J123-pleas-for-more-tokens-misread.md): errors that spoke of a higher `max_tokens` were misread
 - [J124](J124-nullable-beside-a-union.md): a null argument was refused despite `nullable`
 - [J125](J125-wide-job-stays-on-a-dead-model.md): a wide job timed out beside an idle model
-- [J126](J126-rolling-restart-fails-a-wide-job.md): a rolling restart of model servers fails a wide job (partly open)
+- [J126](J126-rolling-restart-fails-a-wide-job.md): a rolling restart of model servers fails a wide job
 - [J127](J127-step-shuns-a-sound-server.md): a step waited beside an idle, sound server
 - [J128](J128-bad-items-take-a-paid-model.md): one job's bad items took a paid model out of service
 - [J129](J129-wide-job-stays-on-hung-servers.md): a wide job stayed on its hung servers
@@ -759,7 +761,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B7](B7-next-key-sees-the-last.md): the next key saw the last one's job and filters
 - [B7](B7-paging-skips-jobs.md): paging after typing a filter skipped jobs
 - [B7](B7-stale-job-looks-current.md): a job looked current after its node had died
-- [B8](B8-fail-over-on-very-slow-disks.md): a fail-over passes 10 s once every sync takes about 3 s (open)
+- [B8](B8-fail-over-on-very-slow-disks.md): a fail-over passed 10 s once every sync took about 3 s
 - [B8](B8-idle-feed-waits.md): 8,000 idle waits on the feed took a whole core
 - [B8](B8-repartition-as-root.md): `repartition` as root left files that the service could not read
 - [B8](B8-sums-outlive-retention.md): the catalog kept sums for 11 hours whatever the retention
@@ -848,8 +850,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B141](B141-rename-before-finalize.md): a rename before `finalize` stranded steps
 - [K22](K22-listener-can-guess-the-secret.md): a listener can guess the cluster's secret offline (open)
 - [K24](K24-tenants-worsen-each-others-service.md): one tenant can worsen another's service (open)
-- [K36](K36-routers-share-a-false-lesson.md): routers that share a false lesson pass its limit (open)
-- [K39](K39-starved-node-refuses-begun-sessions.md): a starved node refuses begun sessions while it admits new ones (open)
+- [K36](K36-routers-share-a-false-lesson.md): routers that share a false lesson pass its limit
+- [K39](K39-starved-node-refuses-begun-sessions.md): a starved node refuses begun sessions while it admits new ones
 - [K41](K41-quota-is-not-stored.md): a quota's count is not stored (open)
 - [K42](K42-late-bill-of-a-lost-machine.md): a lost machine's request may be billed after it has stopped counting (open)
 - [K45](K45-killed-node-fails-live-chats.md): live chats fail when the node that runs them is killed (open)
@@ -875,6 +877,20 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B151](B151-operators-jobs-get-no-share.md): the only tenant spent the whole budget, and left none for the operator's jobs
 - [B113](B113-overfilled-after-repartition.md): after a `repartition`, a server got more requests than its slots
 - [B152](B152-pleas-escape-the-quota.md): errors that stand for a cut output escaped `tokens_per_minute`
+- [B108](B108-request-after-a-stream.md): a stopping node dropped the request that followed a stream
+- [B109](B109-stop-breaks-a-workflows-chat.md): a planned stop broke a workflow's chat
+- [B110](B110-stop-redid-silent-and-held-steps.md): a planned stop redid steps that were silent, or waited for a judge
+- [B111](B111-drain-ended-at-a-slow-fail-over.md): a stopping runner abandoned its steps in a slow fail-over
+- [B112](B112-stop-overfills-a-server.md): in a planned stop, a server got more requests than its slots
+- [B114](B114-no-alert-for-hung-servers.md): every server hung, and no alert was raised
+- [B115](B115-no-page-for-a-hung-disk.md): with one disk of three hung, nothing said that one more failure would stop the cluster
+- [B116](B116-autoscaler-shrinks-in-a-fault.md): the autoscaler's metric fell in a fault
+- [B117](B117-autoscaler-grows-the-wrong-model.md): the autoscaler's metric grew the wrong model, and counted traffic twice
+- [B118](B118-plan-after-servers-die.md): a plan gave two servers the credit for the work of eight
+- [B119](B119-last-minute-after-a-fail-over.md): a fail-over wiped the last minute
+- [B120](B120-waiting-for-the-wrong-model.md): steps that waited for a dead model were shown against the others
+- [B121](B121-false-alarms-in-a-planned-stop.md): a planned stop paged for refusals, and the metrics showed no server up
+- [B122](B122-stale-obstacle.md): `explain` blamed an error that had long passed
 
 ## Tests
 

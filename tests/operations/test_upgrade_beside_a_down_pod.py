@@ -16,6 +16,11 @@ pytestmark = [
 ]
 
 
+def manuals_loop():
+    manual = (CHART.parents[1] / "docs" / "kubernetes.md").read_text()
+    return re.search(r"^set -- .*?^done", manual, re.S | re.M)[0]
+
+
 def submit_during_an_upgrade(folder, *, evicted):
     with installed(folder) as kh:
         if evicted:
@@ -38,7 +43,6 @@ def test_an_upgrade_stops_no_second_node(tmp_path):
 
 
 def test_the_manuals_loop_waits_for_a_down_pod_and_then_upgrades_every_node(tmp_path):
-    manual = (CHART.parents[1] / "docs" / "kubernetes.md").read_text()
     with installed(tmp_path) as kh:
 
         def upgraded():
@@ -50,7 +54,7 @@ def test_the_manuals_loop_waits_for_a_down_pod_and_then_upgrades_every_node(tmp_
         assert kh.until(30, lambda: kh.evict("kh-1"))
         assert kh.until(30, lambda: "kh-1" not in kh.running and len(kh.ready_pods()) == 2)
         assert not kh.upgrade(image="keelhaul:2").returncode
-        with kh.plane.shell(re.search(r"for pod in .*?^done", manual, re.S | re.M)[0]) as loop:
+        with kh.plane.shell(manuals_loop()) as loop:
             try:
                 assert not kh.until(8, upgraded)
                 kh.held.clear()
@@ -58,6 +62,33 @@ def test_the_manuals_loop_waits_for_a_down_pod_and_then_upgrades_every_node(tmp_
             finally:
                 loop.kill()
         assert kh.submit("kh-1")[0] == 202
+
+
+@pytest.mark.parametrize("stuck", ["kh-1", pytest.param("kh-0", marks=pytest.mark.control)])
+def test_the_manuals_loop_brings_back_a_pod_that_a_bad_change_left_down(tmp_path, stuck):
+    """C171."""
+    with installed(tmp_path) as kh:
+
+        def images():
+            pods = kh.plane.get("pods")["items"]
+            return {p["metadata"]["name"]: p["spec"]["containers"][0]["image"] for p in pods}
+
+        def is_mended():
+            # The kubelet cannot pull the bad image.
+            if images().get(stuck) == "keelhaul:1":
+                kh.held.clear()
+            return len(kh.ready_pods()) == 3 and set(images().values()) == {"keelhaul:1"}
+
+        assert not kh.upgrade(image="keelhaul:typo").returncode
+        kh.held.add(stuck)
+        assert kh.until(30, lambda: kh.evict(stuck))
+        assert kh.until(60, lambda: images().get(stuck) == "keelhaul:typo")
+        kh.plane.run("helm", "rollback", "kh", 1)
+        with kh.plane.shell(manuals_loop()) as loop:
+            try:
+                assert kh.until(60, is_mended), (images(), kh.ready_pods(), loop.poll())
+            finally:
+                loop.kill()
 
 
 @pytest.mark.control

@@ -8,15 +8,17 @@ metadata:
   name: {{ $name }}
   labels: {{- include "keelhaul.labels" . | nindent 4 }}
 data:
-  keelhaul.toml: |
+  {{- /* A pod must find itself in its file for as long as it may vote, so the nodes run on pods.toml. */}}
+  {{- range $file, $count := dict "keelhaul.toml" (int .Values.nodes.replicas) "pods.toml" (int (include "keelhaul.pods" .)) }}
+  {{ $file }}: |
     [cluster]
-    secret = {{ dig "secret" "file:/run/secrets/keelhaul/cluster-secret" .Values.cluster | toJson }}
-    plaintext = {{ .Values.plaintext }}
-    drain_s = {{ int .Values.drainSeconds }}
-    {{- range $key, $value := omit .Values.cluster "secret" }}
+    secret = {{ dig "secret" "file:/run/secrets/keelhaul/cluster-secret" $.Values.cluster | toJson }}
+    plaintext = {{ $.Values.plaintext }}
+    drain_s = {{ int $.Values.drainSeconds }}
+    {{- range $key, $value := omit $.Values.cluster "secret" }}
     {{ $key }} = {{ toJson $value }}
     {{- end }}
-    {{- if .Values.tlsSecretName }}
+    {{- if $.Values.tlsSecretName }}
 
     [tls]
     certificate = "/run/secrets/tls/tls.crt"
@@ -26,11 +28,12 @@ data:
 
     [[keys]]
     token = "file:/run/secrets/keelhaul/operator-token"
-    {{- range until (int .Values.nodes.replicas) }}
+    {{- range until $count }}
 
     [[nodes]]
     name = "{{ $name }}-{{ . }}"
     api = "0.0.0.0:7400"
     peer = "{{ $name }}-{{ . }}.{{ $name }}-nodes.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}:7500"
     {{- end }}
-{{ required "Set settings to the TOML of your [[models]]." .Values.settings | nindent 4 }}
+{{ required "Set settings to the TOML of your [[models]]." $.Values.settings | nindent 4 }}
+  {{- end }}

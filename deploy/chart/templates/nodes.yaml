@@ -30,7 +30,7 @@ spec:
         {{- end }}
       containers:
         # The node's folder is one level down, since the volume's top belongs to root.
-        - args: [node, --config, /etc/keelhaul/keelhaul.toml, --watch-config, --name, $(POD_NAME), --data, /var/lib/keelhaul/data]
+        - args: [node, --config, /etc/keelhaul/pods.toml, --watch-config, --name, $(POD_NAME), --data, /var/lib/keelhaul/data]
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
