@@ -7,7 +7,6 @@ from collections import Counter
 import aiohttp
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy]
 
@@ -58,7 +57,6 @@ def overload(folder, models, bounds):
     assert ends["on time"] >= (ends.total() - ends["refused"]) / 2, facts
 
 
-@open_bug("C154", "room for 267")
 def test_sessions_bound_to_one_model_are_refused_and_not_left_to_starve(tmp_path):
     overload(tmp_path, {**SMALL, "large": {"slots": 8}}, {"max_model": "small"})
 

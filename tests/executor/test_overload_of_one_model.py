@@ -16,7 +16,6 @@ from dataclasses import dataclass, field
 import aiohttp
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy]
 
@@ -149,7 +148,6 @@ def overload_of_loops(folder, models, bounds):
     assert counts["202 on time"] >= admitted / 2, f"there was room for 267 jobs: {counts}"
 
 
-@open_bug("C154", "room for 267")
 def test_loops_bound_to_one_model_are_refused_and_not_left_to_starve(tmp_path):
     overload_of_loops(tmp_path, TWO, {"max_model": "small"})
 

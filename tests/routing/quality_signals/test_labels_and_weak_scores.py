@@ -159,7 +159,7 @@ def test_a_score_that_shows_earlier_mistakes_does_not_pass_for_mending_them():
         pool.router.feedback(pool.now, job(results=results), is_sound)
     forecast = pool.router.state.predictor.forecast(job())
     for index, confidence in enumerate((1, 0, 1)):
-        forecast.advance(index, confidence)
+        forecast.advance(index, confidence, confidence)
     assert forecast.sound < 0.35
 
 

@@ -1,7 +1,10 @@
+from random import Random
 from statistics import mean
 
 import pytest
 from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.jobs.request import StepRequest
 
 # 32 slots finish about 27 steps a second, and this mix has 3.6 steps a job.
 MIX = (1, 2, 8, 1, 2, 3, 1, 2, 8, 8)
@@ -263,3 +266,21 @@ def test_long_jobs_of_clients_that_wait_for_their_answers_stay_on_time():
         pool.run(0.1)
     assert not pool.refusals
     assert mean(is_on_time(pool, task) for task in tasks[:-300]) > 0.99
+
+
+@pytest.mark.parametrize("has_scores", [False, True])
+@pytest.mark.parametrize("bound", [None, "small"])
+def test_new_jobs_do_not_displace_like_ones_that_have_begun_on_a_weak_model(bound, has_scores):
+    small, large = models(1, 32)[0], models(1, 4)[1]
+    pool, rng = ScriptedPool([small, large]), Random(1)
+    pool.length = lambda attempt: rng.randint(45, 50)
+    pool.score = lambda attempt: rng.random() if has_scores else None
+    job, offered = {"step": StepRequest("Do it.", max_model=bound), "deadline_s": 10}, []
+    for _ in range(400):
+        offered += [pool.submit(steps=8, **job) for _ in range(2)]
+        pool.run(0.1)
+    pool.run(10, 20, steps=8, **job)
+    admitted = [task for task in offered[400:] if task]
+    on_time = [t for t in admitted if t in pool.completed and pool.ended_at[t] - t.accepted_at < 10]
+    # The small model has room for 133.
+    assert len(on_time) > max(110, len(admitted) / 2), (len(on_time), len(admitted))

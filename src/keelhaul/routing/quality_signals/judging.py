@@ -145,12 +145,12 @@ class Judge:
         forecast = step.job.forecast
         if not step.is_polled:
             absorb(draft.run.choice.model, draft.prospect, draft.evidence, forecast.ease)
-        forecast.advance(step.index, draft.confidence)
+        forecast.advance(step.index, draft.confidence, draft.prospect.chance)
         if (unlabelled := forecast.unlabelled) is not None:
             model, score = draft.run.choice.model, draft.completion.quality_score
             prior = self._quality.prospects(unlabelled, step.index, [model])[model].chance
             odds = 1.0 if score is None else model.reading(unlabelled).odds(score)
-            unlabelled.advance(step.index, probability.judged(prior, odds))
+            unlabelled.advance(step.index, probability.judged(prior, odds), prior)
 
     def recall(
         self, forecast: Forecast, model: ModelState, score: float | None, overrun: float

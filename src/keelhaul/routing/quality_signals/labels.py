@@ -186,7 +186,7 @@ class Labels:
         if losers and forecast.own is not None:
             confidence = probability.judged(confidence, forecast.own.odds_if_retried)
         judging.absorb(model, prospect, evidence, forecast.ease)
-        forecast.advance(index, confidence)
+        forecast.advance(index, confidence, prospect.chance)
         return _Judged(
             index,
             model,

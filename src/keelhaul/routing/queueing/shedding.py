@@ -15,6 +15,7 @@ import math
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.pool.step_queue import StepQueue
 from keelhaul.routing.pool.work import RoutedJob
+from keelhaul.routing.prediction.stakes import REPAIR
 
 # The pool is overloaded while refusals and the queue's growth come to this part of what it can do.
 # Clients that wait for their answers cause neither, however long a queue they keep.
@@ -36,8 +37,9 @@ LATE_JOBS = 10.0
 # A surge counts from this age, and in full from twice that. A queue that does not grow is best
 # served by deadline, and putting long jobs back would itself make it grow.
 ONSET_S = 8.0
-# A job that may be spoiled already counts as longer, by this power of its chance of being sound.
-SOUND_POWER = 0.7
+# A job that seems spoiled counts as longer, by this power of its chance of being sound over the
+# expected chance. The chance alone falls at every step, so new jobs would displace all begun ones.
+SOUND_POWER = 0.9
 LEAST_SOUND = 0.1
 # The cut-off follows the step with this part of the slots waiting before it, over this long. It is
 # at least this part of the mean job.
@@ -210,8 +212,11 @@ def _tokens(job: RoutedJob) -> float:
     """The median of what is left and not the mean, since a job that proves long can wait."""
     median = job.remaining_tokens * math.exp(-job.forecast.size.variance / 2)
     # Hopeful labels must not move a tenant up the queue.
-    sound = (job.forecast.unlabelled or job.forecast).sound
-    return median / math.pow(max(sound, LEAST_SOUND), SOUND_POWER)
+    forecast = job.forecast.unlabelled or job.forecast
+    luck = max(forecast.sound, LEAST_SOUND) / max(forecast.expected_sound, LEAST_SOUND)
+    # Each later step may yet mend it, so a long job's first outputs say little of how it will end.
+    lasting = math.pow(1 - REPAIR, len(job.step_tokens))
+    return median / math.pow(luck, SOUND_POWER * lasting)
 
 
 def _even_age_s(deadline_s: float) -> float:

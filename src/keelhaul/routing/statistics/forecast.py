@@ -55,6 +55,8 @@ class Forecast(msgspec.Struct):
     noise: Effect | None = None
     # The chance that the steps committed so far leave it on course for a right answer.
     sound: float = 1.0
+    # What that would be if each of those steps had gone as was expected before it ran.
+    expected_sound: float = 1.0
     # Whether the pool has given outputs, and none had a score.
     is_blind: bool = False
     # Whether a judge that was still being tested has graded one of its outputs.
@@ -78,7 +80,9 @@ class Forecast(msgspec.Struct):
         harm, repair = self.consequences[index]
         return sound * (1 - harm), sound * harm + (1 - sound) * repair
 
-    def advance(self, index: int, confidence: float) -> None:
-        """The step is committed, with this chance of being right."""
+    def advance(self, index: int, confidence: float, expected: float) -> None:
+        """The step is committed. Its chance of being right is given after its output and before."""
+        if_wrong, stake = self.stakes(index, self.expected_sound)
+        self.expected_sound = if_wrong + stake * expected
         if_wrong, stake = self.stakes(index, self.sound)
         self.sound, self.noise = if_wrong + stake * confidence, None
