@@ -6,11 +6,12 @@ import time
 import pytest
 from support.model_servers import PAID, answer, model, refusal
 from support.site import Site
+from support.waiting import within
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
 
-def story(folder, outage_s, *, is_wide, answers=8):
+def story(folder, outage_s, *, is_wide, answers=8, follows_another=False):
     numbers, failed_at = itertools.count(), []
 
     def provider(body):
@@ -23,6 +24,10 @@ def story(folder, outage_s, *, is_wide, answers=8):
     with Site(folder) as site:
         site.form(["n1"], models=(model("m", site.add_server(provider), slots=8, **PAID),))
         time.sleep(2)
+        if follows_another:
+            site.submit("n1")
+            assert within(5, lambda: failed_at)
+            time.sleep(0.2)
         if is_wide:
             items = {"items": [f"Item {n}." for n in range(100)]}
             jobs = [site.run_job(job={"timeout_s": 50}, for_each=items)]
@@ -41,6 +46,10 @@ def test_15_s_of_500s_under_one_job_of_100_items(tmp_path):
 
 def test_the_outage_begins_before_the_jobs_first_answer(tmp_path):
     story(tmp_path, 5, is_wide=True, answers=0)
+
+
+def test_another_job_meets_the_outage_first(tmp_path):
+    story(tmp_path, 15, is_wide=True, answers=0, follows_another=True)
 
 
 @pytest.mark.control

@@ -116,13 +116,21 @@ class Footprint:
             failures.first_at = now
             failures.steps.add(step_id)
 
-    def awaits_trial(self, now: float, server: Server) -> bool:
-        """One job trips no breaker, so it paces its own trials of a paid server that fails it."""
+    @property
+    def paces_trials(self) -> bool:
+        return any(map(self._is_failing, self._billed))
+
+    def _is_failing(self, server: Server) -> bool:
         failures = self._billed.get(server)
         if failures is None or len(failures.steps) < OUTAGE_STEPS:
             return False
-        if server.has_worked_since(failures.last_at):
+        return not server.has_worked_since(failures.last_at)
+
+    def awaits_trial(self, now: float, server: Server) -> bool:
+        """One job trips no breaker, so it paces its own trials of a paid server that fails it."""
+        if not self._is_failing(server):
             return False
+        failures = self._billed[server]
         return now < next_trial_at(failures.first_at, failures.last_at) or any(
             run.started_at > failures.last_at for run in self.runs.get(server, ())
         )

@@ -188,7 +188,8 @@ class Step(msgspec.Struct, eq=False):
     def is_choosy(self) -> bool:
         """Whether it rules out some servers."""
         history, footprint = self.history, self.job.footprint
-        return bool(history.avoided or history.crashes or (footprint and footprint.lost_on))
+        is_confined = footprint is not None and (footprint.lost_on or footprint.paces_trials)
+        return bool(history.avoided or history.crashes or is_confined)
 
     def open_losses(self, now: float) -> list[Loss]:
         """Those of its requests after which the server has neither worked nor gone down."""
