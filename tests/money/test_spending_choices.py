@@ -134,3 +134,21 @@ def test_an_outage_whose_failures_count_in_full_gets_few_trials():
     pool.servers["paid-0"].fault = None
     pool.run(180)
     assert len(pool.completed) > 170
+
+
+@pytest.mark.parametrize("budget", [5, 50])
+def test_background_steps_that_give_way_again_and_again_cost_a_small_part_of_the_budget(budget):
+    pool = pool_with()
+    pool.funds.balances["paid"] = Balance(budget * UNITS, 0, 0, 0.0)
+    pool.length = lambda attempt: 800 if attempt.task.is_background else 20
+    batch = [pool.submit(step=ONLY_PAID, priority="background") for _ in range(40)]
+    for _ in range(20):
+        pool.run(7)
+        burst = [pool.submit(step=ONLY_PAID) for _ in range(32)]
+        pool.run(1)
+        assert set(burst) <= set(pool.completed)
+    lost = sum(15e-6 * attempt.max_tokens for attempt in pool.closed)
+    assert 0 < lost < budget / 5
+    pool.now += 6 * 3600
+    pool.run(400)
+    assert set(batch) <= set(pool.completed)

@@ -26,6 +26,8 @@ from keelhaul.routing.predictor import Predictor
 
 # A paid model is never explored, so its place in the order earns it only this much.
 PAID_EDGE = 0.2
+# An accepted step waits this long for a model that was removed.
+REMOVED_MODEL_S = 300.0
 
 
 class RouterState:
@@ -41,7 +43,7 @@ class RouterState:
         # Servers whose slots this router no longer holds, but that still run some of its requests.
         self.leaving: dict[str, Server] = {}
         self.model_ids = ModelIds()
-        # When a model was last removed, and the most context of those that went then.
+        # When a model was last removed, and the most context of those that have gone lately.
         self.removed_at, self.removed_context_tokens = -math.inf, 0
         # The same time, not counting the change from a file's models to the cluster's at a start.
         self.saw_removal_at = -math.inf
@@ -70,18 +72,20 @@ class RouterState:
         bisect.insort(self.closing, (until, server), key=lambda each: each[0])
         server.model.recount(server)
 
+    def _note_removal(self, now: float, context_tokens: int) -> None:
+        earlier = self.removed_context_tokens if now - self.removed_at < REMOVED_MODEL_S else 0
+        self.removed_at, self.removed_context_tokens = now, max(earlier, context_tokens)
+
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         old_models = {model.name: model for model in self.models}
         kept = {config.id or config.name for config in models}
         if gone := [m for m in self.permits.models if (m.id or m.name) not in kept]:
-            self.removed_at = now
+            self._note_removal(now, max(config.context_tokens for config in gone))
             if any(model.servers for model in self.permits.models):
                 self.saw_removal_at = now
-            self.removed_context_tokens = max(config.context_tokens for config in gone)
         # A process that did not see a removal cannot tell that it was long ago.
         if (lost := _lost_context_tokens(models)) > _lost_context_tokens(self.permits.models):
-            self.removed_at = now
-            self.removed_context_tokens = max(self.removed_context_tokens, lost)
+            self._note_removal(now, lost)
         old_servers = self.leaving | self.servers
         self.models.clear()
         self.servers = {}

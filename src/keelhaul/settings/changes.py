@@ -167,7 +167,8 @@ def _changed(settings: Settings, entries: Entries, own: Sequence[Model] = ()) ->
     models = tuple(replace(model, id=ids[model.name]) for model in entries.models)
     gone = [m.context_tokens for m in settings.entries.models if m.id not in ids.values()]
     if gone and settings.is_past_0_6:
-        settings = replace(settings, removed_context_tokens=max(gone))
+        most = max(settings.removed_context_tokens, *gone)
+        settings = replace(settings, removed_context_tokens=most)
     return replace(
         settings,
         version=settings.version + 1,

@@ -79,7 +79,7 @@ class Settings(Section, frozen=True):
     # A model's id, and an address that `keelhaul apply` took from it. Until `is_past_0_6`,
     # these are among the `former_amounts`.
     removed_servers: frozenset[tuple[int, str]] = frozenset()
-    # The most context of the models that were last removed. Set only once `is_past_0_6`.
+    # The most context of any model that was removed. Set only once `is_past_0_6`.
     removed_context_tokens: int = 0
 
     @property

@@ -22,7 +22,7 @@ from keelhaul.routing.pool.work import CANARY, Choice, Draft, RoutedJob, Run, St
 from keelhaul.routing.server_choice import eligible, fitting, placement
 from keelhaul.routing.server_choice.fitting import MaxTokens
 from keelhaul.routing.server_health.canaries import Canaries
-from keelhaul.routing.state import RouterState
+from keelhaul.routing.state import REMOVED_MODEL_S, RouterState
 
 # Once a step has an output, no attempt is made after this many.
 MAX_ATTEMPTS_TO_IMPROVE = 8
@@ -30,8 +30,6 @@ MAX_ATTEMPTS_TO_IMPROVE = 8
 # and a commit, and this part of their usual time for the later steps.
 COMMITTING_S = 0.3
 HURRIED = 0.7
-# An accepted step waits this long for a model that was removed.
-REMOVED_MODEL_S = 300.0
 REROUTED_PER_TICK = 200
 REROUTED_PER_EVENT = 8
 RESORTED_PER_TICK = 20
@@ -387,6 +385,7 @@ class Dispatcher:
             self.sides.close(now, run)
             return
         requests.abandon(self._state, now, run)
+        self.room.note_preemption(now, run)
         step.attempts -= 1
         if step.ticket is None and all(other.stalled for other in step.runs):
             self.postpone(step, now)
@@ -569,7 +568,7 @@ class Dispatcher:
 
     def _place_background(self, now: float, step: Step, choice: Choice) -> None:
         if (server := self.room.pick_server(now, step, choice)) is not None:
-            requests.send(self._state, now, step, choice, server)
+            self.room.note_start(requests.send(self._state, now, step, choice, server))
         elif step.drafts:
             ticket = self._await_room(step, [choice.model])
             until = max(step.drafts[-1].ended_at + SECOND_ATTEMPT_S, now + TICK_S)

@@ -16,7 +16,7 @@ CLOSING_S = 0.05
 _OUT_OF_TURN = ("stalled", "low_score", "disagreement", JUDGE)
 
 
-def send(state: RouterState, now: float, step: Step, choice: Choice, server: Server) -> None:
+def send(state: RouterState, now: float, step: Step, choice: Choice, server: Server) -> Run:
     model, job = choice.model, step.job
     config = fitting.asked_of(step, model)
     run = Run(
@@ -56,6 +56,7 @@ def send(state: RouterState, now: float, step: Step, choice: Choice, server: Ser
     model.note_start(run)
     model.recount(server)
     state.actions.append(Send(run))
+    return run
 
 
 def _note_prefill(now: float, run: Run, prefix: Prefix) -> None:

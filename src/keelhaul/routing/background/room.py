@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from keelhaul.routing.background.quota import Quota, review
+from keelhaul.routing.background.waste import Waste
 from keelhaul.routing.interface import BackgroundRoom, Completion
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
@@ -38,6 +39,7 @@ class Room:
         self._state = state
         self._preempt = preempt
         self._quotas = defaultdict[str, Quota](Quota)
+        self._waste = defaultdict[ModelState, Waste](Waste)
         self._used_at = self._reviewed_at = -math.inf
         self.has_spare_cpu = True
 
@@ -55,7 +57,17 @@ class Room:
         quota = self._quotas[model.name]
         if now < quota.paused_until or not model.open:
             return 0
+        if model.is_paid and not self._waste[model].has_room(now):
+            return 0
         return max(quota.requests - model.background, 0)
+
+    def note_start(self, run: Run) -> None:
+        if run.choice.model.is_paid:
+            self._waste[run.choice.model].note_start(run, self._state.funds)
+
+    def note_preemption(self, now: float, run: Run) -> None:
+        if (waste := self._waste.get(run.choice.model)) is not None:
+            waste.note_preemption(now, run)
 
     def total(self, now: float) -> BackgroundRoom:
         if not self.is_used(now):
