@@ -1,7 +1,9 @@
 """A call that lacks a required member is no answer, and a `nullable` null is a sound one."""
 
 import enum
+import functools
 import json
+import operator
 from typing import Literal
 
 import pydantic
@@ -65,6 +67,50 @@ def test_a_transfer_with_no_amount_in_a_union(site, shape):
     assert status == 502, reply
 
 
+class History(pydantic.BaseModel, extra="forbid"):
+    limit: int = 10
+
+
+class OptionalTag(pydantic.BaseModel):
+    kind: Literal["balance"] | None = None
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_list"),
+    [
+        (Transfer | History, False),
+        (Transfer | OptionalTag, False),
+        (Transfer | dict[str, int], False),
+        (list[Transfer] | list[Balance], True),
+        (list[Transfer] | list[str], True),
+    ],
+    ids=["closed", "optional-tag", "map", "lists-of-objects", "list-of-strings"],
+)
+def test_a_branch_that_cannot_hold_a_transfer_excuses_no_amount(site, kind, is_list):
+    schema = pydantic.create_model("Act", action=(kind, ...)).model_json_schema()
+    for members, wanted in ({}, 502), ({"to": "X", "amount": "5"}, 200):
+        transfer = {"kind": "transfer", **members}
+        status, reply = call(site, schema, {"action": [transfer] if is_list else transfer})
+        assert status == wanted, reply
+        assert status == 200 or "lacked an argument" in reply["error"]["message"]
+
+
+@pytest.mark.parametrize("is_tagged", [True, False])
+def test_a_long_batch_of_many_kinds_is_checked_in_time(site, is_tagged):
+    def shape(n):
+        members = {"op": (Literal[f"op{n}"], ...)} if is_tagged else {f"op{n}": (int, ...)}
+        return pydantic.create_model(f"Op{n}", x=(int, ...), **members)
+
+    union = functools.reduce(operator.or_, map(shape, range(150)))
+    schema = pydantic.create_model("Batch", ops=(list[union], ...)).model_json_schema()
+    names = [f"op{n % 150}" for n in range(600)]
+    ops = [({"op": name} if is_tagged else {name: 1}) | {"x": 1} for name in names]
+    status, reply = call(site, schema, {"ops": ops})
+    assert status == 200, reply
+    del ops[-1]["x"]
+    assert "lacked an argument" in call(site, schema, {"ops": ops})[1]["error"]["message"]
+
+
 def test_control_a_transfer_with_no_amount_in_an_optional(site):
     assert call(site, Plain.model_json_schema(), {"action": {"kind": "transfer"}})[0] == 502
 
@@ -126,6 +172,7 @@ def test_a_branch_that_was_not_meant_excuses_nothing(other):
 def test_a_call_that_lacks_nothing_in_its_own_branch_passes():
     assert not lacks(tagged({"const": "balance"}), {"kind": "balance"})
     assert not lacks({"type": "object"}, {"kind": "transfer"})
+    assert not lacks(tagged({"type": "str"}), {"kind": "transfer"})
     # The caller's library may take another spelling.
     assert not lacks({"required": ["iban"]}, {"kind": "transfer", "to": "X", "unit": "eur"})
 

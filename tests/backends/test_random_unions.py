@@ -1,0 +1,88 @@
+"""The search for required members, beside jsonschema and pydantic, on random unions."""
+
+import functools
+import operator
+import random
+from collections import Counter
+from typing import Annotated, Literal
+
+import jsonschema
+import pydantic
+import pytest
+
+from keelhaul.backends.arguments import Requirements
+
+LEAVES = [
+    str,
+    int,
+    Literal["a"],
+    Literal["b"],
+    Literal["a", "c"],
+    Literal["b"] | None,
+    Annotated[int, pydantic.Field(ge=5)],
+    Annotated[str, pydantic.Field(min_length=2)],
+]
+
+
+def random_union(rng, depth):
+    return functools.reduce(operator.or_, [random_type(rng, depth) for _ in range(3)])
+
+
+def random_type(rng, depth):
+    if depth == 0 or (draw := rng.random()) < 0.15:
+        return rng.choice(LEAVES)
+    if draw < 0.3:
+        return list[random_type(rng, depth - 1)]
+    if draw < 0.35:
+        return dict[str, random_type(rng, depth - 1)]
+    if draw < 0.45:
+        return random_union(rng, depth - 1)
+    names = rng.sample("kxy", rng.randint(1, 3))
+    fields = {name: (random_type(rng, depth - 1), rng.choice([..., None])) for name in names}
+    config = pydantic.ConfigDict(extra=rng.choice(["forbid", "ignore"]))
+    return pydantic.create_model(f"M{rng.getrandbits(40)}", __config__=config, **fields)
+
+
+def random_value(rng, depth, words):
+    if depth == 0 or (draw := rng.random()) < 0.15:
+        return rng.choice(words)
+    if draw < 0.3:
+        return [random_value(rng, depth - 1, words) for _ in range(rng.randint(1, 2))]
+    names = rng.sample("kxy", rng.randint(0, 2))
+    return {name: random_value(rng, depth - 1, words) for name in names}
+
+
+def without_required(schema):
+    if isinstance(schema, dict):
+        return {key: without_required(each) for key, each in schema.items() if key != "required"}
+    return list(map(without_required, schema)) if isinstance(schema, list) else schema
+
+
+def is_taken(shape, value):
+    try:
+        shape.model_validate(value)
+    except pydantic.ValidationError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_only_a_call_that_lacks_a_member_wherever_it_fits_is_refused(seed):
+    rng, seen = random.Random(seed), Counter()
+    for _ in range(40):
+        shape = pydantic.create_model("Act", v=(random_union(rng, 2), ...))
+        schema = shape.model_json_schema()
+        whole = jsonschema.Draft202012Validator(schema)
+        partial = jsonschema.Draft202012Validator(without_required(schema))
+        for _ in range(40):
+            words = ["a", "b", "c", "long", 2, 7, *rng.choice([[], [], ["7", None, True, 7.0]])]
+            value = {"v": random_value(rng, rng.randint(1, 2), words)}
+            is_refused = Requirements().are_unmet(value, schema)
+            if whole.is_valid(value) or is_taken(shape, value):
+                seen["sound"] += 1
+                assert not is_refused, (schema, value)
+            elif partial.is_valid(value) and len(words) == 6:
+                # The further words are ones that a caller's library may convert or leave out.
+                seen["lacking"] += 1
+                assert is_refused, (schema, value)
+    assert min(seen["sound"], seen["lacking"]) > 50, seen
