@@ -10,8 +10,10 @@ import pytest
 from support.open_bugs import open_bug
 from support.virtual_loop import VirtualLoop
 
+from keelhaul.consensus.messages import Unbroken
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway import session_home, session_recall
+from keelhaul.gateway.endings import Ending
 from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.traffic import Traced
 from keelhaul.jobs.ledger import Ledger, LedgerImage
@@ -44,7 +46,7 @@ class Calls:
             await self.homes[-1](JoinSession("t", "other", None, None))
 
         shard = SimpleNamespace(
-            term=1, ledger=Ledger(), clock=float, clock_term=1, committed_protocol=AFTER_0_6
+            term=1, ledger=Ledger(), clock=float, unbroken=Unbroken(1), committed_protocol=AFTER_0_6
         )
         self.shards.append(shard)
         self.loop.run_until_complete(add())
@@ -72,7 +74,7 @@ class Calls:
 
         session = SessionCall(name, deadline_s, shares_deadline=True)
         request = JobRequest("", (StepRequest(),), session=session)
-        recall = session_recall.SessionRecall(self._latest, self._by_id)
+        recall = session_recall.SessionRecall(self._latest, self._by_id, self._ending)
         await submit_call(request, submit, self.homes, read, recall, in_time())
         return self.jobs[key][0].deadline_s
 
@@ -89,7 +91,13 @@ class Calls:
     async def _latest(self, tenant, name, most, within_s):
         keys = [key for key, (request, _) in self.jobs.items() if request.session.id == name]
         keys = [key for key in reversed(keys) if self.finds_jobs and key not in self.gone]
-        return [(await self._by_id(tenant, key))[0] for key in keys[:most]]
+        return keys[:most]
+
+    async def _ending(self, tenant, job_id):
+        if job_id not in self.gone and not self.took_s.get(job_id):
+            return Ending()
+        ended_at = self.jobs[job_id][1] + self.took_s.get(job_id, 0)
+        return Ending(self.loop.now - ended_at, ended_at <= self.shards[0].unbroken.stopped_after_s)
 
     async def _by_id(self, tenant, job_id):
         request, created_at = self.jobs[job_id]
@@ -192,14 +200,14 @@ def test_wall_clocks_count_only_if_every_machine_was_off(calls, clock_term, left
     calls.loop.now, calls.shards[0].term = 50, 2
     calls.call(100)
     calls.loop.now, calls.wall_offset_s = 60, 180
-    calls.shards[0].term, calls.shards[0].clock_term = 3, clock_term
+    calls.shards[0].term, calls.shards[0].unbroken = 3, Unbroken(clock_term)
     assert calls.call(100) == left_s
 
 
 @pytest.mark.parametrize(("later_calls", "left_s"), [(0, 70), (1, 90)])
 def test_an_outage_ages_only_the_records_from_before_it(calls, later_calls, left_s):
     calls.call(100)
-    calls.shards[0].term = calls.shards[0].clock_term = 2
+    calls.shards[0].term, calls.shards[0].unbroken = 2, Unbroken(2)
     for _ in range(later_calls):
         calls.call()
     calls.loop.now += 10
@@ -335,3 +343,38 @@ def test_a_deadline_outlasts_its_jobs_though_the_log_lacks_it(calls, cause):
     calls.gone, shard.term = set(calls.jobs), 2
     calls.loop.now += 10
     assert calls.call(600, name="0") == 590, "the deadline began again"
+
+
+@pytest.mark.parametrize(
+    ("is_final", "took_s", "left_s"), [(1, 200, 680), (1, 10, 1000), (0, 200, 680)]
+)
+def test_a_deleted_call_was_not_idle_while_it_ran(calls, is_final, took_s, left_s):
+    calls.shards[0].committed_protocol -= not is_final
+    calls.call(1000, "long")
+    calls.gone, calls.took_s = {"long"}, {"long": took_s}
+    calls.loop.now += 320
+    assert calls.call(1000) == left_s
+
+
+@pytest.mark.parametrize("fail_overs", [0, 1])
+@pytest.mark.parametrize("between", ["a repeat", "a refusal"])
+def test_only_a_call_that_counts_keeps_a_session_from_idling(calls, between, fail_overs):
+    calls.call(1000, "first")
+    calls.took_s = {"first": 1}
+    calls.loop.now += 200
+    if between == "a repeat":
+        calls.call(1000, "first")
+    else:
+        overlapping(calls, {"is_refused": True})
+    calls.shards[0].term += fail_overs
+    calls.loop.now += 120
+    assert calls.call(1000) == 1000
+
+
+@pytest.mark.parametrize(("stopped_after_s", "left_s"), [(2, 685), (7, 1000)])
+def test_an_outage_is_idle_time_only_if_no_call_waited_it_out(calls, stopped_after_s, left_s):
+    calls.call(1000, "first")
+    calls.took_s, shard = {"first": 6}, calls.shards[0]
+    calls.loop.now += 10
+    calls.wall_offset_s, shard.term, shard.unbroken = 305, 2, Unbroken(2, stopped_after_s)
+    assert calls.call(1000) == left_s

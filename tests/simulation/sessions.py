@@ -5,10 +5,11 @@ from types import SimpleNamespace
 from keelhaul.api.session_headers import SessionHeaders
 from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.gateway import naming, session_calls
+from keelhaul.gateway.endings import Ending
 from keelhaul.gateway.session_recall import SessionRecall
 from keelhaul.jobs.records import SessionSaved
 from keelhaul.jobs.saved_sessions import key_hash_of
-from keelhaul.peers.requests import Read
+from keelhaul.peers.requests import Read, ReadEnding
 from simulation.checks import require
 from simulation.clients import JobWorkload
 
@@ -65,12 +66,17 @@ class SessionWorkload(JobWorkload):
             """Stored jobs are dated by the wall clock, which is not simulated."""
             return []
 
+        async def ending(tenant, job_id):
+            async with (context := in_time(RELAY_S)):
+                asked = ReadEnding(naming.key_hash_of_id(job_id))
+                return await front._caller.call(asked, Ending, context)
+
         return await session_calls.submit_call(
             request,
             check_and_submit,
             [ask_home],
             read,
-            SessionRecall(no_calls, no_calls),
+            SessionRecall(no_calls, no_calls, ending),
             in_time(RELAY_S),
         )
 

@@ -21,6 +21,7 @@ from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway.caller import Caller, Lead
 from keelhaul.gateway.condition import Condition
 from keelhaul.gateway.ended_jobs import EndedJobs
+from keelhaul.gateway.endings import ending_of
 from keelhaul.gateway.front import Front
 from keelhaul.gateway.leader_requests import LeaderRequests
 from keelhaul.gateway.listing import list_jobs, room_for_lists, with_log_times
@@ -167,6 +168,11 @@ class JobPath:
                     self.read_barrier,
                     every_job=request.every_job,
                 )
+            case requests.ReadEnding():
+                async with in_time():
+                    await self.read_barrier.catch_up_all()
+                    now = asyncio.get_running_loop().time()
+                    return await ending_of(request.key_hash, self._jobs, self._replica, now)
             case requests.ReadArchive():
                 return await self._archived.serve(request)
             case _:

@@ -34,6 +34,7 @@ from keelhaul.gateway import submission
 from keelhaul.gateway.budget_check import budget_refusal
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.gateway.draft_feed import Watcher
+from keelhaul.gateway.endings import Ending
 from keelhaul.gateway.host import Host
 from keelhaul.gateway.intake import Intake, sender_of
 from keelhaul.gateway.listing import TimedPage, newest
@@ -92,7 +93,7 @@ class NodeService(Generic[_Worker]):
         self.waiting: Waiting | None = None
         self.worker: _Worker | None = None
         self._intake = Intake(lambda: self.worker.load.turn_s if self.worker else 0.0)
-        self._recall = SessionRecall(self._latest_calls, self._call_by_id)
+        self._recall = SessionRecall(self._latest_ids, self._call_by_id, self._ending)
         self._cpu_at_start = CpuQueue()
         self._secrets = SecretCheck(partial(self.reports, whole_cluster=True))
 
@@ -121,13 +122,13 @@ class NodeService(Generic[_Worker]):
             partition, requests.ReadTraces([job_id], every_job=True), list[Traced]
         )
 
-    async def _latest_calls(
-        self, tenant: str, session: str, most: int, within_s: float
-    ) -> list[Traced]:
+    async def _ending(self, tenant: str, job_id: str) -> Ending:
+        partition, job = self._locate(job_id, tenant)
+        return await self._ask(partition, requests.ReadEnding(job.key_hash), Ending)
+
+    async def _latest_ids(self, tenant: str, session: str, most: int, within_s: float) -> list[str]:
         tag, since = session_tag(session), time.time() - within_s
-        jobs = await self.list_jobs(tenant, None, None, most, tag, None, since)
-        calls = await all_of([self._call_by_id(tenant, job.id) for job in jobs])
-        return list(chain.from_iterable(calls))
+        return [job.id for job in await self.list_jobs(tenant, None, None, most, tag, None, since)]
 
     async def _submit(
         self, request: JobRequest, key: str | None, follows: int, context: RequestContext

@@ -17,7 +17,7 @@ from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sessions import MAX_EARLIER_STEPS
 from keelhaul.jobs.view import CompletedStep, Job, Rendered, parts_of
-from keelhaul.leader.sessions import IDLE_S, CallReport, Ended, Standing, Unread, earlier_step
+from keelhaul.leader.sessions import CallReport, Ended, Standing, Unread, earlier_step
 from keelhaul.peers.requests import JoinSession, ReportCall
 
 _READ_S, _REPORT_S = 0.5, 0.5
@@ -47,9 +47,12 @@ async def submit_call(
             answer = await home(JoinSession(tenant, name, offer_s, idle_s))
             if (found := msgspec.convert(answer, Standing)).serial:
                 return found
-            await hear_of(found.unread)
-            if (idle_s := found.idle_s(ended)) > IDLE_S and found.deadline_s is not None:
-                idle_s = min(idle_s, await recall.idle_s(tenant, name, found))
+            if found.outage_s is not None:
+                idle_s = await recall.idle_s(tenant, name, found)
+            else:
+                # Release 0.6.0 cannot say when a job ended, so one that is gone may just have.
+                await hear_of(found.unread)
+                idle_s = found.idle_s({k: each for k, each in ended.items() if each is not _GONE})
 
     async def inherit() -> Standing:
         found = standing

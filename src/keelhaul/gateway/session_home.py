@@ -4,6 +4,8 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.records import SessionSaved
@@ -52,6 +54,8 @@ class SessionHome:
         except BaseException:
             book.report(self._now(), *session, CallReport(standing.serial, False, "", 0, "", {}))
             raise
+        if not standing.serial and self._can_save:
+            return replace(standing, outage_s=self._outage_s(*session))
         return standing
 
     def report(self, request: ReportCall) -> SessionSaved | None:
@@ -71,9 +75,17 @@ class SessionHome:
         self._book.begin(now, shard.term)
         if (found := shard.ledger.sessions.find(tenant, name)) is not None:
             time_s, saved = found
-            age_s = max(shard.clock(now) - time_s, 0.0)
-            # Wall clocks may differ, so they count only if the shard's clock may have stood still.
-            if saved.term < (shard.clock_term or shard.term):
-                age_s = max(age_s, time.time() - saved.saved_at)
+            age_s = max(shard.clock(now) - time_s, 0.0) + self._outage_s(tenant, name)
             self._book.restore(now, name, saved, age_s)
         return self._book
+
+    def _outage_s(self, tenant: str, name: str) -> float:
+        """The time that the shard's clock has lost since the session was saved."""
+        shard = self._replica.shards[0]
+        if (found := shard.ledger.sessions.find(tenant, name)) is None:
+            return 0.0
+        time_s, saved = found
+        # Wall clocks may differ, so they count only if that clock may have stood still.
+        if saved.term >= (shard.unbroken.term or shard.term):
+            return 0.0
+        return max(time.time() - saved.saved_at - max(shard.clock(self._now()) - time_s, 0.0), 0.0)

@@ -12,6 +12,8 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from keelhaul.gateway.endings import Ending
+from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.traffic import Traced
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.sessions import MAX_CALLS
@@ -23,20 +25,22 @@ _CALLS_RECALLED = 4
 # process makes only this many in this time, or they would overload a cluster after a fail-over.
 _MOST_SEARCHES, _PERIOD_S = 100, 20.0
 
-_LatestCalls = Callable[[str, str, int, float], Awaitable[list[Traced]]]
+_LatestIds = Callable[[str, str, int, float], Awaitable[list[str]]]
 _CallById = Callable[[str, str], Awaitable[list[Traced]]]
+_EndingOf = Callable[[str, str], Awaitable[Ending]]
 
 
 class SessionRecall:
-    def __init__(self, latest_calls: _LatestCalls, call_by_id: _CallById) -> None:
-        """`latest_calls` takes a tenant, a session, the most to give, and their greatest age."""
-        self._latest_calls, self._call_by_id = latest_calls, call_by_id
+    def __init__(self, latest_ids: _LatestIds, call_by_id: _CallById, ending: _EndingOf) -> None:
+        """`latest_ids` takes a tenant, a session, the most to give, and their greatest age."""
+        self._latest_ids, self._call_by_id, self._ending = latest_ids, call_by_id, ending
         self._searched_at = deque[float](maxlen=_MOST_SEARCHES)
 
     async def restore(self, tenant: str, name: str, standing: Standing) -> Standing:
         async def search() -> Standing:
-            calls = await self._latest_calls(tenant, name, _CALLS_RECALLED, KEPT_S)
-            return resumed(standing, calls, time.time())
+            job_ids = await self._latest_ids(tenant, name, _CALLS_RECALLED, KEPT_S)
+            calls = await all_of([self._call_by_id(tenant, each) for each in job_ids])
+            return resumed(standing, [call for found in calls for call in found], time.time())
 
         if standing.needs_search:
             return await search()
@@ -49,17 +53,14 @@ class SessionRecall:
         return standing
 
     async def idle_s(self, tenant: str, name: str, standing: Standing) -> float:
-        """By its jobs, since the home has not heard of one whose call got 504 or lost its node."""
-        calls = await self._latest_calls(tenant, name, MAX_CALLS, standing.elapsed_s + KEPT_S)
-        calls = [call for call in calls if call.session == (name, standing.deadline_s)]
-        began_at = [call.trace.created_at - call.session_elapsed_s for call in calls]
-        idle_s = math.inf
-        for call, at in zip(calls, began_at, strict=True):
-            # An earlier session of its name began at least this long before it.
-            if began_at[0] - at < AFTER_DEADLINE_S:
-                since_s = standing.elapsed_s - call.session_elapsed_s - call.duration_s
-                idle_s = min(idle_s, 0.0 if call.is_running else max(since_s, 0.0))
-        return idle_s
+        """The time since the last of its jobs ended, or less if that is in doubt."""
+        # The home may lack a call that got 504 or lost its node, and the list lacks deleted ones.
+        listed = await self._latest_ids(tenant, name, MAX_CALLS, standing.elapsed_s + KEPT_S)
+        job_ids = {*listed, *[call.job_id for call in standing.unread]}
+        endings = await all_of([self._ending(tenant, each) for each in job_ids])
+        outage_s = standing.outage_s or 0.0
+        idle_s = [each.ago_s + (outage_s if each.precedes_outage else 0.0) for each in endings]
+        return min(idle_s, default=math.inf)
 
     async def restore_from(
         self, job_id: str, tenant: str, name: str, standing: Standing, within_s: float

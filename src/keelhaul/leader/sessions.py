@@ -77,6 +77,9 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     # Whether the home knows that only its jobs can tell: a call that offered a deadline was never
     # reported, or the log may have dropped the session.
     needs_search: bool = False
+    # With no serial, and from `AFTER_0_6` on: the time since its last call that the log's clock
+    # has lost.
+    outage_s: float | None = None
 
     @property
     def latest(self) -> tuple[Unread, ...]:
@@ -159,11 +162,14 @@ class _Session:
     # Its calls have higher serials, and those of an earlier session of its name lower ones.
     serial: int
     began_at: float
-    called_at: float
+    # When its last call that counted came.
+    counted_at: float
     deadline_s: float | None = None
     calls: int = 0
     # Those of them that are yet to be reported.
     pending: int = 0
+    # By serial: when each call joined that was not reported, however long ago that was.
+    joined_at: dict[int, float] = field(default_factory=dict)
     # By serial: the deadlines of the calls that were not reported, however long ago they came.
     offers: dict[int, _Offer] = field(default_factory=dict)
     # Each with when it was accepted, in the place of its age.
@@ -173,6 +179,11 @@ class _Session:
     # Whether this leader saw an earlier session of its name end, whose jobs say nothing of it.
     is_successor: bool = False
     has_reported_call: bool = False
+
+    @property
+    def called_at(self) -> float:
+        """A repeat or a refusal is no call, but one that was not reported may be."""
+        return max([self.counted_at, *self.joined_at.values()])
 
     def is_over(self, now: float) -> bool:
         return self.has_lapsed(now) or self.calls >= MAX_CALLS
@@ -304,7 +315,7 @@ class SessionBook:
         if session is None:
             session = _Session(next(self._serials), now, now, offers=offers, is_successor=is_known)
         self._remove(tenant, name)
-        if now - session.called_at > _REPORT_S:
+        if now - max(session.joined_at.values(), default=-math.inf) > _REPORT_S:
             session.pending = 0
         awaited_s = session.awaited_deadlines_s(now)
         if not (session.calls or awaited_s):
@@ -335,7 +346,7 @@ class SessionBook:
         if deadline_s is not None and session.deadline_s is None:
             session.offers[standing.serial] = _Offer(deadline_s, now)
         session.calls, session.pending = session.calls + 1, session.pending + 1
-        session.called_at = now
+        session.joined_at[standing.serial] = now
         self._add(now, tenant, name, session)
         return standing
 
@@ -357,12 +368,12 @@ class SessionBook:
             if session is None or session.is_over(now):
                 session = _Session(next(self._serials), now, now)
             session.calls, session.pending = session.calls + 1, session.pending + 1
-            session.called_at = now
         self._remove(tenant, name)
+        session.joined_at.pop(report.serial, None)
         offer_s = offer.deadline_s if offer else None
         deadline_s = offer_s if report.deadline_s == _AS_OFFERED else report.deadline_s
         if report.counts:
-            session.has_reported_call = True
+            session.has_reported_call, session.counted_at = True, now
             session.began_at = min(session.began_at, now - report.elapsed_s)
             session.deadline_s = session.deadline_s or deadline_s
             session.calls = max(session.calls, report.inherited_calls + session.pending)
