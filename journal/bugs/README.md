@@ -295,6 +295,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W206](W206-repeat-after-a-repartition.md): a repeat after a `repartition` made a session forget its running call
 - [W207](W207-staggered-boot.md): a session left out an outage if each node restarted before any led
 - [W208](W208-required-in-a-union.md): a call that lacked required members passed in a union
+- [W209](W209-restart-after-a-fast-boot.md): a restart after a boot with a fast clock shortened sessions
+- [W210](W210-deleted-call-seems-idle.md): deleting a long call's job ended its session as idle
+- [W211](W211-repeat-keeps-a-session-alive.md): a repeat kept an idle session alive
+- [W212](W212-call-in-an-outage-seems-idle.md): a call that waited out a power cut ended its session as idle
+- [W213](W213-second-boot-hides-an-outage.md): sessions left out an outage if a machine booted twice
+- [W214](W214-branch-that-cannot-hold-a-call.md): a branch that could not hold a call excused its missing members
 
 ## Leaks
 
@@ -594,6 +600,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C169](C169-model-change-after-a-new-query.md): an `apply` of `model` shut a model off on machines with their own queries
 - [C171](C171-restart-loop-never-ends.md): after a bad change and a rollback, the manual's loop never brought the broken pod back
 - [C172](C172-leaving-pod-cannot-restart.md): a pod that the chart kept for its vote could not restart
+- [C173](C173-wide-job-follows-another-into-an-outage.md): a wide job used up a day's budget in an outage that another job met first
+- [C174](C174-preemption-drains-a-budget.md): preempted background steps used up a paid model's budget
 
 ## Jobs and routing
 
@@ -734,6 +742,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J83](J83-background-jobs-got-no-loan.md): background jobs got no lent slot
 - [J84](J84-idle-slots-lent-after-growth.md): after a `repartition`, jobs got `busy` beside an idle model
 - [J142](J142-nullable-in-a-format.md): a `nullable` null failed in a format and in a strict tool
+- [J143](J143-large-union-takes-too-long.md): sound calls with a large union took too long to check
+- [J150](J150-second-removal-hides-the-first.md): a second removal of a model hid the first
 
 ## Other faults
 
