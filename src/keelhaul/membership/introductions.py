@@ -44,17 +44,19 @@ class Introductions:
         self._on_greeting = on_greeting
         self._heard: dict[str, tuple[float, Identity]] = {}
         self._answered_at: dict[str, float] = {}
+        # Since when it has waited for the last handshakes, and those that have yet to end.
+        self._finishing: tuple[float, set[Link]] | None = None
 
     @property
     def heard(self) -> dict[str, Identity]:
         """The nodes that are in reach, by name, whichever end dialled."""
-        since = asyncio.get_running_loop().time() - _FRESH_S
+        since = self._fresh_since()
         return {name: peer for name, (at, peer) in self._heard.items() if at > since}
 
     @property
     def believed(self) -> dict[str, Identity]:
         """As `heard`, but one that answers at a name's address outweighs a caller of that name."""
-        since = asyncio.get_running_loop().time() - _FRESH_S
+        since = self._fresh_since()
         answers = {n: self.answered[n][0] for n, at in self._answered_at.items() if at > since}
         return self.heard | answers
 
@@ -86,6 +88,19 @@ class Introductions:
                 await asyncio.sleep(POLL_S)
             greeting.cancel()
 
+    def finish_handshakes(self) -> bool:
+        """Whether those that were under way at the first call have ended.
+
+        Later ones do not count, since distant peers are nearly always in one. Until `carry_on`,
+        the greetings so far stay fresh.
+        """
+        under_way = self.mesh.yet_to_greet()
+        self._finishing = self._finishing or (asyncio.get_running_loop().time(), under_way)
+        return under_way.isdisjoint(self._finishing[1])
+
+    def carry_on(self) -> None:
+        self._finishing = None
+
     def identify(self, link: Link) -> int:
         hello = read_greeting(link.greeting)
         peer = hello.identity
@@ -109,6 +124,10 @@ class Introductions:
 
     def disconnected(self, link: Link) -> None:
         """Never called, since no connection is kept."""
+
+    def _fresh_since(self) -> float:
+        at = self._finishing[0] if self._finishing else asyncio.get_running_loop().time()
+        return at - _FRESH_S
 
     def _numbered(self) -> dict[int, Addresses]:
         return {

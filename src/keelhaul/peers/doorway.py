@@ -50,6 +50,10 @@ class Doorway:
             # The task must start before it can be cancelled, or nothing would close the socket.
             await asyncio.sleep(0)
 
+    @property
+    def strangers(self) -> set[Link]:
+        return set(self._strangers)
+
     def new_round(self) -> None:
         self._calls.clear()
 
