@@ -79,6 +79,28 @@ def test_one_closed_way_between_followers_is_named_and_nothing_begins(tmp_path):
         m.repartition(2, "n1")
 
 
+def ask(m):
+    return m.call("n1", "/v1/cluster/partitions", {"partitions": 2}, method="PUT")
+
+
+def test_one_request_is_enough_although_the_trial_outlasts_it(tmp_path):
+    with machines_in(tmp_path, 3, relays=True) as m:
+        status, growth = ask(m)
+        assert status == 200 and "cannot reach" in growth["waiting_for"]
+        open_new_ports(m, product(m.founders, repeat=2))
+        time.sleep(12)
+        assert ask(m)[1]["state"] == "done"
+
+
+def test_a_request_after_a_refusal_has_all_its_time_again(tmp_path):
+    with machines_in(tmp_path, 3, relays=True) as m:
+        assert "cannot reach" in command(m, "repartition", "--partitions", 2, timeout_s=40)
+        time.sleep(8.5)
+        assert ask(m)[0] == 200
+        open_new_ports(m, product(m.founders, repeat=2))
+        m.repartition(2, "n1")
+
+
 @open_bug("C145", "Warnings:", always=False)
 def test_a_growth_ends_although_its_port_closed_just_after_the_trial(tmp_path):
     with machines_in(tmp_path, 3, relays=True) as m:

@@ -51,7 +51,7 @@ async def test_a_distant_member_has_two_round_trips_of_2_s_to_connect(tmp_path, 
 async def test_a_pause_does_not_count_as_listening(tmp_path, host):
     voter = SoleVoter(tmp_path, host)
     await asyncio.sleep(0.1)
-    time.sleep(1)  # noqa: ASYNC251
+    time.sleep(1)
     await asyncio.sleep(0.1)
     assert await voter.learns_from_a_caller()
 

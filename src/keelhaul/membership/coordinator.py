@@ -6,6 +6,7 @@ command that asked for it.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 from typing import Literal
 
 from keelhaul.api.service import Growth, MembershipChange, Upgrade, WantedNodes
@@ -18,12 +19,13 @@ from keelhaul.membership.address_book import AddressBook
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.membership.port_trial import UNDECIDED
 from keelhaul.membership.roll_call import RollCall
+from keelhaul.membership.room_check import LAGGING_PARTITIONS, RoomCheck
 from keelhaul.peers import protocol
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh
 
 _STEP_S = 0.1
-_PARTITIONS = "every partition to catch up with the last change"
+_CheckRoom = Callable[[range], Awaitable[dict[bytes, str]]]
 
 
 class Coordinator:
@@ -56,9 +58,16 @@ class Coordinator:
         # An upgrade announced up to this version is not carried on: a roll-back may have followed.
         self._lapsed_version = replica.shards[0].membership.version
         self._roll_call: RollCall | None = None
+        self._room_check: RoomCheck | None = None
         self._now = asyncio.get_running_loop().time
 
     async def run(self) -> None:
+        try:
+            await self._carry_changes_on()
+        finally:
+            self._end_room_check()
+
+    async def _carry_changes_on(self) -> None:
         replica, settled_version = self._replica, 0
         while True:
             await asyncio.sleep(_STEP_S)
@@ -112,9 +121,7 @@ class Coordinator:
         self._pump()
         return Upgrade("changing", membership.protocol)
 
-    async def repartition(
-        self, wanted: int, check_room: Callable[[range], Awaitable[dict[bytes, str]]]
-    ) -> Growth:
+    async def repartition(self, wanted: int, check_room: _CheckRoom) -> Growth:
         """Order that many partitions, and say whether they all take jobs.
 
         `check_room` gives the disk id of each node that answers, and any obstacle that it has.
@@ -122,8 +129,8 @@ class Coordinator:
         await self._confirm(0)
         replica, membership = self._replica, self._replica.membership
         known = self._own.identity.with_membership(membership).generations
-        others = await self._tell_partitions(membership)
         if wanted == known.opened:
+            others = await self._tell_partitions(membership)
             if not membership.is_growing and self._is_everywhere(membership, others):
                 return Growth("done", wanted)
             return Growth("changing", known.partitions, "the nodes to open the new partitions")
@@ -132,22 +139,43 @@ class Coordinator:
                 raise UnsafeChange(
                     f"{wanted} is no multiple of the cluster's {known.opened} partitions."
                 )
-            absent = membership.members.keys() - {replica.me, *replica.up_peers()}
-            _require_rest(membership, membership.names(absent))
-            answers = await check_room(range(known.opened, wanted))
-            room = {disk: said for disk, said in answers.items() if said != UNDECIDED}
-            if others is None or replica.membership is not membership:
-                return Growth("changing", known.partitions, _PARTITIONS)
-            if obstacles := " ".join(sorted(filter(None, room.values()))):
-                raise UnsafeChange(obstacles)
-            if len(room) < len(membership.members):
-                return Growth("changing", known.partitions, "every node to check its ports")
-            tokens = filter(None, map(self._token_of, membership.names(membership.members)))
-            replica.changes.add_partitions(self._now(), wanted, room.keys(), list(tokens), others)
+            check = self._room_check
+            if check is None or check.has_ended or check.partitions != wanted:
+                self._end_room_check()
+                check = self._room_check = RoomCheck(
+                    wanted,
+                    partial(self._try_growth, membership, range(known.opened, wanted), check_room),
+                    lambda: replica.membership is membership and self.coordinates,
+                )
+            return Growth("changing", known.partitions, await check.waiting_for())
         except UnsafeChange as error:
             raise _refusal(error) from None
-        self._pump()
-        return Growth("changing", known.partitions)
+
+    async def _try_growth(
+        self, membership: Membership, added: range, check_room: _CheckRoom
+    ) -> list[str] | None:
+        """One round of a `RoomCheck`."""
+        replica = self._replica
+        absent = membership.members.keys() - {replica.me, *replica.up_peers()}
+        _require_rest(membership, membership.names(absent))
+        others = await self._tell_partitions(membership)
+        answers = await check_room(added)
+        if replica.membership is not membership or not self.coordinates:
+            return None
+        undecided = [said for said in answers.values() if said.startswith(UNDECIDED)]
+        if obstacles := sorted(said for said in answers.values() if said and said not in undecided):
+            raise UnsafeChange(" ".join(obstacles))
+        if len(answers) < len(membership.members):
+            return None
+        if others is not None and not undecided:
+            tokens = filter(None, map(self._token_of, membership.names(membership.members)))
+            replica.changes.add_partitions(self._now(), added.stop, answers, list(tokens), others)
+            self._pump()
+        return undecided
+
+    def _end_room_check(self) -> None:
+        if self._room_check is not None:
+            self._room_check.cancel()
 
     async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
         """Begin the change if it has not begun, and say where it stands."""
@@ -170,12 +198,12 @@ class Coordinator:
                 is_done = membership.stage is Stage.STABLE and not waiting_for
                 return self._answer(membership, "done" if is_done else "changing", waiting_for)
             if absent or others is None or self._replica.membership is not membership:
-                return self._answer(membership, "waiting", absent or _PARTITIONS)
+                return self._answer(membership, "waiting", absent or LAGGING_PARTITIONS)
             # A request that was given up may arrive after later changes, and must not undo them.
             if wanted.version != membership.version:
                 return self._answer(membership, "waiting", "")
             if not self._replica.changes.begin(self._now(), members, others, self._addresses()):
-                return self._answer(membership, "waiting", _PARTITIONS)
+                return self._answer(membership, "waiting", LAGGING_PARTITIONS)
         except UnsafeChange as error:
             raise _refusal(error) from None
         self._pump()
@@ -265,7 +293,7 @@ class Coordinator:
 
     def _waiting_for(self, membership: Membership, others: list[Progress] | None) -> str:
         if not self._is_everywhere(membership, others):
-            return _PARTITIONS
+            return LAGGING_PARTITIONS
         reports = [self._replica.changes.progress(), *(others or ())]
         return next((report.waiting_for for report in reports if report.waiting_for), "")
 

@@ -10,12 +10,10 @@ from functools import partial
 
 from keelhaul.config.schema import Config
 from keelhaul.membership.identity import Identity, peer_address
-from keelhaul.membership.introductions import HANDSHAKE_S, Introductions
+from keelhaul.membership.introductions import Introductions
 
-# A node's answer to `CheckRoom` while its trial goes on. Since peer protocol 5.
-UNDECIDED = "The ports are being tried."
-# The other nodes begin to listen a little later, and may be distant.
-_PATIENCE_S = 8.0
+# How a node's answer to `CheckRoom` begins while its trial goes on. Since peer protocol 5.
+UNDECIDED = "The ports are being tried. "
 # The ports are given up when no coordinator has asked for this long.
 _UNASKED_S = 10.0
 
@@ -33,7 +31,7 @@ class PortTrial:
             for number in added
         }
         self._now = asyncio.get_running_loop().time
-        self._began_at = self._asked_at = self._now()
+        self._asked_at = self._now()
         self._running = asyncio.create_task(self._run())
 
     @property
@@ -41,18 +39,18 @@ class PortTrial:
         return self._running.done()
 
     def verdict(self) -> str:
-        """The obstacle, which is empty if every port works, or `UNDECIDED`."""
-        self._asked_at = now = self._now()
-        for number, port in self._ports.items():
-            if not port.unanswered:
-                continue
-            if now < self._began_at + _PATIENCE_S + HANDSHAKE_S * port.mesh.is_shaking_hands():
-                return UNDECIDED
-            # The operator may open the port and ask again at once.
-            self._began_at = now
-            places = ", ".join(f"{n} at {self._addresses(number)[n]}" for n in port.unanswered)
-            return f"{self._name} cannot reach {places}{port.refusals()}."
-        return ""
+        """Empty if every port works. Otherwise `UNDECIDED`, and any way that seems closed.
+
+        Only the coordinator can tell for how long the other ends have been listening.
+        """
+        self._asked_at = self._now()
+        untried = {number: port for number, port in self._ports.items() if port.unanswered}
+        for number, port in untried.items():
+            if not port.mesh.is_shaking_hands():
+                addresses = self._addresses(number)
+                places = ", ".join(f"{name} at {addresses[name]}" for name in port.unanswered)
+                return f"{UNDECIDED}{self._name} cannot reach {places}{port.refusals()}."
+        return UNDECIDED if untried else ""
 
     def cancel(self) -> None:
         self._running.cancel()

@@ -11,7 +11,7 @@ from keelhaul.membership.introductions import Introductions
 _GREET_S = 4.0
 # The rest of the request must still fit its time limit.
 _WAIT_S = _GREET_S + 0.5
-# The answers are kept this long for the request's next round.
+# An absence is believed for this long. Answers are kept until the request's next round.
 _FRESH_S = 5.0
 
 
@@ -25,7 +25,7 @@ class RollCall:
 
     def answers_for(self, peers: dict[str, str]) -> bool:
         is_stale = self._calling.done() and self._now() - self._calling.result() > _FRESH_S
-        return peers == self._peers and not is_stale
+        return peers == self._peers and not (is_stale and self.introductions.unanswered)
 
     async def ends_soon(self) -> bool:
         if (await asyncio.wait([self._calling], timeout=_WAIT_S))[0]:
