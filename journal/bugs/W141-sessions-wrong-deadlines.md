@@ -39,9 +39,14 @@ So before a session with a deadline is ended as idle, the call lists its jobs. T
 **Over 32,000 sessions** pushed some out of the log. Refusing new ones would cap a partition at 32,000 for each deadline's length, which with 900 s is 33 a second.
 So a filter of 2 MiB now remembers which were pushed out, and until when they bind. A call that it matches searches its jobs with no ration, and gets 503 if it cannot.
 
+**Before `finalize`** the search was rationed, and given up after 1 s. A home on this release now requires it.
+
+**Cost.** A first call that searches took 12.2 to 14.4 ms of CPU, against 6.4 to 9.3 ms, and its median was 63 ms against 38 ms. Those are three alternating runs of 1,500 calls, on three nodes with three partitions and three shared cores.
+New sessions pay that for a while after a fail-over before `finalize`, and whenever the filter matches.
+
 ## Still open
 
-The deadline starts again if the log lacks the session and its jobs are deleted or expired too. Before `finalize` the search is also rationed.
+The deadline starts again if the log lacks the session and its jobs are deleted or expired too. The search is still rationed under a leader on 0.6.0, and after `finalize` for a session that has not been saved yet.
 
 Before `finalize` no fix is whole. Let a session begin under a leader on 0.6.0, which keeps it only in memory. Delete its jobs, and kill that leader. No disk or process now has the deadline, so the next call looks like a first one to any system.
 Past 32,000, any bounded memory must at last forget a session or refuse a new one.

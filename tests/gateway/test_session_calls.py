@@ -31,7 +31,7 @@ class Calls:
     def __init__(self, loop):
         self.loop, self.wall_offset_s = loop, 0
         self.homes, self.shards, self.jobs, self.gone = [], [], {}, set()
-        self.took_s = {}
+        self.took_s, self.search_s = {}, 0
         self.loses_reports = self.finds_jobs = False
         self.repartition()
 
@@ -89,6 +89,7 @@ class Calls:
         return None
 
     async def _latest(self, tenant, name, most, within_s):
+        await asyncio.sleep(self.search_s)
         keys = [key for key, (request, _) in self.jobs.items() if request.session.id == name]
         keys = [key for key in reversed(keys) if self.finds_jobs and key not in self.gone]
         return keys[:most]
@@ -378,3 +379,10 @@ def test_an_outage_is_idle_time_only_if_no_call_waited_it_out(calls, stopped_aft
     calls.loop.now += 10
     calls.wall_offset_s, shard.term, shard.unbroken = 305, 2, Unbroken(2, stopped_after_s)
     assert calls.call(1000) == left_s
+
+
+def test_a_slow_search_is_waited_for_until_the_log_can_save_sessions(calls):
+    calls.shards[0].committed_protocol -= 1
+    calls.call(600)
+    calls.shards[0].term, calls.finds_jobs, calls.search_s = 2, True, 2
+    assert calls.call(9000) == 598

@@ -54,9 +54,10 @@ class SessionHome:
         except BaseException:
             book.report(self._now(), *session, CallReport(standing.serial, False, "", 0, "", {}))
             raise
-        if not standing.serial and self._can_save:
-            return replace(standing, outage_s=self._outage_s(*session))
-        return standing
+        if not self._can_save:
+            # Only its jobs outlast a leader, so a search that fails is no answer.
+            return replace(standing, needs_search=standing.may_be_inherited)
+        return standing if standing.serial else replace(standing, outage_s=self._outage_s(*session))
 
     def report(self, request: ReportCall) -> SessionSaved | None:
         """Returns any record that must be committed before the call is answered."""
