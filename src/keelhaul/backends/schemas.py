@@ -10,7 +10,6 @@ A short schema can ask for any amount of work, so this runs only in a process wi
 
 import functools
 import json
-import re
 from collections.abc import Callable, Iterable
 from decimal import Decimal
 from fractions import Fraction
@@ -21,8 +20,10 @@ import jsonschema_rs
 import referencing
 from jsonschema import ValidationError
 
+from keelhaul.backends.character_classes import with_plain_classes
 from keelhaul.backends.patterns import readings_of
 from keelhaul.backends.schema_parts import reachable_parts
+from keelhaul.backends.string_formats import is_python_pattern, spellings
 
 Errors = Iterable[ValidationError] | None
 Keyword = Callable[[Any, Any, Any, Any], Errors]
@@ -129,15 +130,6 @@ def _check_for(draft: Any, *, is_strict: bool) -> tuple["_Check", Any]:
 def _standard_check(keyword: str, wanted: str) -> Callable[[str], bool]:
     """This library knows every format and ECMAScript's patterns. Raises for a malformed one."""
     return jsonschema_rs.Draft202012Validator({keyword: wanted}, validate_formats=True).is_valid
-
-
-def _spellings(format_name: str, value: str) -> list[str]:
-    """With the standard's form of what pydantic writes for a naive time or any duration."""
-    if format_name in ("date-time", "time"):
-        return [value, f"{value}Z"]
-    if format_name == "duration":
-        return [re.sub(r"^-|\.[0-9]+(?=S$)", "", value)]
-    return [value]
 
 
 def _canonical(value: object) -> str:
@@ -272,10 +264,24 @@ class _Check:
             return None
         if not self._is_strict:
             return self._passed_on(_Verdict(is_in_doubt=True))
-        return _breach(not any(map(_standard_check("format", name), _spellings(name, value))))
+        if name == "regex" and is_python_pattern(value):
+            return None
+        return _breach(not any(map(_standard_check("format", name), spellings(name, value))))
 
     def _matches(self, pattern: str, text: str) -> bool | None:
         """None if that is in doubt."""
+        if (rewritten := with_plain_classes(pattern)) == pattern:
+            return self._matches_as_written(pattern, text)
+        # The schema's author may have meant ECMAScript's classes, or pydantic's.
+        is_match = self._matches_as_written(rewritten, text)
+        if not self._is_strict:
+            return is_match if is_match == self._matches_as_written(pattern, text) else None
+        try:
+            return is_match or self._matches_as_written(pattern, text)
+        except jsonschema_rs.ValidationError:
+            return False  # Only pydantic can read it.
+
+    def _matches_as_written(self, pattern: str, text: str) -> bool | None:
         verdicts = readings_of(pattern, text)
         if len(set(verdicts)) == 1:
             return verdicts[0]

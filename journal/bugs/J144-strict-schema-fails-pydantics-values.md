@@ -1,0 +1,13 @@
+# J144: a strict schema failed values that pydantic itself writes
+
+**Found by** the independent tester of clients and connectors (a model).
+
+**How it showed.** `parse(response_format=Model)` got 502 for the durations `PT1H5S` and `P1Y35D`, for "abc" under `^[[:alpha:]]+$`, for an `HttpUrl` with `[` or `|` in its query, and for a `re.Pattern` in Python's syntax. Release 0.6.0 passed them.
+
+**Cause.** Formats and patterns were read only as the standards have them, which is narrower than pydantic.
+
+**Fix.** A duration's skipped unit is filled in, what browsers leave unescaped after a URL's host is escaped, and a `regex` may be one that Python compiles. POSIX, nested and combined classes are rewritten as plain ones, and either reading of the pattern may match.
+
+**Still refused,** though pydantic takes them: a URI with a space or with `{` in its host, a digit beyond ASCII for `\d`, and the word boundaries `\<` and `\>`. The standard rules each out, and the first three are more likely a model's mistake.
+
+**Test.** `tests/backends/test_values_of_pydantic.py`, which compares each class with pydantic on every ASCII character.

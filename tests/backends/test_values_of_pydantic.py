@@ -1,0 +1,84 @@
+"""A strict schema that pydantic wrote admits the values that pydantic writes."""
+
+import random
+import re
+from datetime import timedelta
+from typing import Annotated
+
+import pydantic
+import pytest
+
+from keelhaul.backends.schemas import first_breach, is_checkable
+
+
+def passes(adapter, value):
+    written = adapter.dump_python(adapter.validate_python(value), mode="json")
+    return first_breach(written, adapter.json_schema(), is_strict=True) is None
+
+
+def test_any_duration():
+    rng, adapter = random.Random(1), pydantic.TypeAdapter(timedelta)
+    units = {"days": [35, 365, 400], "hours": [1], "minutes": [2], "seconds": [5, 0.25]}
+    for _ in range(200):
+        span = timedelta(**{unit: rng.choice([0, *counts]) for unit, counts in units.items()})
+        assert passes(adapter, span) and passes(adapter, -span), span
+
+
+@pytest.mark.parametrize("start", ["http://a.com/", "http://a.com/?", "http://[::1]/#"])
+def test_any_character_in_a_url(start):
+    adapter = pydantic.TypeAdapter(pydantic.HttpUrl)
+    assert [c for c in map(chr, range(32, 256)) if not passes(adapter, f"{start}a{c}b")] == []
+
+
+@pytest.mark.parametrize("pattern", [r"(?P<n>a)(?P=n)", r"a\Z", r"(?#note)a", r"(?a)\w{,3}"])
+def test_a_pattern_in_pythons_syntax(pattern):
+    assert passes(pydantic.TypeAdapter(re.Pattern), pattern)
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("duration", "PT5S1H"),
+        ("duration", "P1Y35"),
+        ("uri", "/a|b"),
+        ("uri", "http://a.com/a b"),
+        ("uri", "http://[a/"),
+        ("regex", "(a"),
+    ],
+)
+def test_control_other_texts_still_break_their_format(name, text):
+    assert first_breach(text, {"format": name}, is_strict=True)
+
+
+NAMES = "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit"
+CLASSES = [
+    *(f"[[:{name}:]]" for name in NAMES.split()),
+    "[^[:digit:]_]",
+    "[[:^alpha:]a]",
+    "[[:alpha:][:space:]-]",
+    "[a-z&&[^aeiou]]",
+    "[a-c[x-z]]",
+    r"[\p{L}--[a-f]]",
+    "[a-f~~[d-k]]",
+]
+
+
+@pytest.mark.parametrize("members", CLASSES)
+def test_a_class_admits_what_it_does_in_pydantic(members):
+    adapter = pydantic.TypeAdapter(Annotated[str, pydantic.Field(pattern=f"^{members}{{2}}$")])
+    schema = adapter.json_schema()
+    assert is_checkable(schema)
+    for char in [*map(chr, range(128)), "é"]:
+        try:
+            adapter.validate_python(char * 2)
+        except pydantic.ValidationError:
+            assert first_breach(char * 2, schema, is_strict=True), char
+        else:
+            assert first_breach(char * 2, schema, is_strict=True) is None, char
+            assert first_breach(char * 2, schema) is None, char
+
+
+@pytest.mark.parametrize(("pattern", "text"), [(r"^[^[\]]+$", "ab"), ("^[a[]+$", "a[")])
+def test_control_a_bracket_in_a_class_may_still_be_itself(pattern, text):
+    assert first_breach(text, {"pattern": pattern}, is_strict=True) is None
+    assert first_breach("]", {"pattern": pattern}, is_strict=True)
