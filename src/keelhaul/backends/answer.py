@@ -121,6 +121,10 @@ class Answer:
         return self._usage if self.has_ended or (is_last and self._has_body_ended) else None
 
     @property
+    def has_hit_limit(self) -> bool:
+        return self._ending == "length"
+
+    @property
     def is_finished(self) -> bool:
         return self._ending is not None
 

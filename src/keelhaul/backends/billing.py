@@ -17,7 +17,7 @@ from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import ImagePart, Message
 from keelhaul.jobs.prompt_size import estimate_tokens
 from keelhaul.money.purse import Tokens
-from keelhaul.routing.interface import Fault
+from keelhaul.routing.interface import Completion, Fault
 
 NOTHING = Tokens(0, 0)
 # What a chat template may add: to any prompt, and to explain tools or a format.
@@ -66,15 +66,9 @@ def _growth_by_character() -> bytes:
 
 def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
     """None if that is not known."""
-    if isinstance(outcome, AttemptError) and outcome.fault is Fault.UNREACHABLE:
-        return NOTHING
-    if isinstance(outcome, AttemptError) and outcome.stands_for_cut(stream.prompt.max_tokens):
+    if _stands_for_cut(stream, outcome):
         return None
-    status = stream.status
-    has_begun = stream.attempt.first_heard_at is not None or stream.final_usage is not None
-    if isinstance(outcome, AttemptError) and outcome.fault in _REFUSALS and not has_begun:
-        status = status or outcome.status or 0
-    if (300 <= status < 500 and status != _TIMED_OUT) or status in _TURNED_AWAY:
+    if _was_turned_away(stream, outcome):
         return NOTHING
     usage = Usage.of(stream.final_usage)
     if usage.prompt is None or usage.output is None:
@@ -84,16 +78,44 @@ def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
     return tokens if sum(tokens) < _MOST_BELIEVED_TOKENS else None
 
 
-def used(stream: Stream, outcome: Outcome) -> Tokens | None:
-    """What counts toward a quota. None if the reply does not tell."""
+def used(stream: Stream, outcome: Outcome | None) -> Tokens | None:
+    """What counts toward a quota. None if the model never ran, or a completion must tell.
+
+    An output of 0 is not known. A request that is closed before its end has no outcome.
+    """
     usage = Usage.of(stream.final_usage)
     if usage.prompt is not None or usage.output is not None:
         prompt, output = _counts(stream, usage)
-    elif isinstance(outcome, AttemptError) and outcome.stands_for_cut(stream.prompt.max_tokens):
+    elif isinstance(outcome, Completion):
+        return None  # It has counts of its own.
+    elif outcome is not None and _stands_for_cut(stream, outcome):
         prompt, output = None, stream.prompt.max_tokens
-    else:
+    elif not _may_have_run(stream, outcome):
         return None
+    else:
+        # A model may reason unseen, so it may have run though no text came.
+        prompt, output = None, stream.prompt.max_tokens if stream.is_cut_unseen else 0
     return Tokens(prompt or estimate_tokens(stream.prompt.inputs.prompt_chars()), output)
+
+
+def _may_have_run(stream: Stream, error: AttemptError | None) -> bool:
+    if error is None:
+        return stream.connection is not None
+    return not _was_turned_away(stream, error)
+
+
+def _stands_for_cut(stream: Stream, outcome: Outcome) -> bool:
+    return isinstance(outcome, AttemptError) and outcome.stands_for_cut(stream.prompt.max_tokens)
+
+
+def _was_turned_away(stream: Stream, outcome: Outcome) -> bool:
+    if isinstance(outcome, AttemptError) and outcome.fault is Fault.UNREACHABLE:
+        return True
+    status = stream.status
+    has_begun = stream.attempt.first_heard_at is not None or stream.final_usage is not None
+    if isinstance(outcome, AttemptError) and outcome.fault in _REFUSALS and not has_begun:
+        status = status or outcome.status or 0
+    return (300 <= status < 500 and status != _TIMED_OUT) or status in _TURNED_AWAY
 
 
 def _counts(stream: Stream, usage: Usage) -> tuple[int | None, int]:

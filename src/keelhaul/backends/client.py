@@ -160,6 +160,7 @@ class ModelClient:
         if (stream := self._streams.pop(attempt, None)) is not None:
             self._sweeps.remove(stream)
             self._relays.discard(stream)
+            attempt.used_tokens = billing.used(stream, None)
             stream.close()
         elif (judging := self._judging.pop(attempt, None)) is not None:
             judging.cancel()

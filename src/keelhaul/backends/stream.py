@@ -110,6 +110,11 @@ class Stream(Exchange):
         return self._answer.has_unchecked_arguments
 
     @property
+    def is_cut_unseen(self) -> bool:
+        """Whether the server says that it ran to its limit, though it sent no text."""
+        return self._answer.has_hit_limit and not self._answer.chars
+
+    @property
     def fingerprint(self) -> object:
         return self._answer.fingerprint
 

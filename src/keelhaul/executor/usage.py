@@ -24,7 +24,7 @@ class Usage:
         self._metered = dict.fromkeys(tenants, 0) | self._metered
 
     def count(self, attempt: Attempt, completion: Completion | None = None) -> None:
-        """Call as a request ends. One with no token counts for nothing."""
+        """Call as a request ends. One that no model ran counts for nothing."""
         if attempt.graded is not None:
             add(self._counters.judge_requests, attempt.model)
         if completion is None and attempt.used_tokens is None and not attempt.streamed_chars:
