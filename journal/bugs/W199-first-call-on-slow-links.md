@@ -14,4 +14,17 @@
 | Give the submit its time afresh | A request would take over 10 s. |
 | Confirm beside the job's commit | The job is stamped before that, and may be in another partition. It needs a redesign. |
 
+**A second attempt.** We took the search out altogether, which is the most that running it beside the join could gain. Each figure is one run on three nodes.
+
+| each way, s | a plain job | a first call | a first call with no search |
+| --- | --- | --- | --- |
+| 0.5 | 2.0 s | 7.0 s | 6.0 s |
+| 0.9 | 3.6 s | 9.0 s | 9.0 s |
+| 1.0 | 4.0 s | 504 | 9.0 s |
+| 1.2 | 4.8 s | 504 | 504 |
+
+That would pass the test below, but only move the limit from about 0.94 to 1.06 s, and spend the few searches that a process may make on calls that need none. It was not kept.
+A first call's deadline must be committed before its job is, or a new leader could give the session another. Two commits in a row from a follower take four round trips, where a plain job takes two.
+Closing the gap needs the session and its first job in one log, and a job's key, not its session, decides its partition.
+
 **Test.** `tests/gateway/test_session_on_slow_links.py`, which is expected to fail.
