@@ -31,6 +31,19 @@ From minute 30 to minute 58 of the last run, the six processes grew by 28 MiB in
 
 The leader's remembered labels (12,054 of 16,384) and conversations' homes (16,976 of 65,536) were also still filling. The last run did not count unreachable objects apart.
 
+## With small caches
+
+A cache that takes hours to fill hides a leak, so a later soak cut the prefix index and the conversations' homes to 1,000 entries, and the labels to 300. It had three nodes of one worker, and a retention of one minute.
+Its first run found [a cycle in each call of a session](bugs/C102-four-slow-leaks.md). The second, without that, ran 20 jobs a second for 39 minutes, on one core that other work shared at times.
+
+| minute | 10 | 20 | 25 | 30 | 39 |
+| --- | --- | --- | --- | --- | --- |
+| The smallest node, MiB | 131.4 | 134.2 | 135.1 | 135.2 | 135.8 |
+| The largest | 134.5 | 137.3 | 138.2 | 138.3 | 139.3 |
+
+From minute 4 on, no node gained any garbage, and `malloc` had 37 to 42 MiB in use with no trend. From minute 25 the nodes grew by 0.02 to 0.08 MiB a minute, mostly when more jobs than before were in flight.
+So what remains looks like the allocator's high-water mark and caches that fill. No run of hours with the real caches was made.
+
 ## Options
 
 | option | verdict |

@@ -22,7 +22,7 @@ The rule applies only after `finalize`, and only if a quorum's sync takes over 0
 | 3 nodes with 4 shards | 9.6 to 12.5 | 6.5 to 9.4 |
 | 3 nodes, syncs of 1 s | 3.2 to 4.2 | 2.1 to 3.1 |
 
-Reads come back a whole sync sooner, after 3.1 to 6.0 s. All of this is from the simulator, and none from real disks.
+Reads come back a whole sync sooner, after 3.1 to 6.0 s. Three real nodes under load, with each sync delayed by 3 s, gave their first 202 after 4.0, 5.0 and 6.0 s. Before, it was 7.0, 8.0 and 12.4 s.
 
 | option | why not |
 | --- | --- |

@@ -1,4 +1,4 @@
-# C102: four slow leaks
+# C102: slow leaks
 
 **Found by** counting each container's entries and the unreachable objects in running nodes, under a steady load and under one
 in which every job had a new tenant, session, tag and connection, and many callers hung up. None gave a wrong answer.
@@ -12,11 +12,18 @@ in which every job had a new tenant, session, tag and connection, and many calle
 
 The last two were cycles, so [a full scan](../garbage-collection.md) would have freed them after 256 MiB of growth. The first two had no bound.
 
-**Not fixed.** Each schema checker's process that ends leaves asyncio's pipe objects in a cycle, until that scan. So did two connections in a run of 43,000, for a cause that we did not find.
-`backends/batching.py` keeps one number for each server address that it has ever used.
+**Three more** were fixed later. The first was found by a new soak, and the others had been left open.
+
+| what stayed | why | fix |
+| --- | --- | --- |
+| About 30 objects for each call of a session | A closure called itself, which is a cycle. A call outlives the collector's samples, so three nodes at 24 jobs a second each gathered 6,000 objects a minute. | It loops. A search of the source found no other such closure. |
+| The pipes of a schema checker that had ended | asyncio's protocol and writer name each other. | The protocol's link is cut. |
+| A number for each server address ever used | Nothing removed one. | At most 16,384. |
+
+Two connections in a run of 43,000 were also left in a cycle, for a cause that we did not find.
 
 **Tests.** `test_a_hot_prefix_does_not_keep_the_servers_that_have_gone`, `test_only_so_many_tenants_keep_an_account`,
 `test_a_chat_whose_write_fails_is_freed_without_a_collection` and `test_a_subscription_that_is_cut_short_is_freed_without_a_collection`. Each failed before its fix.
 
-`test_a_checker_that_has_ended_is_freed_without_a_collection` is an expected failure for the pipes. Five checkers that ended left five such cycles, on uvloop and on asyncio's own loop.
-It does not show or explain the [growth of 0.3 to 0.4 MiB a minute](../soak.md), which takes over an hour to see and has no test. Nor has the table of addresses one.
+So did `test_a_call_is_freed_without_a_collection` and `test_a_checker_that_has_ended_is_freed_without_a_collection`. `test_only_so_many_servers_are_remembered` covers the last.
+[The soak](../soak.md#with-small-caches) has what still grows.
