@@ -12,7 +12,7 @@ in which every job had a new tenant, session, tag and connection, and many calle
 
 The last two were cycles, so [a full scan](../garbage-collection.md) would have freed them after 256 MiB of growth. The first two had no bound.
 
-**Three more** were fixed later. The first was found by a new soak, and the others had been left open.
+**Three more** were fixed later. The first was found by a new soak. It was in no release, so it does not explain the earlier growth. The others had been left open.
 
 | what stayed | why | fix |
 | --- | --- | --- |
