@@ -28,6 +28,7 @@ The benchmark's ratios are to the code before, on the ten tuning worlds of the r
 | row, tuning worlds | 0.6.0 | before | after | ratio to before |
 | --- | --- | --- | --- | --- |
 | `overload`, 0 to 9 | 51.0% | 51.0% | 51.1% | 1.003 ± 0.008 |
+| `overload` with `--seed 2`, run after the choice | 50.6% | 50.8% | 50.9% | 1.001 ± 0.009 |
 | `surge`, 0 to 5 | 33.9% | 33.9% | 34.0% | 1.001 ± 0.009 |
 | `scored`, 0 to 5 | 25.4% | 25.4% | 25.4% | 1.001 ± 0.004 |
 | `no-scores`, 0 to 5 | 26.3% | 26.3% | 26.3% | 1.000 |
