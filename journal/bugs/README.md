@@ -116,6 +116,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [L123](L123-recover-merges-a-set-aside-history.md): `recover` took a set-aside folder of another history
 - [L124](L124-old-disks-known-to-another-partition.md): disks that one partition knows to be old lose the jobs of another
 - [L125](L125-recover-leaves-out-its-own-folder.md): `recover` left out a set-aside folder of its own cluster
+- [L127](L127-an-old-sole-voter-served-beside-distant-nodes.md): an old sole voter served beside distant nodes
+- [L128](L128-a-snapshot-from-before-finalize-served-alone.md): a snapshot from before `finalize` served alone
 
 ## Wrong answers
 
@@ -301,6 +303,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W212](W212-call-in-an-outage-seems-idle.md): a call that waited out a power cut ended its session as idle
 - [W213](W213-second-boot-hides-an-outage.md): sessions left out an outage if a machine booted twice
 - [W214](W214-branch-that-cannot-hold-a-call.md): a branch that could not hold a call excused its missing members
+- [W216](W216-missing-index-gives-a-key-two-jobs.md): a missing index at the first start after a recovery gave a key two jobs (partly open)
 
 ## Leaks
 
@@ -602,6 +605,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C172](C172-leaving-pod-cannot-restart.md): a pod that the chart kept for its vote could not restart
 - [C173](C173-wide-job-follows-another-into-an-outage.md): a wide job used up a day's budget in an outage that another job met first
 - [C174](C174-preemption-drains-a-budget.md): preempted background steps used up a paid model's budget
+- [C170](C170-a-repartition-that-was-asked-for-slowly-never-began.md): a `repartition` that was asked for slowly never began
+- [C175](C175-damaged-index-stops-a-recovery.md): one damaged index kept a recovered cluster from starting
 
 ## Jobs and routing
 
@@ -744,6 +749,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J142](J142-nullable-in-a-format.md): a `nullable` null failed in a format and in a strict tool
 - [J143](J143-large-union-takes-too-long.md): sound calls with a large union took too long to check
 - [J150](J150-second-removal-hides-the-first.md): a second removal of a model hid the first
+- [J144](J144-strict-schema-fails-pydantics-values.md): a strict schema failed values that pydantic itself writes
 
 ## Other faults
 
@@ -901,6 +907,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B120](B120-waiting-for-the-wrong-model.md): steps that waited for a dead model were shown against the others
 - [B121](B121-false-alarms-in-a-planned-stop.md): a planned stop paged for refusals, and the metrics showed no server up
 - [B122](B122-stale-obstacle.md): `explain` blamed an error that had long passed
+- [B153](B153-silent-attempts-escape-the-quota.md): attempts with no text escaped `tokens_per_minute`
+- [B158](B158-long-thought-pages.md): one long thought paged for hung servers
+- [B159](B159-servers-wanted-keeps-a-burst.md): `servers_wanted` kept a burst's figure while the pool could not grow
 
 ## Tests
 

@@ -47,3 +47,9 @@ def test_a_pool_that_has_shrunk_grows_from_its_new_size():
     guard = ScaleDownGuard()
     asked = enumerate([(20, 20), (20, 4), (4, 4), (4, 6)])
     assert [ask(guard, now, *each) for now, each in asked] == [20, 4, 4, 6]
+
+
+def test_a_burst_is_forgotten_though_the_pool_could_not_grow():
+    """B159."""
+    guard = ScaleDownGuard()
+    assert [ask(guard, now, 10, need) for now, need in enumerate([10, 24, 14])] == [10, 24, 14]

@@ -5,13 +5,15 @@ from contextlib import contextmanager
 
 import pytest
 from msgspec.structs import replace
-from support.faulty_bucket import NEEDS_WEED, ids_of, only_in_the_bucket
+from support.faulty_bucket import NEEDS_WEED, ids_of, only_in_the_bucket, overwrite
 from support.job_calls import partition
 from support.machines import job, machines_in
+from support.open_bugs import open_bug
 from support.recovering import back_up, recover, try_to_recover
 from support.stored_jobs import patiently, place_of
 
 from keelhaul.config.schema import Cluster
+from keelhaul.storage.bucket.client import Bucket
 from keelhaul_chaos.seaweed import running_seaweed
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle, NEEDS_WEED]
@@ -42,6 +44,7 @@ def reused_key(tmp_path, *, is_offloaded=True, is_first_unerased=False):
 
             def check():
                 found = [patiently(m, "n1", f"/v1/jobs/{each}")[0] for each in (old, new)]
+                assert found != [200, 200], "two jobs"
                 assert (found, m.post("n1", "Second.", key)[0]) == ([404, 200], 200)
                 others = set(ids_of(jobs)) - {old}
                 assert {patiently(m, "n1", f"/v1/jobs/{each}")[0] for each in others} == {200}
@@ -63,6 +66,39 @@ def test_a_key_whose_second_job_is_in_the_bucket_has_one_job(tmp_path, is_first_
         assert not (spare / "recovering").exists()
 
         recover(m, "n1", tmp_path / "backup-n1")
+        check()
+
+
+def later_uploads(bucket, ending):
+    names = [name for name in bucket.names("") if "/1-" in name and "/uploads/" in name]
+    found = {name: bucket.get(name)[0] for name in names if name.endswith(ending)}
+    assert found
+    return found
+
+
+@pytest.mark.parametrize(
+    "ending", ["/index", pytest.param("", marks=open_bug("W216", "two jobs"))], ids=["index", "all"]
+)
+def test_objects_that_are_put_back_give_no_key_two_jobs(tmp_path, ending):
+    with reused_key(tmp_path) as (m, archive, check):
+        saved = later_uploads(bucket := Bucket.of(archive), ending)
+        bucket.delete(list(saved))
+        recover(m, "n1", tmp_path / "backup-n1")
+        for name, content in saved.items():
+            if name not in bucket.names(name):
+                bucket.create(name, content)
+        check()
+
+
+def test_a_damaged_index_does_not_stop_a_recovered_cluster(tmp_path):
+    """C175."""
+    with reused_key(tmp_path) as (m, archive, check):
+        saved = later_uploads(bucket := Bucket.of(archive), "/index")
+        for name, content in saved.items():
+            overwrite(bucket, name, content[:100] + bytes([content[100] ^ 1]) + content[101:])
+        recover(m, "n1", tmp_path / "backup-n1")
+        for name, content in saved.items():
+            overwrite(bucket, name, content)
         check()
 
 

@@ -18,6 +18,8 @@ class ScaleDownGuard:
     def __init__(self) -> None:
         self._answered_at = self._fault_at = -math.inf
         self._answer: dict[str, int] = {}
+        # How many servers each model had when its figure was last worked out afresh.
+        self._servers: dict[str, int] = {}
         self._processes: set[tuple[str, int]] = set()
 
     def note_fault(self, now: float) -> None:
@@ -33,7 +35,7 @@ class ScaleDownGuard:
     ) -> dict[str, int]:
         """`demands` is by machine and worker. A model whose need is unknown is left out."""
         if now - self._answered_at > WINDOW_S:
-            self._answer, self._processes = {}, set()
+            self._answer, self._servers, self._processes = {}, {}, set()
         free = {model.name for model in models if model.cost is None}
         down = {load.name: load for load in loads if not load.slots and load.name in free}
         # Jobs that wait for one model bring no later steps to the others.
@@ -47,8 +49,10 @@ class ScaleDownGuard:
                 wanted[name] = max(wanted[name], present)
             if not present and name not in self._answer:
                 del wanted[name]
-            elif name in down or wanted[name] > present:
+            elif name in down or present < min(wanted[name], self._servers.get(name, 0)):
                 # Crashed servers leave a discovered list, and the rest end too few steps to count.
                 wanted[name] = max(wanted[name], self._answer.get(name, 0))
+            else:
+                self._servers[name] = present
         self._answered_at, self._answer, self._processes = now, wanted, set(demands)
         return wanted

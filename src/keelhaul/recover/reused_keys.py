@@ -24,8 +24,9 @@ from keelhaul.recover.survivors import read_log
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.reader import Reader
 from keelhaul.storage.bucket.client import Bucket
+from keelhaul.storage.bucket.remnant import Remnant
 from keelhaul.storage.bucket.upload import keys_of
-from keelhaul.storage.errors import DamagedRow, InBucket, Missing
+from keelhaul.storage.errors import BucketError, Changed, DamagedRow, InBucket, Missing
 
 
 def later_keys(data: Path, alone: Identity, partition: int) -> Iterator[set[bytes]]:
@@ -63,13 +64,20 @@ def uploaded_keys(
     """As `later_keys`, for those that are in the bucket."""
     for upload in uploads:
         try:
-            rows = keys_of(bucket, upload)
-        except Missing:
-            # It has expired or is lost, and its jobs with it, unless this is the wrong bucket.
+            keys = [key for key, _ in keys_of(bucket, upload)]
+        except (Missing, Changed):
+            # An upload of which nothing is left has expired, unless this is the wrong bucket.
             if not any(bucket.names(upload.origin[0].hex())):
                 raise
-        else:
-            yield _once_in(partition, alone, [key for key, _ in rows])
+            keys = _keys_in_parts(Remnant(bucket, upload))
+        yield _once_in(partition, alone, keys)
+
+
+def _keys_in_parts(remnant: Remnant) -> list[bytes]:
+    keys = [row.key_hash for part in remnant.parts for row in remnant.salvage(part)[0]]
+    for name, cause in remnant.doubts.items():
+        raise BucketError(f"{name} cannot be read: {cause}")
+    return keys
 
 
 def without_jobs_of(

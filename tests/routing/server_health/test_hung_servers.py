@@ -41,3 +41,15 @@ def test_one_silent_request_among_sound_ones_is_not_a_hung_server():
     for _ in range(60):
         pool.run(1, 4)
         assert HUNG not in causes(pool)
+
+
+def test_a_long_thought_on_an_idle_pool_is_not_a_hung_server():
+    """B158. Its second attempt is as silent as its first."""
+    pool = warm_pool()
+    pool.run(30)
+    for server in pool.servers.values():
+        server.stuck = True
+    pool.submit(deadline_s=600)
+    for _ in range(90):
+        pool.run(1)
+        assert HUNG not in causes(pool)

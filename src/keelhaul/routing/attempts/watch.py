@@ -180,7 +180,7 @@ class Watchdog:
         silent_s = min(run.silent_s(now), now - self.clock.woke_at)
         patience_s = _patience_s(run)
         if silent_s >= patience_s:
-            server.note_stall(now)
+            server.note_stall(now, run.task.id)
         if run is run.task.streaming:
             if run.stalled:
                 self._resume(now, run)

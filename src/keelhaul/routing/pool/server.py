@@ -25,6 +25,8 @@ LIFELESS_S = 4.5
 SMALLER = 0.8
 # A server is shown as hung once its requests have stalled for this long, with no output between.
 HUNG_S = 30.0
+# They must be of this many jobs, since a sound model may think unseen for minutes about one.
+HUNG_JOBS = 3
 
 
 class Refused(NamedTuple):
@@ -74,6 +76,7 @@ class Server:
     # The first and the last time since its last output that a request was unusually silent.
     first_stall_at: float = math.inf
     last_stall_at: float = -math.inf
+    stalled_jobs: set[str] = field(default_factory=set)
     down_at: float | None = None
     # The last two times that it came back from being down, in order.
     returned_at: tuple[float, float] = (-math.inf, -math.inf)
@@ -142,11 +145,14 @@ class Server:
 
     def recent_trouble(self, now: float) -> str:
         """What its latest requests have all met with, though it is still in service."""
-        is_hung = self.last_stall_at - self.first_stall_at >= HUNG_S
+        is_long = self.last_stall_at - self.first_stall_at >= HUNG_S
+        is_hung = is_long and len(self.stalled_jobs) >= HUNG_JOBS
         is_recent = now - self.last_stall_at < SHOWN_S
         return HUNG if is_hung and is_recent else self.breaker.recent_trouble(now)
 
-    def note_stall(self, now: float) -> None:
+    def note_stall(self, now: float, job: str) -> None:
+        if len(self.stalled_jobs) < HUNG_JOBS:
+            self.stalled_jobs.add(job)
         self.first_stall_at, self.last_stall_at = min(self.first_stall_at, now), now
 
     @property
@@ -341,6 +347,7 @@ class Server:
             self.heard_at = at
             self.awaited_at = at if self.runs else math.inf
             self.first_stall_at = math.inf
+            self.stalled_jobs.clear()
             self.show_life(at)
             if self.lost:
                 self.survive(at - DYING_S)
