@@ -116,6 +116,9 @@ class Replica:
     def share(self, now):
         """The board is all that is shared."""
 
+    def steps_by_model(self, counts):
+        return {}
+
     def model_loads(self, now):
         """Steps wait on servers, not here."""
         return []

@@ -12,7 +12,7 @@ from support.waiting import within
 from keelhaul.config.schema import Cluster
 from keelhaul.leader.executors import Executors
 from keelhaul.leader.lending import Growth
-from keelhaul.leader.protocol import Attach, Hold, Profile, Status
+from keelhaul.leader.protocol import Attach, Hold, Profile, Status, Steps
 from keelhaul.leader.slots import partition_slots
 
 TICK_S = 0.1
@@ -171,7 +171,8 @@ def test_an_added_partition_lends_only_what_earlier_jobs_can_use(steps, kept):
     partitions = Partitions(4, 16, 4)
     partitions.leaders[0].growth = Growth(range(1, 4), 1.0)
     (parent,), (heir,) = partitions.runners[:2]
-    parent.jobs, parent.steps, heir.jobs = 80, {"m0": steps, "other": 80 - steps}, 16
+    parent.jobs, heir.jobs = 80, 16
+    parent.steps = Steps({"m0": 80}, {"m0": 80}, earlier={"m0": steps, "other": 80 - steps})
     partitions.run(5)
     assert heir.running.total() == kept
 

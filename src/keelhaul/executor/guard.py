@@ -16,6 +16,7 @@ _WHILE_BROKEN: dict[str, object] = {
     "steps_left": {},
     "server_loads": (),
     "model_loads": (),
+    "steps_by_model": {},
     "save": b"",
 }
 # An error in one of these does not replace the router. A client can repeat these calls at will, and

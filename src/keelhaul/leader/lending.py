@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from keelhaul.leader.protocol import Slots
+from keelhaul.leader.protocol import Slots, Steps
 
 # A borrower that gets no answer lets go well before its lender forgets the loan.
 _BORROWED_S, _LENT_S = 3.0, 8.0
@@ -38,7 +38,7 @@ class Situation(NamedTuple):
     # See `Status.width`.
     width: int
     partitions: int
-    has_background_jobs: bool
+    steps: Steps
 
     def working(self, model: str) -> Counter[str]:
         return Counter({u: n for u, n in self.slots.get(model, {}).items() if u not in self.down})
@@ -54,12 +54,14 @@ class Growth(NamedTuple):
     heirs: range = range(0)
     # The share of their slots that its earlier jobs could fill.
     share: float = 0.0
+    # The last generation of those jobs.
+    generation: int = 0
 
-    def wanted(self, own: Situation, steps: Mapping[str, int]) -> dict[str, int]:
+    def wanted(self, own: Situation) -> dict[str, int]:
         """By model, from each heir. An heir has about as many slots as its parent."""
         wanted = {}
         for model, slots in own.slots.items():
-            lack = _WANTED_A_STEP * steps.get(model, 0) - own.working(model).total()
+            lack = _WANTED_A_STEP * own.steps.earlier.get(model, 0) - own.working(model).total()
             if (count := min(lack / len(self.heirs), self.share * sum(slots.values()))) > 0:
                 wanted[model] = math.ceil(count)
         return wanted
@@ -71,16 +73,24 @@ class Need(msgspec.Struct, frozen=True, array_like=True):
     # By model: the slots that wide jobs could use from each lender.
     wanted: dict[str, int] = {}
     has_jobs: bool = False
-    has_only_background_jobs: bool = False
+    # The models for which it has steps of each priority. A leader of 0.6.0 does not say.
+    normal: list[str] | None = None
+    background: list[str] = []
     # See `Growth.wanted`.
     for_earlier_jobs: dict[str, int] = {}
 
     def __bool__(self) -> bool:
         return bool(self.left or self.wanted or self.for_earlier_jobs)
 
+    def has_normal_steps(self, model: str) -> bool:
+        return self.has_jobs if self.normal is None else model in self.normal
+
+    def has_only_background_steps(self, model: str) -> bool:
+        return model in self.background and not self.has_normal_steps(model)
+
     @classmethod
     def of(cls, own: Situation) -> "Need":
-        need = cls({}, {}, own.jobs > 0, own.has_background_jobs and not own.jobs)
+        need = cls({}, {}, own.jobs > 0, list(own.steps.normal), list(own.steps.background))
         for model, slots in own.slots.items() if own.down or own.width else ():
             working = own.working(model).total()
             if 2 * working < sum(slots.values()):
@@ -121,6 +131,8 @@ class _Lease:
     # The slots that are set aside for the borrower, and those that it may be filling.
     earmarked: Counter[str]
     out: Counter[str]
+    # The models of which slots are set aside for more than background steps.
+    urgent: frozenset[str] = frozenset()
 
 
 @dataclass(slots=True)
@@ -158,10 +170,12 @@ class Lending:
     @property
     def is_awaited(self) -> bool:
         """Whether another partition's normal jobs may be waiting for slots that are filled here."""
-        return bool(self._pressing) or any(
-            lease.earmarked and not lease.plea.need.has_only_background_jobs
-            for lease in self._leases.values()
-        )
+        return bool(self._pressing) or any(lease.urgent for lease in self._leases.values())
+
+    @property
+    def has_loans(self) -> bool:
+        """Whether any are made or asked for, in either direction."""
+        return bool(self._leases or self.creditors)
 
     @property
     def borrowed(self) -> Counter[str]:
@@ -245,7 +259,7 @@ class Lending:
             inherited.unheard.remove(plea.borrower)
             self._inherited = inherited if inherited.unheard else None
         lease.plea, lease.heard_at, lease.out = plea, now, lease.out & filled
-        had, lease.earmarked = lease.earmarked, Counter()
+        had, lease.earmarked, lease.urgent = lease.earmarked, Counter(), frozenset()
         for model in own.slots.keys() & {
             *plea.need.left,
             *plea.need.wanted,
@@ -261,10 +275,12 @@ class Lending:
                 kept = max(_KEPT_PART * working.total(), _KEPT_A_STEP * (own.jobs + own.width))
                 count = min(plea.need.wanted.get(model, 0), free.total() - math.ceil(kept))
             count = max(count, min(plea.need.for_earlier_jobs.get(model, 0), free.total() - 1))
-            lease.earmarked += failing + _choose(count, free & had, free - had)
+            lease.earmarked += (slots := failing + _choose(count, free & had, free - had))
+            if slots and not plea.need.has_only_background_steps(model):
+                lease.urgent |= {model}
         return before != (self.lent, self.overstays)
 
-    def grant(self, borrower: int, overstays: Counter[str] | None, *, has_jobs: bool) -> Grant:
+    def grant(self, borrower: int, overstays: Counter[str] | None, own: Situation) -> Grant:
         """`overstays` are those of this partition's own executors, or None while unknown."""
         if (lease := self._leases.get(borrower)) is None:
             return Grant({}, is_open=True)
@@ -277,8 +293,13 @@ class Lending:
         # One that was first to hear of a growth must ask again, once this partition has its share.
         if not (is_open := is_open or lease.plea.partitions > self._partitions):
             del self._leases[borrower]
-        is_in_the_way = lease.plea.need.has_only_background_jobs and lease.out - lease.earmarked
-        return Grant(dict(slots), is_open, bool(is_in_the_way) and (has_jobs or self.is_awaited))
+        recalled = lease.out - lease.earmarked
+        give_way = any(
+            model in own.steps.normal or any(model in x.urgent for x in self._leases.values())
+            for model in lease.plea.need.background
+            if not recalled.keys().isdisjoint(own.slots.get(model, ()))
+        )
+        return Grant(dict(slots), is_open, give_way)
 
     def _note_heard(self, partition: int) -> None:
         self._unheard.discard(partition)
@@ -293,14 +314,14 @@ class Lending:
         needs = {
             p: x.plea.need for p, x in self._leases.items() if x.plea.need.left.get(model) == 0
         }
-        line = [p for p, need in needs.items() if need.has_jobs]
-        if plea.need.has_jobs:
-            line += [self._partition] * (own.jobs > 0)
-        elif plea.need.has_only_background_jobs:
+        line = [p for p, need in needs.items() if need.has_normal_steps(model)]
+        if plea.need.has_normal_steps(model):
+            line += [self._partition] * (model in own.steps.normal)
+        elif model in plea.need.background:
             # These take turns at what normal jobs leave.
-            working -= len(line) + own.jobs + own.width
-            line = [p for p, need in needs.items() if need.has_only_background_jobs]
-            line += [self._partition] * own.has_background_jobs
+            working -= len(line) + own.steps.normal.get(model, 0)
+            line = [p for p, need in needs.items() if need.has_only_background_steps(model)]
+            line += [self._partition] * (model in own.steps.background)
         else:
             return 0
         return (sorted(line).index(plea.borrower) + int(now / _TURN_S)) % len(line) < working

@@ -6,7 +6,7 @@ monotonic clock. After each call, the driver performs `take_actions()` in order.
 """
 
 import enum
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -430,6 +430,9 @@ class Router(Protocol):
         """Every server that is held or still runs an attempt from here."""
 
     def model_loads(self, now: float) -> list[ModelLoad]: ...
+
+    def steps_by_model(self, counts: Callable[[Task], bool]) -> dict[str, int]:
+        """Of the tasks that `counts` accepts: the steps that run on each model or may take it."""
 
     def share(self, now: float) -> bytes | None:
         """What was learned since the last call, for other routers. Called about once a second."""

@@ -44,7 +44,7 @@ from keelhaul.routing.prediction.outlook import Ahead, Outlook
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
-from keelhaul.routing.queueing.waiting import count_waiting, forget_allowed_models
+from keelhaul.routing.queueing.waiting import count_steps, count_waiting, forget_allowed_models
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.sessions import RECALLED_STEPS, Sessions, with_earlier_calls
@@ -371,6 +371,10 @@ class PolicyRouter:
             )
             for model in self.state.models
         ]
+
+    def steps_by_model(self, counts: Callable[[Task], bool]) -> dict[str, int]:
+        jobs = self.state.backlog.jobs | self.state.background.jobs
+        return count_steps(self.state, [job for job in jobs.values() if counts(job.task)])
 
     def share(self, now: float) -> bytes | None:
         learned, resting = (

@@ -99,4 +99,4 @@ class SlotLoans:
         slots = sum(model.slots * len(model.servers) for model in self._config().models)
         steps = min(_STEPS, _STEPS * jobs * parents // max(slots, 1))
         heirs = range(self._number + parents, self._leader.executors.partitions, parents)
-        return Growth(heirs, steps / _STEPS)
+        return Growth(heirs, steps / _STEPS, parents)

@@ -1,8 +1,10 @@
 """Counts the steps that wait for each model."""
 
 from collections import Counter
+from collections.abc import Iterable
 
 from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.work import RoutedJob, Step
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.state import RouterState
 
@@ -20,9 +22,23 @@ def count_waiting(state: RouterState) -> Counter[ModelState]:
     return counts
 
 
+def count_steps(state: RouterState, jobs: Iterable[RoutedJob]) -> dict[str, int]:
+    """By model: the steps that run or wait. One with no model yet counts for all it may use."""
+    counts = Counter[str]()
+    for job in jobs:
+        if (step := job.step) is None:
+            continue
+        models = {run.choice.model for run in step.runs}
+        if (ticket := step.ticket) is not None:
+            models.update([ticket.choice.model] if ticket.choice else _allowed(state, step))
+        for model in models:
+            counts[model.name] += 1
+    return dict(counts)
+
+
 def forget_allowed_models(state: RouterState) -> None:
     """Call when the models, or the tenants' limits, have changed."""
-    for job in state.backlog.jobs.values():
+    for job in (state.backlog.jobs | state.background.jobs).values():
         if job.step is not None and job.step.ticket is not None:
             job.step.ticket.allowed = None
 
@@ -34,7 +50,13 @@ def _undecided(state: RouterState) -> Counter[tuple[ModelState, ...]]:
     found = []
     for job in state.backlog.jobs.values():
         if (step := job.step) is not None and (ticket := step.ticket) and ticket.choice is None:
-            if ticket.allowed is None:
-                ticket.allowed = tuple(fitting.allowed_models(step, state.models))
-            found.append(ticket.allowed)
+            found.append(_allowed(state, step))
     return Counter(found)
+
+
+def _allowed(state: RouterState, step: Step) -> tuple[ModelState, ...]:
+    ticket = step.ticket
+    assert ticket is not None
+    if ticket.allowed is None:
+        ticket.allowed = tuple(fitting.allowed_models(step, state.models))
+    return ticket.allowed

@@ -34,7 +34,9 @@ class Canaries:
             servers = [
                 server for model in allowed for server in model.servers if not server.healthy
             ]
-            servers.sort(key=lambda server: (server in step.history.avoided, len(server.runs)))
+            # The longest overdue goes first, or a lone step would try only the first few.
+            avoided = step.history.avoided
+            servers.sort(key=lambda each: (each in avoided, len(each.runs), each.breaker.canary_at))
         elif self.servers and not (step.history.setbacks or step.runs):
             models = [model for model in allowed if model is choice.model or not model.slots]
             servers = [server for server in self.servers if server.model in models]
