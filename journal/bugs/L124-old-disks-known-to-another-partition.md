@@ -17,6 +17,8 @@
 
 **Options.** Marking the sibling logs as damaged is simpler. But two nodes of three that each have one cut log would then wait for ever, with all in reach. Damage is not passed on at all, since it says nothing of other logs.
 
+[L126](L126-a-disk-known-to-be-old-was-still-trusted.md) later removed the condition that a voter is out of reach, and most of the 5 s limit.
+
 **What remains.** A machine that is resumed with its memory is up and not recovering, so each of its partitions must notice that alone. See [L11](L11-losses-with-no-fix.md).
 
 **Tests.** `tests/consensus/test_old_disks_seen_in_another_partition.py`, and `test_verdicts_on_disks.py`, which also has a false vouch and the sound cases.

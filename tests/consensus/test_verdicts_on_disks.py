@@ -64,7 +64,7 @@ def two_old_of_four(seen, late_s, seed=0):
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("late_s", [0, 4])
+@pytest.mark.parametrize("late_s", [0, 4, 20])
 @pytest.mark.parametrize("seen", [[1], [2], [1, 2]])
 def test_old_disks_that_another_partition_has_noticed_wait_for_the_absent_node(seen, late_s, seed):
     two_old_of_four(seen, late_s, seed)
@@ -96,12 +96,44 @@ def test_a_damaged_log_holds_up_no_other_partition():
     assert all(node.up for node in nodes.first.pick(1, 2, 3))
 
 
-def test_a_worker_that_never_answers_only_delays_the_other_partition():
+def test_with_all_in_reach_a_worker_that_never_answers_only_delays_the_other_partition():
     nodes = Partitions(4)
     nodes.kill(0, 1, 2, 3)
     nodes.start(1, only=nodes.first)
-    nodes.start(2, 3)
+    nodes.start(0, 2, 3)
     nodes.wait(9)
+    nodes.first.commit(0)
+
+
+def test_with_a_node_away_that_worker_is_waited_for_until_its_node_stops():
+    nodes = Partitions(6)
+    nodes.kill(*range(6))
+    nodes.start(1, only=nodes.first)
+    nodes.start(2, 3, 4, 5)
+    nodes.wait(9)
+    assert not nodes.first.is_led()
+    nodes.first.kill(nodes.first.nodes[1])
+    nodes.wait(4)
+    nodes.first.commit(0)
+
+
+@pytest.mark.parametrize("late_s", [0, 20])
+def test_a_disk_that_another_partition_has_noticed_does_not_fill_an_empty_one(late_s):
+    nodes = Partitions(3)
+    nodes.roll_back([1], [1])
+    unmounted = [copy(cluster.nodes[0].disk) for cluster in nodes.both]
+    for cluster in nodes.both:
+        cluster.empty_disk(cluster.nodes[0])
+    nodes.start(0, 1, 2, only=nodes.first)
+    nodes.wait(late_s)
+    nodes.start(0, 1, 2)
+    nodes.wait(12)
+    assert not nodes.first.is_led()
+    nodes.kill(0)
+    for cluster, disk in zip(nodes.both, unmounted, strict=True):
+        cluster.restore_disk(cluster.nodes[0], disk)
+    nodes.start(0)
+    nodes.wait(5)
     nodes.first.commit(0)
 
 
@@ -113,14 +145,17 @@ def test_it_does_not_delay_a_node_whose_peers_are_up():
     assert nodes.first.nodes[2].up
 
 
-def test_two_nodes_that_each_have_one_old_log_recover_if_all_are_in_reach():
+def test_two_old_disks_of_three_that_another_partition_has_noticed_wait_with_all_in_reach():
     nodes = Partitions(3)
-    for number, cluster in enumerate(nodes.both, 1):
-        backup = copy(cluster.nodes[number].disk)
-        cluster.commit(0)
-        cluster.wait(0.5)
-        cluster.restore_disk(cluster.nodes[number], backup)
-    nodes.kill(1, 2)
-    nodes.start(1, 2, vouched=True)
+    nodes.roll_back([0, 1], [0, 1])
+    nodes.start(0, 1, 2)
+    nodes.wait(12)
+    assert not nodes.first.is_led()
+
+
+def test_one_node_whose_logs_are_old_recovers_in_both_partitions():
+    nodes = Partitions(3)
+    nodes.roll_back([1], [1])
+    nodes.start(0, 1, 2)
     nodes.wait(5)
     assert all(node.up for cluster in nodes.both for node in cluster.nodes)

@@ -54,8 +54,9 @@ class Rollbacks:
         found = {node for verdict in self.verdicts.values() for node in verdict.rolled_back}
         return found - {self._detector.me} if self.has_been_up else found
 
-    def have_all_heard(self, nodes: AbstractSet[int]) -> bool:
-        return all(nodes <= verdict.heard for verdict in self.verdicts.values())
+    def unheard(self, nodes: AbstractSet[int]) -> set[int]:
+        """Those of the nodes that some other partition has yet to hear."""
+        return {node for verdict in self.verdicts.values() for node in nodes - verdict.heard}
 
 
 def highest_serials(detector: FailureDetector) -> dict[int, Serial]:

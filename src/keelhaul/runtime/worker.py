@@ -182,6 +182,8 @@ class Worker:
             if is_new:
                 # It can have forgotten nothing, so a bare majority can begin the log.
                 disk.replica.start(damaged=disk.log.damaged, vouched=True)
+            # The partition asks every other that the identity has, which may be news here.
+            self._recount(own.identity.generations)
             self.partitions[number] = partition = Partition(
                 own,
                 self.layout,
