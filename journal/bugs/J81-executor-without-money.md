@@ -11,3 +11,5 @@
 **The removal.** A node that led the first partition, and had another worker paused, could not be removed, since the coordinator asked only its own node's copies for their progress. It now asks another node's while its own is silent. We had guessed that this changes a rule of consensus. It does not: a report names a committed version, and any member's copy could already be the one that gave it.
 
 **Tests.** In `tests/money`: `test_paused_worker.py`, `test_half_cut_holder.py` and `test_late_runner_gets_no_money.py`.
+
+**A hole that this opened.** A later tester (a model) saw by reading that the membership could then go to any node in reach. So a copy of the cluster that still dials a live address could have taught it a removal. It now goes only to nodes that follow the coordinator in the first partition. `tests/membership/test_whom_a_coordinator_tells.py` shows that with stand-ins for the links; we did not reproduce it on real nodes.

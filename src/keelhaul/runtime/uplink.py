@@ -51,6 +51,8 @@ class Uplink:
         self.needs_others: Callable[[], bool] = bool
         # The newest that this process has heard from any partition.
         self.best_book: Callable[[], AddressBook] = AddressBook
+        # The `trusted_addresses` of this process's first partition.
+        self.trusted_by_first: Callable[[], set[tuple[str, int]]] = set
         # Set once this process has had a watcher, and once it keeps the partition.
         self.feed: DraftFeed | None = None
         self.to_own_guest: Callable[[Drafts], None] | None = None
@@ -81,6 +83,8 @@ class Uplink:
         self.is_adrift = False
         others, own = partial(self._links, is_own=False), partial(self._links, is_own=True)
         self.to_others = Caller(self._calls, others, self._link_to, "No node answers.")
+        # For what a copy of the cluster must never tell the live nodes.
+        self.to_trusted = Caller(self._calls, self._trusted_links, self._link_to, "None answers.")
         # A node answers its clients itself, so its workers ask only one another and its leader.
         absent = "One of this node's workers does not answer."
         self.to_own_node = Caller(self._calls, own, self._link_to, absent)
@@ -100,6 +104,11 @@ class Uplink:
         """Whether this process's own node says that it has been removed while it served."""
         own = self.own
         return own is not None and own.is_leaving and self._machine not in own.book.peers
+
+    def trusted_addresses(self) -> set[tuple[str, int]]:
+        """Where it has reached the nodes that have followed its own node's leader."""
+        links = filter(None, map(self._link_to, self._trusted))
+        return {link.address for link in links if link.address is not None}
 
     def add_executor(self, executor: ExecutorHost) -> None:
         """A node learns of an executor only from a greeting, so each is dialled again."""
@@ -292,6 +301,12 @@ class Uplink:
             return {name: link for name, link in links.items() if name in usable}
         # A node whose disk has yet to open follows nobody, but needs the settings.
         return {name: link for name, link in links.items() if name in self._trusted} or links
+
+    def _trusted_links(self) -> dict[str, Link]:
+        """The first partition shows whom to trust, since this one's own copy may be silent."""
+        trusted = {(host, port + self._guest.partition) for host, port in self.trusted_by_first()}
+        links = self._links(is_own=False)
+        return {name: link for name, link in links.items() if link.address in trusted}
 
     def _addresses(self) -> dict[int, Addresses]:
         addresses, nodes = {}, self._nodes()

@@ -252,7 +252,8 @@ class Worker:
     async def _ask_any_node(self, number: int, request: Request, result: type[_T]) -> _T:
         """For this process's own work, which goes on while its node can serve no client."""
         if (uplink := self.uplinks[number]).is_adrift:
-            return await _pass_on(uplink.to_others, request, result, 0.0)
+            others = uplink.to_trusted if isinstance(request, LearnMembership) else uplink.to_others
+            return await _pass_on(others, request, result, 0.0)
         return await self.ask(number, request, result)
 
     async def _ask_as_usual(
@@ -411,6 +412,7 @@ class Worker:
         report: Callable[[], Awaitable[object]] = partial(self.report, number)
         uplink = Uplink(guest, self._config, executor, report, is_kept_here=number in self.kept)
         uplink.best_book, uplink.needs_others = self._best_book, lambda: uplink.is_adrift
+        uplink.trusted_by_first = lambda: self.uplinks[0].trusted_addresses()
         return uplink
 
     def _best_book(self) -> AddressBook:
