@@ -13,7 +13,7 @@ from support.virtual_loop import VirtualLoop
 from keelhaul.consensus.messages import Unbroken
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway import session_home, session_recall
-from keelhaul.gateway.endings import Ending
+from keelhaul.gateway.endings import Ending, ending_of
 from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.traffic import Traced
 from keelhaul.jobs.ledger import Ledger, LedgerImage
@@ -21,6 +21,7 @@ from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.saved_sessions import SavedSessions
 from keelhaul.jobs.sessions import MAX_CALLS, SessionCall
+from keelhaul.leader.sessions import IDLE_S
 from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import JoinSession
 
@@ -386,3 +387,23 @@ def test_a_slow_search_is_waited_for_until_the_log_can_save_sessions(calls):
     calls.call(600)
     calls.shards[0].term, calls.finds_jobs, calls.search_s = 2, True, 2
     assert calls.call(9000) == 598
+
+
+@open_bug("W212", "ended as idle")
+def test_an_outage_during_a_call_is_not_idle_time_though_another_follows_it(calls):
+    """The first lasts 305 s, and the second 20 s."""
+    calls.call(1000, "first")
+    calls.took_s, shard = {"first": 6}, calls.shards[0]
+    calls.loop.now += 10
+    calls.wall_offset_s, shard.term, shard.unbroken = 325, 3, Unbroken(3, 7)
+    assert calls.call(1000) == 665, "ended as idle"
+
+
+@open_bug("W210", "seems recent")
+async def test_a_job_that_expired_early_is_known_to_have_ended_long_ago():
+    """It ended at second 1, and jobs are kept for a minute."""
+    ledger = SimpleNamespace(expired_through_s=340)
+    shard = SimpleNamespace(number=0, ledger=ledger, clock=float, unbroken=Unbroken(1))
+    jobs = SimpleNamespace(live=lambda *_: None, row=lambda *_: asyncio.sleep(0))
+    ending = await ending_of(bytes(16), jobs, SimpleNamespace(shards=[shard]), 400)
+    assert ending.ago_s > IDLE_S, "seems recent"
