@@ -118,6 +118,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [L125](L125-recover-leaves-out-its-own-folder.md): `recover` left out a set-aside folder of its own cluster
 - [L127](L127-an-old-sole-voter-served-beside-distant-nodes.md): an old sole voter served beside distant nodes
 - [L128](L128-a-snapshot-from-before-finalize-served-alone.md): a snapshot from before `finalize` served alone
+- [L126](L126-a-disk-known-to-be-old-was-still-trusted.md): a disk that one partition knew to be old was still trusted by another
 
 ## Wrong answers
 
