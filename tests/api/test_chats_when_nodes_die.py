@@ -4,6 +4,7 @@ import http.client
 import json
 from collections import Counter
 
+import pytest
 from support.job_calls import LiveChat, ended
 from support.machines import machines_in
 from support.open_bugs import open_bug
@@ -23,8 +24,9 @@ def hang_up_on_a_chat(m):
     return job_id
 
 
-# Not strict, since on a crowded machine the kill may come after the cancel.
-@open_bug("K46", "the chat runs on for nobody", always=False)
+# The node has 1 s to see the hang-up and save it, which needs a quiet disk.
+@pytest.mark.heavy
+@pytest.mark.idle
 def test_a_chat_is_cancelled_though_its_only_node_dies_soon_after_the_hang_up(tmp_path):
     """docs/api.md: "A chat with no `Idempotency-Key` is cancelled when its caller hangs up"."""
     with machines_in(tmp_path, 1) as m:

@@ -1,17 +1,19 @@
 """`tokens_per_minute`."""
 
+import asyncio
 import random
+import time
 
 import pytest
 from support.machines import Machines, job, machines_in
-from support.open_bugs import open_bug
 from support.releases import release
-from support.scripted_server import DONE, END, HEAD, delta, finish, framed
+from support.scripted_server import DONE, END, HEAD, delta, finish, framed, until
 from support.waiting import within
 
 from keelhaul.client import Busy, Client, Step
 from keelhaul.config.schema import Cluster, Tenant
-from keelhaul.telemetry.token_window import LeadersWindow, Meter
+from keelhaul.runtime.saved_tokens import SavedTokens
+from keelhaul.telemetry.token_window import LeadersWindow, Meter, TokenWindow
 
 # About 1,000 tokens, of a quota of 3,500.
 TEXT = " ".join(f"{number:07}" for number in range(500))
@@ -76,15 +78,42 @@ def test_tokens_count_while_they_stream_and_the_job_still_finishes(tmp_path):
 
 @pytest.mark.heavy
 @pytest.mark.idle
-@open_bug("K41", "the count began again")
-def test_a_quota_outlasts_a_restart_of_every_node(tmp_path):
-    with machines_in(tmp_path, 1, answer=answer, **SETTINGS) as machines:
+@pytest.mark.parametrize(("nodes", "ending"), [(1, "stop"), (3, "kill")])
+def test_a_quota_outlasts_a_restart_of_every_node(tmp_path, nodes, ending):
+    with machines_in(tmp_path, nodes, answer=answer, **SETTINGS) as machines:
         machines.completed("n1", 4, tenant="acme")
         assert within(8, lambda: is_refused(machines, "n1"))
-        machines.stop("n1")
-        machines.start("n1")
-        machines.wait_ready("n1")
+        for node in machines.founders:
+            getattr(machines, ending)(node)
+        for node in machines.founders:
+            machines.start(node)
+        machines.wait_ready(*machines.founders)
         assert within(5, lambda: is_refused(machines, "n1")), "the count began again"
+        assert within(5, lambda: all(is_refused(machines, n) for n in machines.founders * 4))
+
+
+@pytest.mark.parametrize(
+    ("down_s", "is_damaged", "wait_s"),
+    [(20, False, 30), (61, False, 0), (-100, False, 0), (20, True, 0)],
+)
+async def test_a_saved_count_ages_while_its_node_is_down(
+    tmp_path, monkeypatch, down_s, is_damaged, wait_s
+):
+    path, before, after = tmp_path / "tokens", TokenWindow(), TokenWindow()
+    saved = SavedTokens(path, before)
+    saving = asyncio.create_task(saved.keep_saved())
+    before.add(time.monotonic() - 10, {"acme": 5000})
+    saved.note_change()
+    await until(path.exists)
+    saving.cancel()
+    if is_damaged:
+        path.write_bytes(path.read_bytes()[:-1])
+    started_at = time.time() + down_s
+    monkeypatch.setattr(time, "time", lambda: started_at)
+    loaded_at = time.monotonic()
+    await SavedTokens(path, after).load()
+    assert after.wait_s(loaded_at, "acme", 3500) == pytest.approx(wait_s, abs=5)
+    assert after.position == (before.position if wait_s else (0, 0))
 
 
 @pytest.mark.heavy

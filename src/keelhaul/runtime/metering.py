@@ -7,11 +7,13 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
+from pathlib import Path
 
 from keelhaul.config.schema import Config
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Problem
 from keelhaul.peers.requests import ReportUsage
+from keelhaul.runtime.saved_tokens import SavedTokens
 from keelhaul.telemetry.token_window import LeadersWindow, Meter, UsageNews
 
 _REPORT_S, _PATIENCE_S = 1.0, 5.0
@@ -24,6 +26,8 @@ class Metering:
         # All that each tenant which has had a quota had used here at the last reading.
         self._totals = Counter[str]()
         self._has_read = asyncio.Event()
+        # Only one process of each node saves its copy.
+        self._saved: SavedTokens | None = None
         # The term in which this process last led the first partition, and what it added up then.
         self._led: tuple[int, LeadersWindow] | None = None
 
@@ -52,9 +56,14 @@ class Metering:
         self,
         count: Callable[[Collection[str]], Counter[str]],
         ask_leader: Callable[[ReportUsage], Awaitable[UsageNews]],
+        file: Path | None,
     ) -> None:
         """`count` gives all that these tenants have used here, with what is still streaming."""
         async with asyncio.TaskGroup() as tasks:
+            if file is not None:
+                self._saved = SavedTokens(file, self._meter.copy)
+                await self._saved.load()
+                tasks.create_task(self._saved.keep_saved())
             tasks.create_task(self._report(ask_leader))
             while True:
                 due_at = time.monotonic() + _REPORT_S
@@ -80,6 +89,8 @@ class Metering:
                 async with asyncio.timeout(_PATIENCE_S):
                     news = await ask_leader(ReportUsage(dict(used), known, sent))
                 self._meter.hear(time.monotonic(), sent, news)
+                if self._saved is not None and news.batches:
+                    self._saved.note_change()
                 if news.position[0] != known[0]:
                     # A new leader has only now said what it lacks.
                     self._has_read.set()

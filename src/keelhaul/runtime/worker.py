@@ -132,7 +132,11 @@ class Worker:
         for partition in self.partitions.values():
             partition.show_life(now)
 
-    async def run(self, keep: Callable[[int], Coroutine[Any, Any, None]] | None = None) -> None:
+    async def run(
+        self,
+        keep: Callable[[int], Coroutine[Any, Any, None]] | None = None,
+        tokens_file: Path | None = None,
+    ) -> None:
         """Run the executors until cancelled, and `keep` for each partition that is kept here."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._measure_load())
@@ -140,7 +144,7 @@ class Worker:
             tasks.create_task(self._server_ids.run())
             tasks.create_task(self._record_vitals())
             ask_leader = partial(self._ask_any_node, 0, result=UsageNews)
-            tasks.create_task(self._metering.run(self._tokens_used, ask_leader))
+            tasks.create_task(self._metering.run(self._tokens_used, ask_leader, tokens_file))
             tasks.create_task(self._spending.run(partial(self._ask_any_node, 0, result=Receipt)))
             if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())

@@ -2,8 +2,8 @@
 
 The first partition's leader adds up every process's numbered readings, and each process keeps a
 copy of that window. A window says which readings it has, so a process sends just those that it
-lacks, however often the lead moves or a reply is lost. Nothing is stored: the next leader goes on
-from the fullest copy. Ages pass between machines, and never times, so no two clocks are compared.
+lacks, however often the lead moves or a reply is lost. Nothing is committed: the next leader goes
+on from the fullest copy. Ages pass between machines, never times, so no clocks are compared.
 """
 
 from bisect import insort
