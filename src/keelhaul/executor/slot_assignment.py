@@ -8,7 +8,7 @@ from random import Random
 from keelhaul.config.schema import Model
 from keelhaul.executor.reach import Reach
 from keelhaul.leader.protocol import Hold, Pool, Slots
-from keelhaul.routing.interface import Probe, Router, ServerLoad
+from keelhaul.routing.interface import Failure, Fault, Probe, Router, ServerLoad
 
 # If no server shows life for this long, the fault is more likely this machine's than theirs.
 _BLIND_S = 4.0
@@ -18,6 +18,7 @@ _SURVEY_S = 1.0
 _ASLEEP_S, _WAKING_TICKS = 1.5, 3
 _PROBED_WHILE_CUT_OFF = 8
 _TAKES_NO_WORK = ("down", "failing", "degraded")
+_ABOUT_THE_STEP = (Fault.REJECTED, Fault.UNUSABLE, Fault.LOOPING, Fault.CONTEXT)
 
 
 class SurveyProbe(Probe):
@@ -34,7 +35,12 @@ class SlotAssignment:
         self.running = Counter[str]()
         # The whole process's open requests, on slots that partitions take turns at.
         self.sharing: Callable[[], Counter[str]] = Counter
+        # See `Status` for these three.
         self.down: list[str] = []
+        self.failing: list[str] = []
+        self.stranded: dict[str, list[str]] = {}
+        # The servers whose last request from here failed, the latest last.
+        self._failed: dict[str, None] = {}
         self.lacks_models = 0
         self.reach = Reach()
         # The servers that the leader last asked about, and those of them that have answered since.
@@ -83,7 +89,16 @@ class SlotAssignment:
         if untried and not any(map(self.hold.slots.get, untried)):
             self.tried = sorted(servers.intersection(model.servers))
 
+    def note_outcome(self, server: str, failure: Failure | None) -> None:
+        self._failed.pop(server, None)
+        if failure and failure.fault not in _ABOUT_THE_STEP and failure.retry_after_s is None:
+            self._failed[server] = None
+
     def take(self, now: float, hold: Hold) -> None:
+        if hold.slots != self.hold.slots:
+            # A server that has come back here is due another try.
+            self.stranded, held = {}, self.hold.slots
+            self._failed = {u: None for u in self._failed if held.get(u) or not hold.slots.get(u)}
         self.hold = hold
         if (usable := self._usable_slots()) != self._usable:
             self._usable = usable
@@ -150,9 +165,24 @@ class SlotAssignment:
         loads = [server for server in loads if server.state != "unknown"]
         self.changes += [s for s in loads if s.state != self._states.get(s.url, "up")]
         self._states = {server.url: server.state for server in loads}
+        self.failing = [url for url in self.down if self._states.get(url) == "failing"]
+        self.stranded = self._find_stranded() if self._failed or self.down else {}
         lost = [url for url in self.reach.cut_off if url not in slots]
         lost = self._random.sample(lost, min(_PROBED_WHILE_CUT_OFF, len(lost)))
         return (self._probes(lost) if lost else []) + self._probes_for_life(now)
+
+    def _find_stranded(self) -> dict[str, list[str]]:
+        found = {}
+        for model in self.models:
+            held = list(filter(self.hold.slots.get, model.servers))
+            if held and all(map(self._is_out, held)):
+                found[model.name] = list(filter(set(model.servers).__contains__, self._failed))
+        steps = self._router.steps_by_model(lambda _: True) if found else {}
+        return {model: failed for model, failed in found.items() if model in steps}
+
+    def _is_out(self, url: str) -> bool:
+        has_failed = url in self._failed or self._states.get(url) in ("down", "failing")
+        return has_failed and not self.running[url]
 
     def _probes_for_life(self, now: float) -> list[Probe]:
         """An executor with no working server probes others, to learn whether it could use any."""

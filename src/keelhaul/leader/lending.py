@@ -34,6 +34,8 @@ class Situation(NamedTuple):
 
     slots: Mapping[str, Slots]
     down: Collection[str]
+    # See `Status.failing`.
+    failing: Collection[str]
     jobs: int
     # See `Status.width`.
     width: int
@@ -42,6 +44,11 @@ class Situation(NamedTuple):
 
     def working(self, model: str) -> Counter[str]:
         return Counter({u: n for u, n in self.slots.get(model, {}).items() if u not in self.down})
+
+    def untested(self, model: str) -> Counter[str]:
+        """The slots on failing servers, if no step here will show that they work again."""
+        slots = {} if self.steps.has(model) else self.slots.get(model, {})
+        return Counter({url: count for url, count in slots.items() if url in self.failing})
 
 
 class Growth(NamedTuple):
@@ -84,6 +91,9 @@ class Need(msgspec.Struct, frozen=True, array_like=True):
 
     def has_normal_steps(self, model: str) -> bool:
         return self.has_jobs if self.normal is None else model in self.normal
+
+    def has_steps(self, model: str) -> bool:
+        return model in self.background or self.has_normal_steps(model)
 
     def has_only_background_steps(self, model: str) -> bool:
         return model in self.background and not self.has_normal_steps(model)
@@ -265,10 +275,13 @@ class Lending:
             *plea.need.wanted,
             *plea.need.for_earlier_jobs,
         }:
-            working, lent = own.working(model), self.lent
-            free = working - lent
-            # A server that fails only the borrower stays there, so that it is not lent anew.
-            failing = had & Counter({url: free.pop(url, 0) for url in plea.down})
+            working, has_steps = own.working(model), plea.need.has_steps(model)
+            if not working and has_steps and plea.need.left.get(model) == 0:
+                working = own.untested(model)
+            free = working - self.lent
+            # A server that fails only the borrower stays there, so that it is not lent anew. But
+            # one with no steps would never find that it has recovered.
+            failing = had & Counter({url: free.pop(url, 0) for url in plea.down if has_steps})
             if model in plea.need.left:
                 count = self._relief(now, plea, model, working.total(), own)
             else:

@@ -173,4 +173,4 @@ def _open_for_retry(now: float, step: Step, choice: Choice) -> list[Server]:
     if (fit := step.history.fits.get(choice.model)) is not None and fit.taker is not None:
         takers = [s for s in servers if s.url == fit.taker and s not in step.history.avoided]
         servers = takers or servers
-    return servers
+    return [server for server in servers if server not in history.avoided] or servers
