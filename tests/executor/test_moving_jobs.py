@@ -83,6 +83,45 @@ def test_a_graph_goes_on_beside_its_long_step_when_a_runner_joins(partition, sha
     assert partition.state(job).status == "completed" and not node.assignment.hold.slots
 
 
+@pytest.mark.parametrize("priority", ["normal", "background"])
+@pytest.mark.parametrize(("jobs", "moves"), [(6, False), (20, True)])
+def test_an_executor_keeps_no_slots_for_a_graph_that_new_jobs_need(
+    partition, priority, jobs, moves
+):
+    node = partition.add_executor(is_runner=False)
+    step = StepRequest(for_each=ForEach(items=tuple(range(500))))
+    record = partition.record(step=step, priority=priority, deadline_s=3000)
+    record = replace(record, may_be_wide=True, is_background=priority == "background")
+    partition.leader.offer(partition.now, 0, record)
+    partition.run(1)
+    runner = partition.add_executor()
+    for _ in range(jobs):
+        partition.submit(tenant="another", deadline_s=3000)
+    for _ in range(3):
+        partition.run(1)
+        partition.answer(node)
+    assert sum(attempt.task.run.tenant == "another" for attempt in runner.attempts) >= min(jobs, 12)
+    assert bool(node.runs) != moves
+
+
+def test_a_step_waits_for_the_servers_that_other_executors_hold():
+    partition = ScriptedPartition(pool((6, 2)))
+    executors = [partition.add_executor() for _ in range(3)]
+    job = partition.submit(deadline_s=600)
+    for _ in range(30):
+        # Attempts take a second, and the leader half of one to hear of a failure.
+        partition.run(0.5)
+        for executor in executors:
+            partition.stall_notices(executor)
+            for attempt in list(executor.attempts):
+                executor.failed(partition.now, attempt, Failure(Fault.UNUSABLE, "No JSON."))
+        partition.run(0.5)
+        for executor in executors:
+            partition.deliver_notices(executor)
+    assert partition.state(job).status == "failed"
+    assert {attempt.server for attempt in partition.sent} == set(partition.models[0].servers)
+
+
 def test_a_live_step_that_began_slowly_is_not_moved_with_its_slots(partition):
     node = partition.add_executor(is_runner=False)
     job = partition.submit(live=True)

@@ -23,15 +23,16 @@ class Runner:
 
     def __init__(self):
         self.hold, self.running = Hold(0, {}, {}), Counter()
-        self.jobs = self.width = self.finished = self.background = 0
+        self.jobs = self.width = self.finished = self.background = self.other_jobs = 0
         self.steps = None
+        # The servers that it has seen fail, until it sends one a request.
+        self.failing = set()
 
     def status(self, now, dead):
-        down = sorted(dead & self.hold.slots.keys())
+        down = sorted((dead | self.failing) & self.hold.slots.keys())
         overstays = dict(self.running - Counter(self.hold.slots))
-        return Status(
-            self.hold.version, down, overstays, True, echo=now, width=self.width, steps=self.steps
-        )
+        status = Status(self.hold.version, down, overstays, True, echo=now, width=self.width)
+        return replace(status, steps=self.steps, failing=sorted(self.failing))
 
     def work(self, rng, dead):
         ended = Counter(url for url in self.running.elements() if url in dead or rng.random() < 0.2)
@@ -42,6 +43,7 @@ class Runner:
         self.running.update(
             usable[: max(self.jobs + self.width + self.background - self.running.total(), 0)]
         )
+        self.failing -= self.running.keys()
 
 
 class Partitions:
@@ -100,7 +102,8 @@ class Partitions:
                 runner.hold = order if isinstance(order, Hold) else runner.hold
             runner.work(self.rng, self.dead)
             attached = leader.attached[-1 - place]
-            attached.heard_at, attached.jobs = self.now, dict.fromkeys(range(runner.jobs))
+            attached.heard_at = self.now
+            attached.jobs = dict.fromkeys(range(runner.jobs + runner.other_jobs))
             attached.background_jobs = dict.fromkeys(range(runner.background))
             leader.hear(attached, runner.status(self.now, self.dead))
         leader.review(self.now)
@@ -192,6 +195,62 @@ def test_background_jobs_take_turns_at_the_last_slot_until_a_normal_job_comes():
     for _ in range(80):
         partitions.run(TICK_S)
         assert partitions.running() == [1, 0, 0, 0]
+
+
+def one_slot_left():
+    partitions = Partitions(2, 1, 2)
+    partitions.dead = set(partitions.own(1))
+    return partitions, partitions.runners[0][0], partitions.runners[1][0]
+
+
+def on_another_model(partitions, number, steps):
+    """The partition has a normal job that is none of this model's business."""
+    (runner,) = partitions.runners[number]
+    runner.steps, runner.other_jobs = replace(steps, normal={"other": 1}), 1
+
+
+@pytest.mark.parametrize("other", [0, 1])
+@pytest.mark.parametrize("number", [0, 1])
+def test_a_job_on_another_model_keeps_no_background_step_from_the_last_slot(number, other):
+    partitions, *runners = one_slot_left()
+    runners[number].background = 1
+    on_another_model(partitions, other, Steps(background={"m0": 1} if other == number else {}))
+    for _ in range(60):
+        partitions.run(TICK_S)
+        assert not any(runner.hold.give_way for runner in runners)
+    assert runners[number].finished
+
+
+@pytest.mark.parametrize("saw_it_fail", [0, 1])
+def test_a_server_that_has_recovered_goes_to_the_partition_that_has_steps(saw_it_fail):
+    partitions, *runners = one_slot_left()
+    runners[saw_it_fail].jobs = 1
+    partitions.run(3)
+    runners[saw_it_fail].jobs, runners[saw_it_fail].failing = 0, set(partitions.own(0))
+    # The leader hears of the failure before it hears that the job has gone.
+    runners[saw_it_fail].steps = Steps({"m0": 1})
+    partitions.run(1)
+    runners[saw_it_fail].steps = None
+    runners[1 - saw_it_fail].jobs = 1
+    partitions.run(5)
+    assert runners[1 - saw_it_fail].finished
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("servers", "slots", "count"), [(7, 6, 4), (9, 1, 3), (64, 4, 2)])
+@pytest.mark.parametrize("change", [2, 3, -1])
+def test_no_slot_is_used_twice_when_servers_come_or_go(servers, slots, count, change, seed):
+    partitions = Partitions(servers, slots, count, seed=seed)
+    for (runner,) in partitions.runners:
+        runner.jobs = 2 * servers * slots
+    partitions.run(2)
+    (partitions.model,) = pool((servers + change, slots))
+    for leader in partitions.rng.sample(partitions.leaders, count):
+        leader.configure([partitions.model])
+        partitions.run(partitions.rng.choice([0, 0.1, 0.5]))
+    partitions.run(4)
+    assert partitions.running() == [sum(partitions.own(n).values()) for n in range(count)]
+    assert not any(leader.pleas() for leader in partitions.leaders)
 
 
 def test_partitions_take_turns_at_the_last_slot():

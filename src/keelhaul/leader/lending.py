@@ -122,6 +122,8 @@ class Plea(msgspec.Struct, frozen=True, array_like=True):
     overstays: Slots
     # How many partitions the borrower has dealt its slots for.
     partitions: int = 0
+    # The `Lending.layout` that it has dealt them for. A leader of 0.6.0 does not say.
+    layout: int | None = None
 
 
 class Grant(msgspec.Struct, frozen=True, array_like=True):
@@ -147,7 +149,7 @@ class _Lease:
 
 @dataclass(slots=True)
 class _Inheritance:
-    """Slots that a growth gave to this partition. Their former holders' requests may fill them."""
+    """Slots that were dealt to this partition anew. Their former holders may still fill them."""
 
     slots: Counter[str]
     # The partitions that have yet to say, and until when they are waited for.
@@ -162,6 +164,8 @@ class Lending:
         # Those that are asked even with no need. The last leader may have borrowed from any.
         self.creditors = set(range(partitions)) - {partition}
         self._partition, self._partitions = partition, partitions
+        # See `slots.layout`.
+        self.layout = 0
         self._inherited: _Inheritance | None = None
         self._leases: dict[int, _Lease] = {}
         self._borrowed: dict[int, tuple[float, Slots]] = {}
@@ -202,7 +206,7 @@ class Lending:
 
     def for_next_term(self) -> "Lending":
         lending = Lending(self._partition, self._partitions)
-        lending._inherited = self._inherited
+        lending.layout, lending._inherited = self.layout, self._inherited
         return lending
 
     def recount(self, partitions: int) -> None:
@@ -217,7 +221,7 @@ class Lending:
         if slots and (unheard := set(range(parents)) - {self._partition}):
             self._inherited = _Inheritance(slots, unheard)
 
-    def end_founding(self, now: float) -> None:
+    def limit_the_wait(self, now: float) -> None:
         """From now on, an earlier partition that is silent is like a borrower that is."""
         if self._inherited is not None:
             self._inherited.until = min(self._inherited.until, now + _LENT_S)
@@ -239,7 +243,7 @@ class Lending:
         # The answer may be lost.
         self.creditors.add(lender)
         failing = [url for url in held if url in down]
-        return Plea(self._partition, need, held, failing, overstays, self._partitions)
+        return Plea(self._partition, need, held, failing, overstays, self._partitions, self.layout)
 
     def take(self, now: float, lender: int, grant: Grant) -> bool:
         """True if the grant differs from the last, or ends a doubt."""
@@ -264,7 +268,7 @@ class Lending:
             mine = Counter({u: part[u] for part in own.slots.values() for u in filled if u in part})
             lease = self._leases[plea.borrower] = _Lease(plea, now, mine & Counter(plea.held), mine)
         inherited = self._inherited
-        if inherited and plea.borrower in inherited.unheard and plea.partitions >= self._partitions:
+        if inherited and plea.borrower in inherited.unheard and self._is_current(plea):
             lease.out |= inherited.slots
             inherited.unheard.remove(plea.borrower)
             self._inherited = inherited if inherited.unheard else None
@@ -303,8 +307,10 @@ class Lending:
         lease.out |= slots
         # One that waits for its turn must keep its place in the line.
         is_open = bool(lease.out or lease.earmarked or lease.plea.need.left)
-        # One that was first to hear of a growth must ask again, once this partition has its share.
-        if not (is_open := is_open or lease.plea.partitions > self._partitions):
+        # One that was first to hear of a change must ask again, once this partition has its share.
+        is_open |= lease.plea.partitions > self._partitions
+        is_open |= lease.plea.layout not in (None, self.layout)
+        if not is_open:
             del self._leases[borrower]
         recalled = lease.out - lease.earmarked
         give_way = any(
@@ -313,6 +319,9 @@ class Lending:
             if not recalled.keys().isdisjoint(own.slots.get(model, ()))
         )
         return Grant(dict(slots), is_open, give_way)
+
+    def _is_current(self, plea: Plea) -> bool:
+        return plea.partitions >= self._partitions and plea.layout in (None, self.layout)
 
     def _note_heard(self, partition: int) -> None:
         self._unheard.discard(partition)

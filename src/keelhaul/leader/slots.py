@@ -39,6 +39,14 @@ def partition_slots(models: Sequence[Model], partition: int, partitions: int) ->
     return parts
 
 
+def layout(models: Sequence[Model]) -> int:
+    """A digest of what `partition_slots` goes by."""
+    facts = sorted(
+        (sorted(set(model.servers) - set(model.draining)), model.slots) for model in models
+    )
+    return zlib.crc32(repr(facts).encode())
+
+
 def _run_of_servers(urls: list[str], slots: int, partition: int, partitions: int) -> Slots:
     # In this order, doubling 2, 4 or 8 partitions splits each run between a parent and its heir.
     order = sorted(range(partitions), key=lambda number: f"{number:016b}"[::-1])

@@ -24,6 +24,8 @@ from keelhaul.routing.state import RouterState
 
 FIRST_BACKOFF_S = 0.1
 LONGEST_BACKOFF_S = 4.0
+# A step that all the servers held here have turned down waits this long to be dealt another.
+TRADE_S = 1.0
 # A suspect waits for a server that has just shown life, so this many of each model are probed.
 PROBED_FOR_SUSPECT = 2
 MESSAGE_CHARS = 300
@@ -86,7 +88,7 @@ class Retries:
                 # An answer that was cut has shown that only its size is in the way.
                 problem = step.history.problem
             if self._spend(now, step, *problem):
-                self._dispatcher.retry(now, step)
+                self._retry_at(now, step, self._await_trade(now, step))
             return
         was_failing = run.host.breaker.tripped
         blame.note_failure(self._state, now, run, failure)
@@ -190,11 +192,24 @@ class Retries:
             if step.history.setbacks == 1 or step.drafts
             else self._backoff_until(now, step, longest_s)
         )
-        until = max(until, self._await_verdicts(now, step))
+        until = max(until, self._await_verdicts(now, step), self._await_trade(now, step))
+        self._retry_at(now, step, until)
+
+    def _retry_at(self, now: float, step: Step, until: float) -> None:
         if until > now:
             self._dispatcher.postpone(step, until)
         else:
             self._dispatcher.retry(now, step)
+
+    def _await_trade(self, now: float, step: Step) -> float:
+        """Each repeat on a server that is held here would use up the try of one that is not."""
+        refusers = {server for server, until in step.history.avoided.items() if until == math.inf}
+        if not refusers or step.drafts or step.runs:
+            return now
+        models = fitting.allowed_models(step, self._state.models)
+        if not all(refusers.issuperset(eligible.untried_servers(step, model)) for model in models):
+            return now
+        return now + TRADE_S * any(model.servers_elsewhere for model in models)
 
     def _await_verdicts(self, now: float, step: Step) -> float:
         """When a step that may be crashing servers can be retried: once their fate is known."""
