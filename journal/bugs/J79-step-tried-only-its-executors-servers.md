@@ -12,4 +12,4 @@
 
 **Second fix.** The further tries went to the held servers, so a job still failed if those all rejected it. Now the executor names the servers that the step has tried, and the leader trades one of its slots for one on another server. Moving the job would redo its parallel steps. Marking the servers `failing` would let one bad request take them from everyone.
 
-**Limit.** The step does not wait for the trade, which must come within its back-off. Servers on which only another partition has slots are still not tried. `test_a_job_that_all_its_partitions_servers_reject_goes_to_others` shows that, and is marked as open.
+**Limit.** The step did not wait for the trade until J148. Servers on which only another partition has slots are still not tried. `test_a_job_that_all_its_partitions_servers_reject_goes_to_others` shows that, and is marked as open.

@@ -11,3 +11,5 @@
 **Tests.** `tests/executor/test_graph_stalls_on_an_executor_without_slots.py` and `tests/executor/test_moving_jobs.py`.
 
 **Limit.** An executor that is stopping or unfit still loses all its slots. So does one in a pool with fewer slots than partitions, where all leaders must choose the same process.
+
+**Still open.** No fix of these was built. An executor that stops would have to start steps which its drain may not outlast, and an unfit one cannot use the slots. Either needs a job that runs on two executors, or its long step redone. With a scarce model, the leaders would have to agree on when the old process may go. Both test files have an expected failure for this, but none for the unfit executor. Since J145, a graph also waits if new jobs need its executor's slots.

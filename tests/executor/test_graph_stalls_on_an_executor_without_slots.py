@@ -11,7 +11,10 @@ import pytest
 from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said, taking
+from support.open_bugs import open_bug
 from support.waiting import within
+
+from keelhaul.config.schema import Cluster
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
@@ -20,19 +23,28 @@ JOB = {
     "input": "A change.",
     "timeout_s": 52,
     "steps": [
-        {"instruction": "Write a long review."},
-        {"needs": [], "for_each": {"items": list(range(180))}, "prompt": "Check file {{item}}."},
+        {"instruction": "Write a long review.", "models": ["only"]},
+        {
+            "needs": [],
+            "for_each": {"items": list(range(180))},
+            "prompt": "Check file {{item}}.",
+            "models": ["only"],
+        },
     ],
 }
 
 
-def run(folder, *, adds_runner):
+def run(folder, *, adds_runner, is_scarce=False):
     def answer(body):
         return taking(40.0 if "long review" in said(body) else 1.0)
 
-    with machines_in(
-        folder, 3, pool={"only": ([answer] * 2, {"slots": 4, "side_requests": False})}
-    ) as machines:
+    pool, options = {"only": ([answer] * 2, {"slots": 4, "side_requests": False})}, {}
+    if is_scarce:
+        # Each partition has eight slots of the job's model, and they share one of another.
+        pool["only"][1]["slots"] = 8
+        pool["rare"] = 1, {"slots": 1, "side_requests": False}
+        options["cluster"] = Cluster(workers=1, partitions=2)
+    with machines_in(folder, 3, pool=pool, **options) as machines:
         job_id = machines.submit("n1", **JOB)
 
         def sent():
@@ -58,6 +70,15 @@ def run(folder, *, adds_runner):
 
 def test_a_job_goes_on_when_a_runner_joins(tmp_path):
     run(tmp_path, adds_runner=True)
+
+
+@open_bug("J82", "A job of 40 s should complete")
+def test_a_job_goes_on_though_another_model_has_fewer_slots_than_partitions(tmp_path):
+    run(tmp_path, adds_runner=True, is_scarce=True)
+
+
+def test_control_no_runner_joins_beside_such_a_model(tmp_path):
+    run(tmp_path, adds_runner=False, is_scarce=True)
 
 
 def test_control_no_runner_joins(tmp_path):

@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from support.open_bugs import open_bug
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.jobs import kept
@@ -102,6 +103,24 @@ def test_an_executor_keeps_no_slots_for_a_graph_that_new_jobs_need(
         partition.answer(node)
     assert sum(attempt.task.run.tenant == "another" for attempt in runner.attempts) >= min(jobs, 12)
     assert bool(node.runs) != moves
+
+
+@open_bug("J82", "its items wait beside an idle pool")
+def test_a_graph_goes_on_beside_its_long_step_when_its_executor_stops(partition):
+    node, other = [partition.add_executor(is_runner=False) for _ in range(2)]
+    step = StepRequest(for_each=ForEach(items=tuple(range(60))))
+    record = replace(partition.record(step=step, deadline_s=600), may_be_wide=True)
+    partition.leader.offer(partition.now, 0, record)
+    partition.run(1)
+    long = partition.sent[0]
+    node.drain(partition.now)
+    for _ in range(100):
+        long.first_heard_at = long.last_heard_at = partition.now
+        for executor in node, other:
+            for attempt in set(executor.attempts) - {long}:
+                executor.finished(partition.now, attempt, Completion("Because.", "stop", 3))
+        partition.run(0.1)
+    assert len(partition.sent) >= 60, "its items wait beside an idle pool"
 
 
 def test_a_step_waits_for_the_servers_that_other_executors_hold():
