@@ -27,6 +27,8 @@ from keelhaul.routing.model_ids import ModelIds
 TICK_S = 0.1
 # The `cause` of a server that answers probes and nothing else.
 HUNG = "it takes requests, but sends no output"
+# A move ends a request for good, so one that may only be thinking or paused gets this long first.
+LOST_THINKING_S, LOST_PAUSED_S = 20.0, 8.0
 _NEW = JobProgress(JobRequest())
 
 
@@ -66,7 +68,7 @@ class Task:
     # Set by the driver once it has passed on text of a live step. No other attempt may then win.
     streaming: "Attempt | None" = field(default=None, kw_only=True)
     # Set by the router once the current step has an output, which it may hold for a grade or a
-    # better one. The output is lost if the task is dropped.
+    # better one. The output is lost if the task is dropped. See also `Router.settle_held`.
     has_output: bool = field(init=False, default=False)
 
     def __post_init__(self) -> None:
@@ -143,6 +145,8 @@ class Attempt:
     # has been silent for so long that another is wanted.
     is_side: bool = field(default=False, kw_only=True)
     stalled: bool = field(default=False, kw_only=True)
+    # Set by the router while it is stalled: whether to end it, if no other can start beside it.
+    should_move: bool = field(default=False, kw_only=True)
     # For a judge's request: the output of that step which it is asked about.
     graded: "Completion | None" = field(default=None, kw_only=True, repr=False)
     # Whether it has a fixed prompt in place of the step's, and only shows that its server works.
@@ -371,8 +375,12 @@ class Router(Protocol):
     def vacate(self, now: float) -> None:
         """Preempt the background requests on slots that have gone to another router."""
 
-    def commit_held(self, now: float) -> None:
-        """No request can start. Commit each output that waits for a grade or attempt to begin."""
+    def settle_held(self, now: float) -> None:
+        """No request can start, so outputs wait no longer for a grade to begin.
+
+        One that needs a second attempt ceases to count for `Task.has_output`, so that its step can
+        start again elsewhere. If its job has no time for that, it is committed.
+        """
 
     def preempt(self, now: float, attempt: Attempt) -> None:
         """Close a request that must give way, or that cannot be sent. Its step goes on."""

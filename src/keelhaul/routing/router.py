@@ -117,8 +117,8 @@ class PolicyRouter:
     def vacate(self, now: float) -> None:
         self._dispatcher.room.vacate(now)
 
-    def commit_held(self, now: float) -> None:
-        self._dispatcher.commit_held(now)
+    def settle_held(self, now: float) -> None:
+        self._dispatcher.settle_held(now)
 
     def preempt(self, now: float, attempt: Attempt) -> None:
         if isinstance(attempt, Run) and attempt.live:

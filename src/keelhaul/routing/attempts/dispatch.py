@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping
 
 from keelhaul.config.permitted import step_objection
 from keelhaul.jobs.step_ids import title_of
-from keelhaul.routing.attempts import memo, record, requests, vetting
+from keelhaul.routing.attempts import memo, record, requests, starting_over, vetting
 from keelhaul.routing.attempts.grading import Grading, TakeOutput
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
@@ -270,20 +270,28 @@ class Dispatcher:
             usable = eligible.usable(now, step, allowed)
             if job.task.is_background:
                 usable = self.room.for_second_attempt(now, step, usable)
+            if not self._state.servers:
+                # The slots have moved, and the step may follow them.
+                usable = {model: limit for model, limit in allowed.items() if model.is_elsewhere}
             if choices := self.choices(step, usable):
                 choice = self._policy.try_again(now, step, choices)
         if choice is None:
             self._commit(now, step, self._policy.best_draft(step))
+        elif choice.model.is_elsewhere:
+            self.postpone(step, now + STANDING_ASIDE_S)
         else:
             step.reason = "disagreement" if step.is_polled else "low_score"
             self._place(now, step, choice)
 
-    def commit_held(self, now: float) -> None:
+    def settle_held(self, now: float) -> None:
         self.grading.end_waits(now)
         for step in list(self._improving):
-            is_under_way = step in self.grading.held or not all(run.stalled for run in step.runs)
-            if step.drafts and not is_under_way:
-                self._commit(now, step, self._policy.best_draft(step))
+            if not step.drafts or step in self.grading.held or self.sides.awaited_until(now, step):
+                continue
+            best = self._policy.best_draft(step)
+            step.job.task.has_output = not starting_over.has_time(self._state, now, best.run)
+            if step.job.task.has_output and all(run.stalled for run in step.runs):
+                self._commit(now, step, best)
 
     def end_side(self, now: float, run: Run, draft: Draft | None) -> None:
         """A side request has been released. Its step may have been waiting for it."""

@@ -3,7 +3,7 @@
 import math
 
 from keelhaul.clock import PauseAwareClock
-from keelhaul.routing.attempts import requests
+from keelhaul.routing.attempts import requests, starting_over
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
 from keelhaul.routing.culprits import works_on_step
@@ -196,6 +196,9 @@ class Watchdog:
         elif run.reason == "stalled" and run.last_heard_at is None and len(step.runs) > 1:
             # Two servers are silent on the same prompt, so it is probably just a long one.
             patience_s *= SECOND_PATIENCE
+        run.should_move = silent_s >= patience_s and starting_over.beats_waiting(
+            self._state, now, run, silent_s
+        )
         if silent_s < patience_s:
             if run.stalled and run.silent_s(now) < SILENCE_S:
                 self._resume(now, run)

@@ -157,7 +157,9 @@ class PaidModels:
             if is_paced and self._pressure(model, model.running + len(model.waiting) + 1) >= 1:
                 continue
             # A server that is out of service is tested only by a step that has a use for it.
-            if is_paced and not (model.slots or self._state.backlog.is_crowded):
+            # A router with no slots cannot tell which are in service.
+            may_serve = model.slots or not self._state.servers
+            if is_paced and not (may_serve or self._state.backlog.is_crowded):
                 continue
             if (prompt_tokens := bounds.get(model)) is None:
                 prompt_tokens = funds.most_prompt_tokens(step.job.task.inputs, model.config)

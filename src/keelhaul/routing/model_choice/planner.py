@@ -136,6 +136,9 @@ class Planner(Pacing):
         """Fill in each choice's price, wait and cost, and plan the job's rest on those terms."""
         for choice in choices:
             model = choice.model
+            if not model.slots:
+                # Another router has them, and their price and queue are not known here.
+                continue
             choice.price = self.prices.quote(model)
             if model.waiting or not model.open:
                 if step.priority is None:
