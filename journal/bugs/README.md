@@ -305,6 +305,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W213](W213-second-boot-hides-an-outage.md): sessions left out an outage if a machine booted twice
 - [W214](W214-branch-that-cannot-hold-a-call.md): a branch that could not hold a call excused its missing members
 - [W216](W216-missing-index-gives-a-key-two-jobs.md): a missing index at the first start after a recovery gave a key two jobs (partly open)
+- [W215](W215-a-planned-stop-committed-poor-drafts.md): a planned stop committed drafts that were known to be poor
 
 ## Leaks
 
@@ -751,6 +752,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J143](J143-large-union-takes-too-long.md): sound calls with a large union took too long to check
 - [J150](J150-second-removal-hides-the-first.md): a second removal of a model hid the first
 - [J144](J144-strict-schema-fails-pydantics-values.md): a strict schema failed values that pydantic itself writes
+- [J145](J145-a-leaving-executor-kept-the-slots.md): after a runner joined, the old executor's graphs took other jobs' slots
+- [J146](J146-loans-ignored-the-model.md): a job on another model decided the turns at a model's last slot
+- [J147](J147-a-growth-lent-for-new-jobs.md): after a growth, the old partition borrowed a model that its earlier jobs never used
+- [J148](J148-the-trade-came-too-late.md): a step spent its tries before it was dealt another server
+- [J149](J149-a-recovered-server-stayed-out-of-reach.md): jobs waited beside a server that had recovered, if another runner or partition held it
+- [J151](J151-trials-favoured-the-first-servers.md): after an outage, a waiting step tried only the first servers in the file
+- [J152](J152-a-planned-stop-held-a-job-whose-request-hung.md): a planned stop held a job whose request hung, until it timed out
 
 ## Other faults
 
@@ -869,10 +877,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [K24](K24-tenants-worsen-each-others-service.md): one tenant can worsen another's service (open)
 - [K36](K36-routers-share-a-false-lesson.md): routers that share a false lesson pass its limit
 - [K39](K39-starved-node-refuses-begun-sessions.md): a starved node refuses begun sessions while it admits new ones
-- [K41](K41-quota-is-not-stored.md): a quota's count is not stored (open)
+- [K41](K41-quota-is-not-stored.md): a quota's count was not stored
 - [K42](K42-late-bill-of-a-lost-machine.md): a lost machine's request may be billed after it has stopped counting (open)
 - [K45](K45-killed-node-fails-live-chats.md): live chats fail when the node that runs them is killed (open)
-- [K46](K46-lost-hang-up-and-decimal-nan.md): a hang-up dies with its nodes, and the client sends `Decimal("NaN")` (open)
+- [K46](K46-lost-hang-up-and-decimal-nan.md): a hang-up dies with its nodes, and the client sends `Decimal("NaN")`
 - [K56](K56-sound-node-not-ready.md): a sound node was not ready after another began to lag (not reproduced)
 - [K59](K59-report-and-reconfigure-seen-once.md): a report counted a job too many, and a `reconfigure` took over 20 s (not reproduced)
 - [B142](B142-rename-at-a-start.md): before `finalize`, a rename that a start read gave a model a new id
@@ -911,6 +919,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B153](B153-silent-attempts-escape-the-quota.md): attempts with no text escaped `tokens_per_minute`
 - [B158](B158-long-thought-pages.md): one long thought paged for hung servers
 - [B159](B159-servers-wanted-keeps-a-burst.md): `servers_wanted` kept a burst's figure while the pool could not grow
+- [B154](B154-added-servers-overfilled-others.md): adding servers made others get up to twice their `slots`
 
 ## Tests
 

@@ -9,7 +9,7 @@
 **Fix.** A first try told placeholders from true small counts by whether they fitted the last message. That left single messages and chats under 2,500 words unjudged.
 The special case is now gone: a placeholder and a cut send the same bytes, so every count is judged, once the prompt has too many words for the smallest context in use, 256 tokens.
 
-A loss that leaves more tokens than words is found by [probes with filler](#probes-with-filler).
+**Still open.** A loss that leaves more tokens than words. See [the caveats](../caveats-about-answers.md).
 
 **Tests.** `test_a_cut_that_leaves_only_a_few_tokens_is_seen_without_a_fingerprint` and `test_a_small_count_is_a_cut_unless_the_chat_fits_any_context`.
 
@@ -24,7 +24,7 @@ Both designs send a server with no fingerprint one request of pure filler for ea
 
 Each mock got the same 200 chats, of 6 to 16 messages, with a token for each word and a context of 2,048. A cell has the cut answers that were used, and then the whole ones that were refused, in one seeded run.
 
-| the server | before | A | B | B's extra requests |
+| the server | today | A | B | B's extra requests |
 | --- | --- | --- | --- | --- |
 | Refuses a prompt that is too long | 0, 0 | 0, 0 | 0, 0 | 2 |
 | Cuts it to the context | 42, 0 | 0, 0 | 0, 0 | 194 |
@@ -33,20 +33,26 @@ Each mock got the same 200 chats, of 6 to 16 messages, with a token for each wor
 | Is a proxy for a large and a small replica | 19, 0 | 0, 20 | 11, 13 | 198 |
 | Is restarted with the small context halfway | 23, 0 | 23, 0 | 23, 0 | 2 |
 
-A was a wrong guess: what is left of a cut prompt is not the context. B is right for one steady server, and is now in `backends/context_probes.py`. [The patch](../filler-probes.patch) has its first form, with the trial. These were added:
+A was a wrong guess: what is left of a cut prompt is not the context. B is right for one steady server, and costs a sound one little. It is in [a patch](../filler-probes.patch), with the trial.
 
-- A probe goes in the slot of an answer that waits for it. Other answers share it, and one takes over if that attempt is closed.
-- Findings last five minutes, or until the server seems to have gone.
-- Filler for a large prompt would cost a sound server several times that prompt, since its bound is in bytes. So past 16,384 tokens the filler exceeds the context, and is refused unread.
-- The first form failed every sizeable answer of a server whose count is made up. One more request, of a single word, now tells that from a cut.
-  Such a server is judged by words alone. The old test's mock is one, with 2,000 for 2,200 words, while other tests' mocks must pass with 1,000 for 1,001. We chose 5% to lie between those, so that test shows little, and the new ones use mocks that really count.
+B was not merged. As built, it fails every sizeable answer of a server that does not count the filler, which broke four cases of `test_a_prompt_has_a_token_for_each_word`.
+Its probes take no slot, are not shared by answers that end together, and never expire. It does nothing for paid models, and was not tried on a real server.
+No probe can speak for another replica than the one that it reached.
 
-**Tests.** `tests/backends/test_context_probes.py`. It was not tried on a real server.
+## B, finished and taken out again
 
-**Cost.** For a sound server, each process makes one request for each power of two that its prompts reach, and one after that, in five minutes. The answers that need one wait for it.
+B was then given slots, sharing, expiry after five minutes, and a check for made-up counts ([the patch](../filler-probes-finished.patch)). It caught the cuts of one steady server.
+An independent tester (a model) then ran it on real nodes, against mocks of sound servers. All of these pass without it.
 
-## Still open
+| the sound server | what the probes did |
+| --- | --- |
+| Limits tokens a minute, with 429 | The filler never passed, so every answer to a prompt over 16 KB was thrown away until its job timed out. |
+| Is behind a gateway that turns an overflow into 500 | Eight sound answers were discarded, and the job failed. |
+| Is behind a proxy with a limit on bodies | It was taken for a suspect, and refused the recount. |
+| Reads 700 tokens a second | A chat of 2.5 s took 25.9 s, and jobs with 15 s timed out. |
+| Has no limit of its own, and crashes past its memory | One job crashed all four servers. |
+| Takes images | Four chats with tiny images made it read 643,000 tokens. |
 
-One address may lead to replicas with different contexts, or its server may be restarted with a smaller one while no request fails. No probe can speak for another replica than the one that it reached.
-A recount of every answer would double each sound server's reading, and may also reach another replica: in the trial it let 11 of 19 cut answers through. A paid model gets no probes, and a gateway that refuses the filler for another reason passes for sound.
-The last test in that file is an expected failure.
+Most of that comes from filler far larger than the prompt, and from taking a failed probe for doubt. Smaller filler and a pass on failure would mend it, but would still double what every sound server reads at first, and would pass a cut whenever the probe fails.
+The probes go to every server that is not Ollama or llama.cpp, to catch those two behind a proxy that hides them. So we undid the fix: it harmed far more set-ups than it guarded.
+What is left to try is that smaller probe, sent only to servers whose list of models does not show vLLM or SGLang.

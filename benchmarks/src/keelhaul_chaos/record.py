@@ -315,8 +315,7 @@ def read_folders(folders: Iterable[Path]) -> Iterator[Entry]:
         for path in sorted(folder.glob("*.jsonl")):
             if not path.name.startswith("servers-"):
                 yield from _read(path)
-        # A probe of a server's context is no attempt, and is refused since it is not streamed.
-        for seen in (each for each in read_records(folder) if each.outcome != "invalid"):
+        for seen in read_records(folder):
             output = seen.digest if seen.outcome in ("stop", "length") else None
             times = seen.started, seen.ended
             yield Attempt(seen.job, seen.server, *times, seen.earlier, output, seen.held_since)

@@ -12,7 +12,6 @@ from keelhaul.admission.load import LoadSignal
 from keelhaul.backends import billing, llama_cpp, ollama, prompt_counts
 from keelhaul.backends.answer import passes_limit
 from keelhaul.backends.batching import Batching
-from keelhaul.backends.context_probes import ContextProbes
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
 from keelhaul.backends.echoes import before_echo
@@ -34,7 +33,6 @@ from keelhaul.money.purse import Tokens
 from keelhaul.routing.interface import Attempt, Completion, Failure, Fault
 
 SCORING_WARNING_GAP_S = 60.0
-_LOST_SERVER, _LOST_UPSTREAM = (Fault.UNREACHABLE, Fault.DISCONNECTED), (502, 504)
 
 logger = logging.getLogger(__name__)
 
@@ -83,10 +81,6 @@ class ModelClient:
     @functools.cached_property
     def _pool(self) -> ConnectionPool:
         return ConnectionPool()
-
-    @functools.cached_property
-    def _contexts(self) -> ContextProbes:
-        return ContextProbes(self._pool)
 
     @functools.cached_property
     def _listings(self) -> Listings:
@@ -192,8 +186,6 @@ class ModelClient:
         if model.cost is not None:
             self.bills[attempt] = billing.billed(stream, outcome)
         if isinstance(outcome, AttemptError):
-            if outcome.fault in _LOST_SERVER or outcome.status in _LOST_UPSTREAM:
-                self._contexts.forget(attempt.server)
             if not self._resend(stream, outcome):
                 self._report(stream, outcome)
             return
@@ -209,12 +201,7 @@ class ModelClient:
         is_of_step = attempt.graded is None and not attempt.is_control
         if not may_be_cut and prompt_counts.shows_cut(stream, outcome):
             self._on_failed(attempt, Failure(Fault.CONTEXT, prompt_counts.CUT, cut_prompt=True))
-        elif (
-            has_format
-            or may_be_cut
-            or (model.quality == "url" and is_of_step)
-            or self._contexts.may_be_cut(stream, outcome)
-        ):
+        elif has_format or may_be_cut or (model.quality == "url" and is_of_step):
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
             self._report(stream, outcome)
@@ -284,8 +271,6 @@ class ModelClient:
                 await ollama.require_whole_prompt(self._pool, stream, completion)
             elif llama_cpp.may_be_cut(stream, completion):
                 await llama_cpp.require_whole_prompt(self._pool, stream, completion)
-            elif self._contexts.may_be_cut(stream, completion):
-                await self._contexts.require_whole_prompt(stream, completion)
             attempt.is_being_judged = True
             if completion.finish_reason != "length" or prompt.has_own_limit:
                 attempt.is_being_checked = True

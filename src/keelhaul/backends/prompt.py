@@ -87,7 +87,7 @@ def chat_body(prompt: Prompt, model: Model, dialect: Dialect, interval: int | No
 
 
 def counting_body(prompt: Prompt, model: Model, dialect: Dialect, filler_tokens: int) -> bytes:
-    """The same prompt with filler in it, for the sake of the count of its tokens alone.
+    """The same prompt with filler in it, for the sake of Ollama's count of its tokens alone.
 
     The filler ends the oldest text, which is the first that Ollama drops to make room. It spares
     only the role `system`, and makes a message of each part.
@@ -109,12 +109,6 @@ def counting_body(prompt: Prompt, model: Model, dialect: Dialect, filler_tokens:
     body = _body(prompt, model, messages, dialect) | {"max_tokens": 1}
     body.pop("response_format", None)
     return _encode(body)
-
-
-def filler_body(start: str, tokens: int, model: Model, dialect: Dialect) -> bytes:
-    """A request with no job's text, whose prompt has at least that many tokens."""
-    messages = [_Text("user", start + _FILLER * tokens)]
-    return _encode({"model": model.asked_for, "messages": messages, dialect.limit_name: 1})
 
 
 def has_usual_system(messages: list[Turn]) -> bool:

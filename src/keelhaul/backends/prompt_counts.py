@@ -20,7 +20,7 @@ _WORD = re.compile(rf'[{_UNSPACED}]{{1,4}}|[^\s{_UNSPACED}",:;=|()\[\]{{}}<>]+')
 # Hardly any token spans two words.
 _MOST_WORDS_PER_TOKEN = 1.2
 # No chat model is run with less, so a shorter prompt was not cut, whatever its count.
-LEAST_CONTEXT = 256
+_LEAST_CONTEXT = 256
 # Usual text has fewer, and then its words need not be counted.
 _MANY_CHARS_PER_TOKEN = 5
 
@@ -29,26 +29,21 @@ def shows_cut(stream: Stream, completion: Completion) -> bool:
     """Whether a server of an unknown kind has dropped part of the prompt."""
     if completion.prompt_tokens is None or "low_prompt_counts" in stream.model.vouched_for:
         return False
-    return is_too_low(stream, tokens_read(stream, completion))
-
-
-def tokens_read(stream: Stream, completion: Completion) -> int:
-    """The largest reading of the server's count."""
     usage = Usage.of(stream.final_usage)
-    read = (completion.prompt_tokens or 0) + usage.unexplained + usage.unplaced
+    read = completion.prompt_tokens + usage.unexplained + usage.unplaced
     # This count may come from llama.cpp's timings, and not from the usage.
     if completion.cached_tokens is not None and completion.cached_tokens > read:
         read += completion.cached_tokens
-    return read
+    return is_too_low(stream, read)
 
 
-def is_too_low(stream: Stream, read: int, words_per_token: float = _MOST_WORDS_PER_TOKEN) -> bool:
+def is_too_low(stream: Stream, read: int) -> bool:
     """Whether the whole prompt must have had more tokens."""
     if stream.prompt.inputs.prompt_chars() <= _MANY_CHARS_PER_TOKEN * read:
         return False
     # Templates may leave out an assistant's reasoning or text, so that is not counted.
     texts = [turn.text for turn in step_messages(stream.prompt, USUAL) if turn.role != "assistant"]
     words = chain.from_iterable(map(_WORD.finditer, texts))
-    least = 0 if "low_prompt_counts" in stream.model.vouched_for else LEAST_CONTEXT
-    most_words = int(words_per_token * max(read, least))
+    least = 0 if "low_prompt_counts" in stream.model.vouched_for else _LEAST_CONTEXT
+    most_words = int(_MOST_WORDS_PER_TOKEN * max(read, least))
     return next(islice(words, most_words, None), None) is not None
