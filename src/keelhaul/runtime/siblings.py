@@ -8,7 +8,6 @@ import pickle
 import signal
 import struct
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -113,8 +112,8 @@ class Siblings:
 
 
 def _file_for_a_time() -> int:
-    if sys.platform == "linux":
-        # It is in memory, since the disk may be full, hung or read-only.
+    if hasattr(os, "memfd_create"):
+        # It is in memory, since the disk may be full, hung or read-only. Not every Python has this.
         descriptor = os.memfd_create("keelhaul-stop")
     else:
         descriptor, path = tempfile.mkstemp()
