@@ -32,7 +32,7 @@ class Calls:
     def __init__(self, loop):
         self.loop, self.wall_offset_s = loop, 0
         self.homes, self.shards, self.jobs, self.gone = [], [], {}, set()
-        self.took_s, self.search_s = {}, 0
+        self.took_s, self.search_s, self.commit_s = {}, 0, 0
         self.loses_reports = self.finds_jobs = False
         self.repartition()
 
@@ -80,8 +80,15 @@ class Calls:
         return self.jobs[key][0].deadline_s
 
     async def _ask(self, home, shard, request):
-        async def commit(saved):
+        def apply(saved):
             shard.ledger.sessions.apply(saved, self.loop.now)
+
+        async def commit(saved):
+            if not self.commit_s:
+                return apply(saved)
+            # What was proposed commits, though nobody may wait for it any more.
+            self.loop.call_later(self.commit_s, apply, saved)
+            return await asyncio.sleep(self.commit_s + 0.001)
 
         if isinstance(request, JoinSession):
             return msgspec.to_builtins(await home.join(request, partial(asyncio.sleep, 0), commit))
@@ -278,6 +285,30 @@ def test_a_refused_offer_is_withdrawn_for_later_leaders_too(calls, order):
     calls.shards[0].term += order[1]
     began_at = calls.loop.now
     assert (calls.call(2000), calls.loop.now) == (2000, began_at)
+
+
+@pytest.mark.parametrize("second_s", [None, 2000])
+def test_a_call_need_not_wait_for_a_refusal_to_commit(calls, second_s):
+    calls.commit_s = 0.07
+    refused = {"deadline_s": 1000, "is_refused": True}
+    assert overlapping(calls, refused, {"deadline_s": second_s}) == [second_s]
+
+
+def test_refused_calls_that_overlap_do_not_start_the_deadline(calls):
+    calls.commit_s = 0.07
+    overlapping(calls, *[{"deadline_s": 10, "is_refused": True}] * 2)
+    calls.loop.now += 7
+    assert calls.call(10) == 10
+
+
+@pytest.mark.parametrize("second_s", [None, 10, 2000])
+def test_the_offer_of_a_join_that_was_given_up_binds_nobody(calls, second_s):
+    calls.commit_s = 0.07
+    join = calls.homes[0](JoinSession("default", "s", 10, None))
+    with pytest.raises(TimeoutError):
+        calls.loop.run_until_complete(asyncio.wait_for(join, 0.03))
+    calls.loop.run_until_complete(asyncio.sleep(2))
+    assert calls.call(second_s) == second_s
 
 
 def test_one_refusal_does_not_withdraw_another_calls_equal_offer(calls):

@@ -232,6 +232,8 @@ class SessionBook:
         self._count = 0
         self._serials = itertools.count(1)
         self._term, self._term_began_at = 0, -math.inf
+        # By serial: when each offer was withdrawn that the committed record may still have.
+        self._withdrawn: OrderedDict[int, float] = OrderedDict()
 
     def begin(self, now: float, term: int) -> None:
         """What it knew in an earlier term is stale, since others may have led in between."""
@@ -275,9 +277,14 @@ class SessionBook:
             session = _Session(next(self._serials), then - saved.elapsed_s, then, saved.deadline_s)
             session.calls, session.has_reported_call = saved.calls, saved.calls > 0
             session.is_successor = saved.is_successor
-            session.offers = {serial: _Offer(s, then - age) for serial, s, age in saved.offers}
+            session.offers = {
+                serial: _Offer(deadline_s, then - offer_age_s)
+                for serial, deadline_s, offer_age_s in saved.offers
+                if serial not in self._withdrawn
+            }
             session.unread = [Unread(job, depth, "", then - s) for job, depth, s in saved.latest]
-            self._add(now, saved.tenant, name, session)
+            if not session.is_empty:
+                self._add(now, saved.tenant, name, session)
 
     def is_undecided(
         self, tenant: str, name: str, deadline_s: float | None, now: float = 0.0
@@ -355,6 +362,8 @@ class SessionBook:
         if session is not None and any(each.job_id == report.job_id for each in session.unread):
             return
         offer = session.offers.pop(report.serial, None) if session is not None else None
+        if offer is not None and not report.counts:
+            self._note_withdrawal(now, report.serial)
         is_of_this_term = report.serial // _SERIALS_PER_TERM == self._term % _TERM_DIGESTS
         if session is None or not is_of_this_term or report.serial < session.serial:
             if not report.counts or (session is not None and is_of_this_term and offer is None):
@@ -393,6 +402,12 @@ class SessionBook:
         # A session whose first call was refused has not begun, and nor has its deadline.
         if not session.is_empty:
             self._add(now, tenant, name, session)
+
+    def _note_withdrawal(self, now: float, serial: int) -> None:
+        self._withdrawn[serial] = now
+        # An older offer holds no call back, even if it is restored.
+        while now - next(iter(self._withdrawn.values())) > _REPORT_S:
+            self._withdrawn.popitem(last=False)
 
     def _find(self, tenant: str, name: str) -> _Session | None:
         return self._tenants[tenant].get(name) if tenant in self._tenants else None
