@@ -8,6 +8,7 @@ from typing import Literal
 
 import pydantic
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_server import DONE, answering, delta, finish, streamed
 from support.site import Site
 
@@ -167,6 +168,14 @@ def lacks(other, action):
 def test_a_branch_that_was_not_meant_excuses_nothing(other):
     assert lacks(other, {"kind": "transfer"})
     assert not lacks(other, {"kind": "transfer", "to": "X"})
+
+
+@open_bug("W214", "the call passed")
+@pytest.mark.parametrize(
+    "tag", [{"pattern": "^balance$"}, {"format": "date"}, {"not": {"const": "transfer"}}], ids=str
+)
+def test_nor_does_one_that_only_a_further_keyword_rules_out(tag):
+    assert lacks(tagged({"type": "string", **tag}), {"kind": "transfer"}), "the call passed"
 
 
 def test_a_call_that_lacks_nothing_in_its_own_branch_passes():

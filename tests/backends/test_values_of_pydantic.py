@@ -7,6 +7,7 @@ from typing import Annotated
 
 import pydantic
 import pytest
+from support.open_bugs import open_bug
 
 from keelhaul.backends.schemas import first_breach, is_checkable
 
@@ -33,6 +34,19 @@ def test_any_character_in_a_url(start):
 @pytest.mark.parametrize("pattern", [r"(?P<n>a)(?P=n)", r"a\Z", r"(?#note)a", r"(?a)\w{,3}"])
 def test_a_pattern_in_pythons_syntax(pattern):
     assert passes(pydantic.TypeAdapter(re.Pattern), pattern)
+
+
+@open_bug("J144", "was refused")
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        (pydantic.AnyUrl, "mailto:a b"),
+        (Annotated[str, pydantic.Field(pattern=r"^\d$")], "\N{ARABIC-INDIC DIGIT THREE}"),
+    ],
+    ids=["space", "digit"],
+)
+def test_a_value_that_only_pydantic_takes(kind, value):
+    assert passes(pydantic.TypeAdapter(kind), value), f"{value} was refused"
 
 
 @pytest.mark.parametrize(

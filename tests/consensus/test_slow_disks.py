@@ -9,6 +9,7 @@ from simulation.agents import AgentWorkload
 from simulation.cluster import Cluster
 from simulation.script import Script
 from simulation.tuning import Setup
+from support.open_bugs import open_bug
 
 FSYNC_S = 1.4
 
@@ -50,6 +51,20 @@ def test_the_fail_over_and_a_request_take_under_10_s_if_every_write_takes_three(
         node.process.disk_delay_s = lambda: 3.0
     cluster.propose(0)
     cluster.wait(1)
+    cluster.kill(cluster.nodes[0])
+    until = cluster.timeline.now + 10
+    assert cluster.within(10, cluster.is_led), "the fail-over took over 10 s"
+    assert cluster.within(until - cluster.timeline.now, cluster.propose(0)), "they took over 10 s"
+
+
+@open_bug("B8", "took over 10 s")
+def test_so_they_do_if_the_survivors_logs_differ():
+    cluster = Script(3, shards=1)
+    for node in cluster.nodes:
+        node.process.disk_delay_s = lambda: 3.0
+    cluster.cut([0], [2])
+    cluster.propose(0)
+    cluster.wait(0.1)
     cluster.kill(cluster.nodes[0])
     until = cluster.timeline.now + 10
     assert cluster.within(10, cluster.is_led), "the fail-over took over 10 s"

@@ -6,6 +6,7 @@ import pytest
 from simulation.checks import Violation
 from simulation.planted import Bug, planted
 from simulation.script import Script
+from support.open_bugs import open_bug
 
 from keelhaul.consensus.rollbacks import DiskVerdict
 
@@ -151,6 +152,32 @@ def test_two_old_disks_of_three_that_another_partition_has_noticed_wait_with_all
     nodes.start(0, 1, 2)
     nodes.wait(12)
     assert not nodes.first.is_led()
+
+
+@open_bug("L126", "a commit was lost")
+def test_they_wait_too_if_the_only_worker_that_knows_starts_late():
+    nodes = Partitions(3)
+    nodes.roll_back([0, 1], [0, 1])
+    nodes.start(0, 1, 2, only=nodes.first)
+    nodes.start(0, 1)
+    try:
+        nodes.wait(12)
+    except Violation as violation:
+        pytest.fail(f"a commit was lost: {violation}")
+    assert not nodes.first.is_led(), "a commit was lost"
+
+
+def test_two_nodes_that_each_have_one_old_log_wait_like_two_old_disks():
+    nodes = Partitions(3)
+    for number, cluster in enumerate(nodes.both, 1):
+        backup = copy(cluster.nodes[number].disk)
+        cluster.commit(0)
+        cluster.wait(0.5)
+        cluster.restore_disk(cluster.nodes[number], backup)
+    nodes.kill(1, 2)
+    nodes.start(1, 2, vouched=True)
+    nodes.wait(12)
+    assert not any(node.up for cluster in nodes.both for node in cluster.pick(1, 2))
 
 
 def test_one_node_whose_logs_are_old_recovers_in_both_partitions():

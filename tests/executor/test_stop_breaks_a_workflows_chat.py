@@ -8,8 +8,11 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+from support.job_calls import LiveChat
 from support.machines import machines_in
 from support.model_servers import taking
+from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster, Workflow
@@ -63,6 +66,22 @@ def test_a_chat_that_commits_no_more_steps_holds_the_stop_for_one_more_drain(tmp
     steps = StepBody("Take 2 s."), StepBody("Take 100 s.")
     status, took_s = stop_during(tmp_path, steps, workers=2)
     assert status == 504 and 4 < took_s < 2 + 4 + 4
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+@open_bug("B109", "chats were broken")
+def test_chats_that_wait_for_a_slot_are_answered(tmp_path):
+    settings = {"cluster": Cluster(workers=1, drain_s=6), "models": {"only": {"slots": 1}}}
+    with machines_in(tmp_path, 3, **settings) as machines:
+        chats = [LiveChat(machines, "n1", f"{n}. Take 3 s.", deadline_s=600) for n in range(5)]
+        assert within(20, lambda: len(machines.call("n2", "/v1/jobs")[1]["jobs"]) == 5)
+        assert machines.stop("n1") == [0]
+        for chat in chats:
+            chat.join()
+    assert not (errors := [chat.error for chat in chats if chat.error]), (
+        f"chats were broken: {errors}"
+    )
 
 
 def test_control_a_chat_of_one_step(tmp_path):

@@ -1,18 +1,22 @@
 """A sole voter's snapshot is from before a growth and a finalized upgrade, so it runs 0.6.0."""
 
+import secrets
 import shutil
 
 import pytest
 from support.machines import Machines
+from support.open_bugs import open_bug
 from support.reconfiguring import change_to, statuses
 from support.releases import release
 from support.waiting import within
 
+from keelhaul.config.schema import Cluster
+
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
 
-def put_back(tmp_path, *, finalizes):
-    with Machines(tmp_path) as m:
+def put_back(tmp_path, *, finalizes, retires_secret=False):
+    with Machines(tmp_path, cluster=Cluster(secrets.token_hex(16), workers=1)) as m:
         old_file = m.file(["n1"], "old")
         m.start("n1", file=old_file, command=release("0.6.0"))
         m.wait_ready("n1")
@@ -23,6 +27,10 @@ def put_back(tmp_path, *, finalizes):
         change_to(m, ["n1", "n2", "n3"], "n1")
         if finalizes:
             assert "Done" in m.run("finalize", "--url", m.url("n1")).stdout
+        if retires_secret:
+            m.stop(*(nodes := ["n1", "n2", "n3"]))
+            m.start(*nodes, file=m.file(nodes, cluster=Cluster(secrets.token_hex(16), workers=1)))
+            m.wait_ready(*nodes)
         jobs = m.completed("n2", 3)
         m.kill("n1")
         shutil.rmtree(m.folder("n1"))
@@ -37,6 +45,11 @@ def put_back(tmp_path, *, finalizes):
 
 def test_a_sole_voters_snapshot_does_not_serve_beside_its_finalized_cluster(tmp_path):
     put_back(tmp_path, finalizes=True)
+
+
+@open_bug("L128", "n1 reads")
+def test_nor_does_it_if_its_secret_has_been_retired(tmp_path):
+    put_back(tmp_path, finalizes=True, retires_secret=True)
 
 
 @pytest.mark.control

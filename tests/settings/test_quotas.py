@@ -6,6 +6,7 @@ import time
 
 import pytest
 from support.machines import Machines, job, machines_in
+from support.open_bugs import open_bug
 from support.releases import release
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed, until
 from support.waiting import within
@@ -90,6 +91,19 @@ def test_a_quota_outlasts_a_restart_of_every_node(tmp_path, nodes, ending):
         machines.wait_ready(*machines.founders)
         assert within(5, lambda: is_refused(machines, "n1")), "the count began again"
         assert within(5, lambda: all(is_refused(machines, n) for n in machines.founders * 4))
+
+
+# Not strict, since a reading may be saved between the job's end and the kill.
+@pytest.mark.heavy
+@pytest.mark.idle
+@open_bug("K41", "the tokens were forgotten", always=False)
+def test_a_quota_counts_the_last_tokens_of_a_process_that_dies(tmp_path):
+    with machines_in(tmp_path, 1, answer=answer, **SETTINGS) as machines:
+        machines.completed("n1", 1, tenant="acme", steps=4)
+        machines.kill("n1")
+        machines.start("n1")
+        machines.wait_ready("n1")
+        assert within(5, lambda: is_refused(machines, "n1")), "the tokens were forgotten"
 
 
 @pytest.mark.parametrize(
