@@ -8,11 +8,16 @@
 
 **Cause.** While a proxy may repeat the chat, the hang-up was [only in memory](B52-hang-up-is-lost-with-its-node.md).
 
-**Fix.** Each node that knows of a waiting cancel saves it in its partition's `hang-ups` file, and begins the wait again at its next start. It still cancels only if no repeat waits for the job. Release 0.6.0 does not read the file. A record in the log was not tried, since it would help only after `finalize`.
+**Fix.** A single node saves each waiting cancel in its partition's `hang-ups` file, with its term, and begins the wait again at its next start if the term is still that. It still cancels only if no repeat waits for the job. Release 0.6.0 does not read the file. A record in the log was not tried, since it would help only after `finalize`.
 
-**Cost.** Up to two small synced writes on each of two nodes for a hang-up behind a proxy. A node that dies before that write, or before it sees the hang-up, still leaves the chat running.
+**What failed.** At first every node saved its cancels, and always used them. The independent reviewer (a model) showed that this cancels sound jobs. A node died, a proxy's repeat took the job over elsewhere, and a planned stop told that caller that the job "goes on". The first node returned and cancelled it. With its file deleted, the job completed. A single node did the same after a rollback in which 0.6.0 served the repeat.
+A limit on the file's age would only shorten that window. A repeat leaves no record, so a node with peers cannot know that there was none.
 
-**Test.** `test_a_chat_is_cancelled_though_its_only_node_dies_soon_after_the_hang_up`, which was an expected failure.
+**Cost.** Up to two small synced writes for a hang-up behind a proxy, on a single node.
+
+**What remains.** In a cluster, the chat runs on if both nodes that knew of the hang-up die within 2 s. So it does if a single node dies before its write.
+
+**Tests.** `tests/api/test_chats_when_nodes_die.py`, where the case of three nodes is an expected failure.
 
 ## The decimal
 

@@ -2,42 +2,99 @@
 
 import http.client
 import json
+import signal
 from collections import Counter
+from contextlib import closing, contextmanager
 
 import pytest
 from support.job_calls import LiveChat, ended
-from support.machines import machines_in
+from support.machines import Machines, machines_in
 from support.open_bugs import open_bug
+from support.releases import release
 from support.waiting import within
 
+from keelhaul.config.schema import Cluster
 
-def hang_up_on_a_chat(m):
-    """Returns its job's id, or None if it was refused."""
+
+@contextmanager
+def proxied_chat(m, node, *, is_repeat=False):
+    """Yields its events, and then hangs up."""
     messages = [{"role": "user", "content": "Take 200 s."}]
     body = json.dumps({"model": "auto", "stream": True, "messages": messages})
-    link = http.client.HTTPConnection(m.api("n1"), timeout=60)
-    link.request("POST", "/v1/chat/completions", body, {"Keelhaul-Request-Id": "1"})
-    with link.getresponse() as response:
-        events = (json.loads(line[6:]) for line in response if line.startswith(b"data: {"))
-        job_id = next(events, {}).get("id")
-    link.close()
-    return job_id
+    headers = {"Keelhaul-Request-Id": "1"} | ({"Keelhaul-In-Doubt": "1"} if is_repeat else {})
+    with closing(http.client.HTTPConnection(m.api(node), timeout=60)) as link:
+        link.request("POST", "/v1/chat/completions", body, headers)
+        with link.getresponse() as response:
+            yield (json.loads(line[6:]) for line in response if line.startswith(b"data: {"))
+
+
+def hang_up_on_a_chat(m, node="n1"):
+    """Returns its job's id, or None if it was refused."""
+    with proxied_chat(m, node) as events:
+        return next(events, {}).get("id")
 
 
 # The node has 1 s to see the hang-up and save it, which needs a quiet disk.
 @pytest.mark.heavy
 @pytest.mark.idle
-def test_a_chat_is_cancelled_though_its_only_node_dies_soon_after_the_hang_up(tmp_path):
+@pytest.mark.parametrize("nodes", [1, pytest.param(3, marks=open_bug("K46", "runs on for nobody"))])
+def test_a_chat_is_cancelled_though_every_node_dies_soon_after_the_hang_up(tmp_path, nodes):
     """docs/api.md: "A chat with no `Idempotency-Key` is cancelled when its caller hangs up"."""
-    with machines_in(tmp_path, 1) as m:
+    with machines_in(tmp_path, nodes) as m:
         job_id = within(60, lambda: hang_up_on_a_chat(m))
         # This lets the node see the hang-up, and is half of what it waits for a proxy's repeat.
         ended(m, job_id, wait_s=1)
-        m.kill("n1")
-        m.start("n1")
-        m.wait_ready("n1")
+        m.kill(*m.founders)
+        m.start(*m.founders)
+        m.wait_ready(*m.founders)
         job = ended(m, job_id, wait_s=16)
     assert job["status"] == "failed", "the chat runs on for nobody"
+
+
+def stop_under(m, node, repeat):
+    """Restarts the node of a proxy's repeat, whose caller is told to read the job."""
+    m.children[node].signal(signal.SIGTERM)
+    assert "which goes on" in list(repeat)[-1]["error"]["message"]
+    assert within(20, lambda: not m.alive(node))
+    m.start(node)
+    m.wait_ready(node)
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+def test_a_node_that_returns_does_not_cancel_a_job_that_a_repeat_took_over(tmp_path):
+    with machines_in(tmp_path, 3, cluster=Cluster(workers=1, drain_s=4)) as m:
+        first, second = set(m.founders) - {m.leader()}
+        job_id = within(60, lambda: hang_up_on_a_chat(m, first))
+        with proxied_chat(m, second, is_repeat=True) as repeat:
+            ended(m, job_id, second, wait_s=0.7)
+            m.kill(first)
+            ended(m, job_id, second, wait_s=4)
+            stop_under(m, second, repeat)
+        assert ended(m, job_id, second, wait_s=6)["error"] is None
+        m.start(first)
+        m.wait_ready(first)
+        assert ended(m, job_id, second, wait_s=10)["error"] is None
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+def test_nor_does_a_single_node_whose_earlier_release_served_the_repeat(tmp_path):
+    with Machines(tmp_path, cluster=Cluster(workers=1, drain_s=4)) as m:
+        m.start("n1", file=m.file(["n1"]), command=release("0.6.0"))
+        m.wait_ready("n1")
+        m.stop("n1")
+        m.start("n1")
+        m.wait_ready("n1")
+        job_id = within(60, lambda: hang_up_on_a_chat(m))
+        ended(m, job_id, wait_s=0.7)
+        m.kill("n1")
+        m.start("n1", command=release("0.6.0"))
+        m.wait_ready("n1")
+        with proxied_chat(m, "n1", is_repeat=True) as repeat:
+            assert next(repeat)["id"] == job_id
+            stop_under(m, "n1", repeat)
+        assert ended(m, job_id, wait_s=10)["error"] is None
 
 
 # Not strict, since the leader may change before the kill, and then run none of the chats.
