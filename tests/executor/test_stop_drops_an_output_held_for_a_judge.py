@@ -12,6 +12,7 @@ from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said, taking
 from support.monitoring import busiest
+from support.open_bugs import open_bug
 from support.scripted_server import answering
 from support.waiting import within
 
@@ -23,7 +24,7 @@ pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 def answer(body):
     if body["max_tokens"] == 1:
         return answering("Yes")
-    return taking(12.0 if "An essay." in said(body) else 0.5)
+    return taking(12.0 if "An essay." in said(body) else 4.0 if "A letter." in said(body) else 0.5)
 
 
 def run(folder, quality):
@@ -66,3 +67,26 @@ def test_a_stop_redoes_no_step_that_waits_for_a_judge(tmp_path):
 
 def test_control_no_judge(tmp_path):
     run(tmp_path, "none")
+
+
+@pytest.mark.parametrize(
+    "stops",
+    [
+        pytest.param(True, marks=open_bug("W215", "without a grade")),
+        pytest.param(False, marks=pytest.mark.control),
+    ],
+)
+def test_an_output_that_ends_during_a_stop_is_graded(tmp_path, stops):
+    fields = {"quality": "judge", "side_requests": False}
+    models = {"small": ([answer], fields), "large": ([answer], {"slots": 2, **fields})}
+    with machines_in(tmp_path, 3, pool=models, cluster=Cluster(workers=1, drain_s=600)) as m:
+        ids = [m.submit("n1", f"A letter. {number}", prefer="speed") for number in range(8)]
+        time.sleep(2)
+        holder = busiest(m)
+        if stops:
+            m.children[holder].signal(signal.SIGTERM)
+        other = next(name for name in m.founders if name != holder)
+        steps = [ended(m, each, other, wait_s=60)["steps"][0] for each in ids]
+    scores = [step["quality_score"] for step in steps if step["model"] == "small"]
+    assert scores
+    assert None not in scores, "an output was committed without a grade"

@@ -1,0 +1,54 @@
+# T19: a review of changed tests, promises and new files
+
+**Found by** an independent reviewer (a model), who wrote none of the changes since d722b762.
+
+**How it showed.** No test had been loosened to hide a failure. One checker had grown lax, one fix cancelled sound jobs, and nine known issues had no test.
+
+**Cause.** Each author had judged their own change.
+
+**Fix and tests.** They are below.
+
+## Tests that were changed
+
+| test | verdict |
+| --- | --- |
+| The chaos recorder, and the stories' mock | Too lax. They took any unstreamed request for filler, so one with a job's text would have escaped the checks of refused and ended jobs. Both changes went with the [probes](W164-small-count-hides-a-cut-prompt.md). |
+| `test_a_worker_that_never_answers_only_delays_the_other_partition` | The old one was wrong. It had three of four nodes go on without a late worker, which is the very state in which that worker knows of two old disks. Its limit of 9 s stays for the case with all in reach. |
+| `test_two_nodes_that_each_have_one_old_log_recover_if_all_are_in_reach` | The old one was wrong, since two snapshots beside a lagging node look the same. But its successor had another set-up. The old set-up is back, and must wait. |
+| `spec/rollbacks.pml`, `spec/replication.pml` | Stricter. No case was removed, and the check of later leaders covers more terms. |
+| `test_wall_clocks_count_only_if_every_machine_was_off`, and the test of an outage's mark | As strict, with the same expected times. The case in which the others ran on is now in `test_clock_continuity.py`. |
+| `test_a_time_out_says_what_held_the_job_up` | Stricter. A real refusal replaces a field that was set by hand. |
+| `test_no_servers_in_a_planned_stop.py` | As strict. It now asserts which node it stops. |
+| `test_restarts_under_different_items_do_not_add_up` | Merged into a test that asserts both things for every case. |
+| `test_a_lenders_next_leader_learns_of_the_loan` | Stricter. No slot may be used twice. |
+| `test_a_list_that_runs_out_of_time_says_why` | As strict. It also shortens a new limit. |
+| `test_graph_stalls_on_an_executor_without_slots.py` | As strict. Its steps name the model that was the only one. |
+| The tests of W194, K41, K46, B114 and B119 | The same assertions, or more. K46's is now heavy, so only the heavy run guards it. |
+| The others | They lost a mark of an open bug, gained cases, or follow a changed signature. |
+
+## Promises
+
+| promise | verdict |
+| --- | --- |
+| A stop takes at most `drain_s` + 4 s ([B109](B109-stop-breaks-a-workflows-chat.md)) | Weakened, and forced: a direct client's chat cannot outlive its connection, so this or "breaks no chat" had to give. The changelog says so. The runbook named the workflow's `timeout_s` as the bound, but a caller may set up to 30 days, which it now mentions. |
+| `recover` does not use the bucket ([W194](W194-one-key-two-jobs-with-a-bucket.md)) | Weakened. Reading the bucket is forced, since a stub cannot prove a match. Exiting is not: the node could serve and hold back those keys, which was not built. The changelog says so, and there is a way out. |
+| A connected majority resumes ([L126](L126-a-disk-known-to-be-old-was-still-trusted.md)) | Weakened for a hung worker while a node is away. That is forced by the promise that a node which saw a later disk prevents the loss. The changelog says so. |
+| What "in reach" means ([L128](L128-a-snapshot-from-before-finalize-served-alone.md)) | Narrowed to 2 s and a shared secret. That is no fix, so L128 stays open, and its test asserts the wider promise. |
+| A judge's grade in a planned stop ([W215](W215-a-planned-stop-committed-poor-drafts.md)) | Every step that ends during a drain goes ungraded: 8 of 8, against none without the stop. It is open. |
+
+## The files `tokens` and `hang-ups`
+
+These ran on real nodes, with two partitions where a release changed.
+
+| check | result |
+| --- | --- |
+| 0.6.0 starts on the folder, with a torn draft too | Yes, with one node and with three, and with no warning. |
+| `backup` and `recover` by either release, and a single node's `restore` of either's backup | They work. Backups leave both files out. |
+| One node of three cannot write, cannot read the files, finds garbage or folders there, or hangs | It stays up. The quota holds, and a hang-up is still cancelled. |
+| Stale `tokens` after a rollback and a new upgrade | The tenant was refused within its minute, and not after. |
+| Stale `hang-ups` | **It cancelled a sound job,** also with no rollback. [K46](K46-lost-hang-up-and-decimal-nan.md) has the fix, which leaves clusters as they were. |
+
+## Known issues
+
+L126, L128, W214, W215, J144, B8, B109, B115 and K41 now have expected failures, and K46 has one again.
+C102 needs hours and J10 over 400,000 jobs. K56 and K59 were seen once. Those four have none.
