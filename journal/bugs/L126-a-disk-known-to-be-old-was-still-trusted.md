@@ -12,6 +12,8 @@
 
 **Cost.** After most nodes were down, and while a voter is away or empty, a worker that never starts holds up the other partitions until its node is restarted or stopped. With all in reach it delays them by up to 5 s, which it did not before. Two nodes of three that each have one cut log, in different partitions, now wait for `recover`. That is two old disks, and looks just like two snapshots.
 
+[C176](C176-one-hung-worker-stopped-every-node.md) later ended that wait where the others are enough.
+
 **Two tests were replaced,** since each demanded going on in a state that cannot be told from a loss: that of the two cut logs, and that of a worker that never answers while a node is away.
 
 **What remains.** With two old disks, every node in reach and none empty, a worker that is over 5 s late is still missed. Waiting for it would let one hung worker stop the whole cluster after any power loss, and no node holds the lost entries in that case.

@@ -108,6 +108,18 @@ def slow_witness(tmp_path, *, late_s):
         assert not denied and statuses(m, "n2", jobs) == {200}, lost(m, jobs)
 
 
+def hung_worker_of_six(tmp_path, *, is_empty):
+    with machines_in(tmp_path, 6, cluster=Cluster(workers=2)) as m:
+        jobs, sound = m.completed("n1", 12), m.founders[:4]
+        m.kill(*m.founders)
+        m.folder("n6").rename(tmp_path / "lost")
+        m.start("n5")
+        os.kill(within(30, lambda: second_worker(m, "n5")), signal.SIGSTOP)
+        m.start(*sound, *["n6"] * is_empty)
+        assert within(60, lambda: m.is_ready(*sound)), [why_unready(m, node) for node in sound]
+        assert statuses(m, "n1", jobs) == {200}
+
+
 def test_a_disk_known_to_be_old_does_not_fill_an_empty_one(tmp_path):
     unmounted_beside_old(tmp_path, is_paused=True)
 
@@ -123,6 +135,11 @@ def test_control_the_later_writes_were_in_both(tmp_path):
 
 def test_the_worker_that_saw_the_disks_starts_10_s_late(tmp_path):
     slow_witness(tmp_path, late_s=10)
+
+
+@pytest.mark.parametrize("is_empty", [False, True], ids=["away", "empty"])
+def test_four_sound_nodes_go_on_beside_a_hung_worker_and_a_missing_log(tmp_path, is_empty):
+    hung_worker_of_six(tmp_path, is_empty=is_empty)
 
 
 @pytest.mark.control

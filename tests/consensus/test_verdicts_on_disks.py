@@ -65,7 +65,7 @@ def two_old_of_four(seen, late_s, seed=0):
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("late_s", [0, 4, 20])
+@pytest.mark.parametrize("late_s", [0, 4, 20, 30])
 @pytest.mark.parametrize("seen", [[1], [2], [1, 2]])
 def test_old_disks_that_another_partition_has_noticed_wait_for_the_absent_node(seen, late_s, seed):
     two_old_of_four(seen, late_s, seed)
@@ -106,7 +106,7 @@ def test_with_all_in_reach_a_worker_that_never_answers_only_delays_the_other_par
     nodes.first.commit(0)
 
 
-def test_with_a_node_away_that_worker_is_waited_for_until_its_node_stops():
+def test_with_a_node_away_that_worker_is_waited_for_longer_unless_its_node_stops():
     nodes = Partitions(6)
     nodes.kill(*range(6))
     nodes.start(1, only=nodes.first)
@@ -116,6 +116,45 @@ def test_with_a_node_away_that_worker_is_waited_for_until_its_node_stops():
     nodes.first.kill(nodes.first.nodes[1])
     nodes.wait(4)
     nodes.first.commit(0)
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_a_hung_worker_is_given_up_if_the_others_are_enough_without_its_node(is_empty):
+    nodes = Partitions(6)
+    nodes.kill(*range(6))
+    if is_empty:
+        for cluster in nodes.both:
+            cluster.empty_disk(cluster.nodes[0])
+        nodes.start(0)
+    nodes.start(1, only=nodes.first)
+    nodes.start(2, 3, 4, 5)
+    nodes.wait(25)
+    assert all(node.up for node in nodes.first.pick(*range(not is_empty, 6)))
+    nodes.first.commit(0)
+
+
+def test_what_that_node_knows_in_its_sound_partition_still_counts():
+    nodes = Partitions(6)
+    nodes.first.kill(nodes.first.nodes[4])
+    nodes.roll_back([1, 2], [])
+    nodes.start(3, only=nodes.first)
+    nodes.start(1, 2, 4, 5)
+    nodes.wait(25)
+    assert not nodes.first.is_led()
+    nodes.start(0, 3)
+    nodes.wait(5)
+    nodes.first.commit(0)
+
+
+def test_an_empty_disk_does_not_give_up_on_a_worker():
+    nodes = Partitions(4)
+    nodes.roll_back([1, 2], [1, 2])
+    for cluster in nodes.both:
+        cluster.empty_disk(cluster.nodes[0])
+    nodes.start(3, only=nodes.first)
+    nodes.start(0, 1, 2)
+    nodes.wait(30)
+    assert not any(node.up for node in nodes.first.nodes)
 
 
 @pytest.mark.parametrize("late_s", [0, 20])
