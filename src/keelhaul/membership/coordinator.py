@@ -156,6 +156,8 @@ class Coordinator:
     ) -> list[str] | None:
         """One round of a `RoomCheck`."""
         replica = self._replica
+        if self._has_ordered_after(membership):
+            return []
         absent = membership.members.keys() - {replica.me, *replica.up_peers()}
         _require_rest(membership, membership.names(absent))
         others = await self._tell_partitions(membership)
@@ -172,6 +174,10 @@ class Coordinator:
             replica.changes.add_partitions(self._now(), added.stop, answers, list(tokens), others)
             self._pump()
         return undecided
+
+    def _has_ordered_after(self, membership: Membership) -> bool:
+        """Whether the log holds a later one. That may yet commit, so nothing is refused now."""
+        return self._replica.shards[0].membership.version > membership.version
 
     def _end_room_check(self) -> None:
         if self._room_check is not None:
@@ -205,6 +211,8 @@ class Coordinator:
             if not self._replica.changes.begin(self._now(), members, others, self._addresses()):
                 return self._answer(membership, "waiting", LAGGING_PARTITIONS)
         except UnsafeChange as error:
+            if self._has_ordered_after(membership):
+                return self._answer(membership, "waiting", LAGGING_PARTITIONS)
             raise _refusal(error) from None
         self._pump()
         return self._answer(membership, "changing", "")
