@@ -1,4 +1,4 @@
-# C180: a growth was refused with "Nothing was changed", and then happened
+# W223: a growth was refused with "Nothing was changed", and then happened
 
 **Found by** the independent tester of old disks (a model), in the fix for [C170](C170-a-repartition-that-was-asked-for-slowly-never-began.md).
 
