@@ -1,6 +1,6 @@
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -10,6 +10,7 @@ from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Accepted, Entry, Failed, StepDone
+from keelhaul.jobs.sessions import session_tag
 from keelhaul.jobs.view import JobSummary
 from keelhaul.peers.requests import ListJobs
 from keelhaul.storage.archive import Listing
@@ -20,7 +21,7 @@ STATUSES = ("accepted", "in_progress", "completed", "failed")
 @pytest.mark.parametrize("status", [None, *STATUSES])
 @pytest.mark.parametrize("tenant", [None, "t1"])
 async def test_pages_hold_every_job_once_in_order_though_clocks_tie_or_disagree(status, tenant):
-    shards = [SimpleNamespace(number=number, ledger=Ledger()) for number in range(3)]
+    shards = [SimpleNamespace(number=number, ledger=Ledger(), clock=float) for number in range(3)]
     jobs = []
     for n in range(200):
         key_hash, at = n.to_bytes(16), float(n * 7 % 10)
@@ -66,7 +67,7 @@ async def test_jobs_in_both_memory_and_the_archive_hide_none_of_the_archived(lim
         jobs = newest(older, page.limit)
         return Listing(jobs, (jobs[-1].created_at, jobs[-1].id) if jobs else None)
 
-    replica = SimpleNamespace(shards=[SimpleNamespace(number=0, ledger=ledger)])
+    replica = SimpleNamespace(shards=[SimpleNamespace(number=0, ledger=ledger, clock=float)])
     archive, barrier = (
         SimpleNamespace(summaries=summaries),
         AsyncMock(**{"catch_up.return_value": None}),
@@ -121,3 +122,42 @@ async def test_a_crowd_of_lists_takes_turns_and_lets_another_tenant_by():
     queries = [ListJobs(tenant, None, None, 1000) for tenant in "a" * 50 + "b"]
     await asyncio.gather(*(list_jobs(q, replica, archive, AsyncMock(), room) for q in queries))
     assert served.index("b") < 6
+
+
+async def listed_ids(ledger, query, archive=None):
+    archive = archive or AsyncMock()
+    archive.summaries.return_value = Listing([], None)
+    replica = SimpleNamespace(
+        shards=[SimpleNamespace(number=0, ledger=ledger, clock=lambda _: 400)]
+    )
+    jobs = await list_jobs(query, replica, archive, AsyncMock(), room_for_lists())
+    return [job.id for job in jobs]
+
+
+def ledger_of_calls(sessions, ended_s):
+    """A job for each of `sessions`, named by its place. `ended_s` has those that ended."""
+    ledger = Ledger()
+    for n, name in enumerate(sessions):
+        job = Accepted(n.to_bytes(16), str(n), "t", float(n), b"", tags=("a", session_tag(name)))
+        ledger.apply(n + 1, Entry(1, 0.0, job))
+    for n, time_s in ended_s.items():
+        failure = Failed(n.to_bytes(16), "cancelled", "")
+        ledger.apply(len(sessions) + n + 1, Entry(1, time_s, failure))
+    return ledger
+
+
+async def test_a_list_can_leave_out_jobs_that_ended_long_ago():
+    ledger, archive = ledger_of_calls("sss", {1: 99.0, 2: 101.0}), AsyncMock()
+    query = ListJobs("t", None, None, 9, ended_within_s=300)
+    assert await listed_ids(ledger, query, archive) == ["2", "0"]
+    assert archive.summaries.call_args.args[0].expired_through_s == {0: 100}
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize(("name", "ids"), [("s", ["2", "0"]), ("ended", []), ("new", [])])
+async def test_a_sessions_list_looks_at_no_other_live_job(monkeypatch, is_restored, name, ids):
+    ledger = ledger_of_calls(["s", "s", "s", "ended", *["other"] * 50], {1: 1.0, 3: 1.0})
+    ledger = Ledger(ledger.image(0)) if is_restored else ledger
+    monkeypatch.setattr(listing, "acceptance", looks := Mock(wraps=listing.acceptance))
+    assert await listed_ids(ledger, ListJobs("t", "unfinished", None, 9, session_tag(name))) == ids
+    assert looks.call_count == len(ids)

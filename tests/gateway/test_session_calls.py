@@ -4,6 +4,7 @@ import asyncio
 import gc
 from functools import partial
 from types import FunctionType, SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -18,9 +19,11 @@ from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.traffic import Traced
 from keelhaul.jobs.ledger import Ledger, LedgerImage
 from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.records import Upload
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.saved_sessions import SavedSessions
 from keelhaul.jobs.sessions import MAX_CALLS, SessionCall
+from keelhaul.jobs.uploads import Uploads
 from keelhaul.leader.sessions import IDLE_S
 from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import JoinSession
@@ -96,7 +99,7 @@ class Calls:
             await commit(saved)
         return None
 
-    async def _latest(self, tenant, name, most, within_s):
+    async def _latest(self, tenant, name, most, within_s, ended_within_s):
         await asyncio.sleep(self.search_s)
         keys = [key for key, (request, _) in self.jobs.items() if request.session.id == name]
         keys = [key for key in reversed(keys) if self.finds_jobs and key not in self.gone]
@@ -433,8 +436,24 @@ def test_an_outage_during_a_call_is_not_idle_time_though_another_follows_it(call
 @open_bug("W210", "seems recent")
 async def test_a_job_that_expired_early_is_known_to_have_ended_long_ago():
     """It ended at second 1, and jobs are kept for a minute."""
-    ledger = SimpleNamespace(expired_through_s=340)
+    ledger = SimpleNamespace(expired_through_s=340, uploads=Uploads())
     shard = SimpleNamespace(number=0, ledger=ledger, clock=float, unbroken=Unbroken(1))
-    jobs = SimpleNamespace(live=lambda *_: None, row=lambda *_: asyncio.sleep(0))
+    shard.lacks_rows = False
+    jobs = SimpleNamespace(live=lambda *_: None, row=lambda *_, **__: asyncio.sleep(0))
     ending = await ending_of(bytes(16), jobs, SimpleNamespace(shards=[shard]), 400)
     assert ending.ago_s > IDLE_S, "seems recent"
+
+
+@pytest.mark.parametrize(("uploaded_s", "is_idle"), [(99, True), (101, False)])
+async def test_the_bucket_is_asked_only_for_a_job_that_may_have_ended_lately(uploaded_s, is_idle):
+    async def row(shard, key_hash, *, after):
+        return None if after >= 7 else SimpleNamespace(counted=None, ended_s=uploaded_s)
+
+    ledger = Ledger()
+    ledger.uploads.kept = [Upload((b"", 0, 0), b"", 0, 7, uploaded_s)]
+    shard = SimpleNamespace(
+        number=0, ledger=ledger, clock=float, unbroken=Unbroken(1), lacks_rows=False
+    )
+    jobs = SimpleNamespace(live=lambda *_: None, row=AsyncMock(wraps=row))
+    ending = await ending_of(bytes(16), jobs, SimpleNamespace(shards=[shard]), 400)
+    assert (ending.ago_s > IDLE_S, jobs.row.call_args.kwargs["after"] == 7) == (is_idle, is_idle)

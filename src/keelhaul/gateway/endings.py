@@ -5,6 +5,7 @@ import msgspec
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import shard_of
+from keelhaul.leader.sessions import IDLE_S
 
 
 class Ending(msgspec.Struct, frozen=True, array_like=True):
@@ -19,6 +20,12 @@ async def ending_of(key_hash: bytes, jobs: LocalJobs, replica: ReplicaStatus, no
     shard = replica.shards[shard_of(key_hash, len(replica.shards))]
     if jobs.live(shard.number, key_hash) is not None:
         return Ending()
-    row = await jobs.row(shard.number, key_hash)
-    ended_s = shard.ledger.expired_through_s if row is None else (row.counted or row).ended_s
-    return Ending(max(shard.clock(now) - ended_s, 0.0), ended_s <= shard.unbroken.stopped_after_s)
+    clock_s, ledger = shard.clock(now), shard.ledger
+    # A job in these uploads ended too long ago to matter, so the bucket is not asked for it.
+    old = None if shard.lacks_rows else ledger.uploads.last_before(clock_s - IDLE_S)
+    row = await jobs.row(shard.number, key_hash, after=old.through if old else 0)
+    if row is not None:
+        ended_s = (row.counted or row).ended_s
+    else:
+        ended_s = old.last_ended_s if old else ledger.expired_through_s
+    return Ending(max(clock_s - ended_s, 0.0), ended_s <= shard.unbroken.stopped_after_s)

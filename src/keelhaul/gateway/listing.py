@@ -107,10 +107,14 @@ class _Search:
         query = self._query
         for shard in replica.shards:
             ledger = shard.ledger
-            self._add(_ended(ledger, query, _floor(self.found, query)))
+            clock_s = shard.clock(asyncio.get_running_loop().time())
+            after_s = max(ledger.expired_through_s, clock_s - query.ended_within_s)
+            self._add(_ended(ledger, query, _floor(self.found, query), after_s))
             self._superseded.update(ledger.newest_row)
-            self._page.expired_through_s[shard.number] = ledger.expired_through_s
-            live = [] if query.status in ("completed", "failed") else list(ledger.live.values())
+            self._page.expired_through_s[shard.number] = after_s
+            live = (
+                [] if query.status in ("completed", "failed") else ledger.live_candidates(query.tag)
+            )
             # The newest come last. Once they fill the page, each older one costs one comparison.
             while live:
                 self._add(_unfinished(live[-_LIVE_A_TURN:], query, _floor(self.found, query)))
@@ -156,7 +160,7 @@ def _unfinished(live: list[History], query: ListJobs, floor: float) -> list[JobS
     return [job for job in jobs if _matches(job, query)]
 
 
-def _ended(ledger: Ledger, query: ListJobs, floor: float) -> list[JobSummary]:
+def _ended(ledger: Ledger, query: ListJobs, floor: float, after_s: float) -> list[JobSummary]:
     ceiling = math.inf if query.before is None else query.before[0]
     jobs = [
         JobSummary(
@@ -170,7 +174,7 @@ def _ended(ledger: Ledger, query: ListJobs, floor: float) -> list[JobSummary]:
         if floor <= row.created_at <= ceiling
         and row.records
         and (query.tag is None or query.tag in row.tags)
-        and row.ended_s > ledger.expired_through_s
+        and row.ended_s > after_s
     ]
     return [job for job in jobs if _matches(job, query)]
 

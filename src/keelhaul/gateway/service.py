@@ -126,9 +126,14 @@ class NodeService(Generic[_Worker]):
         partition, job = self._locate(job_id, tenant)
         return await self._ask(partition, requests.ReadEnding(job.key_hash), Ending)
 
-    async def _latest_ids(self, tenant: str, session: str, most: int, within_s: float) -> list[str]:
+    async def _latest_ids(
+        self, tenant: str, session: str, most: int, within_s: float, ended_within_s: float
+    ) -> list[str]:
         tag, since = session_tag(session), time.time() - within_s
-        return [job.id for job in await self.list_jobs(tenant, None, None, most, tag, None, since)]
+        query = requests.ListJobs(
+            tenant, None, None, most, tag, created_since=since, ended_within_s=ended_within_s
+        )
+        return [job.id for job in await self._list(query)]
 
     async def _submit(
         self, request: JobRequest, key: str | None, follows: int, context: RequestContext
@@ -263,8 +268,13 @@ class NodeService(Generic[_Worker]):
         through: Sequence[TagBound] = (),
     ) -> list[JobSummary]:
         query = requests.ListJobs(tenant, status, before, limit, tag, workflow, created_since)
+        return await self._list(query, through)
+
+    async def _list(
+        self, query: requests.ListJobs, through: Sequence[TagBound] = ()
+    ) -> list[JobSummary]:
         pages = await self._scan(partial(self._pages, query, through))
-        return newest(chain.from_iterable(pages), limit)
+        return newest(chain.from_iterable(pages), query.limit)
 
     async def tag_bounds(self, tenant: str, tag: str) -> list[TagBound]:
         async def newest_job(partition: int, query: requests.ListJobs) -> tuple[float, TimedPage]:

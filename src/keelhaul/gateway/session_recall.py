@@ -7,7 +7,7 @@ import asyncio
 import math
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -25,20 +25,22 @@ _CALLS_RECALLED = 4
 # process makes only this many in this time, or they would overload a cluster after a fail-over.
 _MOST_SEARCHES, _PERIOD_S = 100, 20.0
 
-_LatestIds = Callable[[str, str, int, float], Awaitable[list[str]]]
+_LatestIds = Callable[[str, str, int, float, float], Awaitable[list[str]]]
 _CallById = Callable[[str, str], Awaitable[list[Traced]]]
 _EndingOf = Callable[[str, str], Awaitable[Ending]]
 
 
 class SessionRecall:
     def __init__(self, latest_ids: _LatestIds, call_by_id: _CallById, ending: _EndingOf) -> None:
-        """`latest_ids` takes a tenant, a session, the most to give, and their greatest age."""
+        """`latest_ids` takes a tenant, a session, the most to give, their greatest age, and the
+        longest time since they ended.
+        """
         self._latest_ids, self._call_by_id, self._ending = latest_ids, call_by_id, ending
         self._searched_at = deque[float](maxlen=_MOST_SEARCHES)
 
     async def restore(self, tenant: str, name: str, standing: Standing) -> Standing:
         async def search() -> Standing:
-            job_ids = await self._latest_ids(tenant, name, _CALLS_RECALLED, KEPT_S)
+            job_ids = await self._latest_ids(tenant, name, _CALLS_RECALLED, KEPT_S, math.inf)
             calls = await all_of([self._call_by_id(tenant, each) for each in job_ids])
             return resumed(standing, [call for found in calls for call in found], time.time())
 
@@ -53,14 +55,22 @@ class SessionRecall:
         return standing
 
     async def idle_s(self, tenant: str, name: str, standing: Standing) -> float:
-        """The time since the last of its jobs ended, or less if that is in doubt."""
+        """Over `IDLE_S` only if each of its jobs is known to have ended that long ago."""
+
+        async def least_idle_s(job_ids: Collection[str]) -> float:
+            endings = await all_of([self._ending(tenant, each) for each in job_ids])
+            outage_s = standing.outage_s or 0.0
+            idle_s = [each.ago_s + (outage_s if each.precedes_outage else 0.0) for each in endings]
+            return min(idle_s, default=math.inf)
+
+        unread = {call.job_id for call in standing.unread}
+        if (idle_s := await least_idle_s(unread)) <= IDLE_S:
+            return idle_s
         # The home may lack a call that got 504 or lost its node, and the list lacks deleted ones.
-        listed = await self._latest_ids(tenant, name, MAX_CALLS, standing.elapsed_s + KEPT_S)
-        job_ids = {*listed, *[call.job_id for call in standing.unread]}
-        endings = await all_of([self._ending(tenant, each) for each in job_ids])
-        outage_s = standing.outage_s or 0.0
-        idle_s = [each.ago_s + (outage_s if each.precedes_outage else 0.0) for each in endings]
-        return min(idle_s, default=math.inf)
+        # Jobs that ended earlier change nothing, and may be in a bucket that is down.
+        age_s = standing.elapsed_s + KEPT_S
+        listed = await self._latest_ids(tenant, name, MAX_CALLS, age_s, IDLE_S)
+        return min(idle_s, await least_idle_s({*listed} - unread))
 
     async def restore_from(
         self, job_id: str, tenant: str, name: str, standing: Standing, within_s: float

@@ -39,6 +39,7 @@ from keelhaul.jobs.records import (
 )
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.saved_sessions import SavedSessions, SessionsImage
+from keelhaul.jobs.sessions import is_session_tag
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.jobs.uploads import Uploads
 
@@ -154,7 +155,10 @@ class Ledger:
         # The part of that which is background jobs, and their unpacked size by tenant.
         self.background_packed_bytes = 0
         self.background_bytes = Counter[str]()
+        # By session tag, then key hash. After a fail-over each new session may look for its jobs.
+        self._live_calls: dict[str, dict[bytes, History]] = {}
         for history in self.live.values():
+            self._index_call(history)
             if history.is_background:
                 self._count_background(history, history, 1)
         self.growth_order = GrowthOrder()
@@ -208,6 +212,8 @@ class Ledger:
                 self.live_bytes += begun.size
                 if not 0 < self.last_created_at - record.created_at < MOST_CLOCK_ERROR_S:
                     self.last_created_at = record.created_at
+                if record.tags:
+                    self._index_call(begun)
                 if record.is_background:
                     self._count_background(begun, begun, 1)
                 if record.open_steps:
@@ -264,6 +270,12 @@ class Ledger:
         repacked = with_times(repacked, history[0].time_s, time_s) if repacked else b""
         return Entry(term, time_s, record, repacked, len(history), facts)
 
+    def live_candidates(self, tag: str | None) -> list[History]:
+        """Oldest first: the live jobs that have this tag, and perhaps others."""
+        if tag is not None and is_session_tag(tag):
+            return list(self._live_calls.get(tag, {}).values())
+        return list(self.live.values())
+
     def rows_since(self, index: int) -> list[Row]:
         return self._rows[bisect_right(self._rows, index, key=_INDEX) :]
 
@@ -298,6 +310,8 @@ class Ledger:
         history = self.live.pop(key_hash)
         self.live_bytes -= history.size
         job, end = acceptance(history), history[-1]
+        if job.tags:
+            self._unindex_call(job)
         if job.is_background:
             self._count_background(history, history, -1)
         if history.was_open:
@@ -324,6 +338,17 @@ class Ledger:
                 job.tags,
             )
         )
+
+    def _index_call(self, history: History) -> None:
+        job = acceptance(history)
+        for tag in filter(is_session_tag, job.tags):
+            self._live_calls.setdefault(tag, {})[job.key_hash] = history
+
+    def _unindex_call(self, job: Accepted) -> None:
+        for tag in set(filter(is_session_tag, job.tags)):
+            del self._live_calls[tag][job.key_hash]
+            if not self._live_calls[tag]:
+                del self._live_calls[tag]
 
     def _count_background(self, history: History, entries: list[Entry], sign: int) -> None:
         job, by_tenant = acceptance(history), self.background_bytes

@@ -11,6 +11,7 @@ import msgspec
 MAX_CALLS = 256
 # A call carries at most this many of the steps before it.
 MAX_EARLIER_STEPS = 32
+_TAG_PREFIX = "\0"
 
 
 class EarlierStep(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -55,6 +56,9 @@ def session_tag(session: str, tag: str | None = None) -> str:
 
     Archives hold it, so it must never change.
     """
-    return (
-        "\0" + hashlib.blake2b(msgspec.msgpack.encode((session, tag)), digest_size=16).hexdigest()
-    )
+    digest = hashlib.blake2b(msgspec.msgpack.encode((session, tag)), digest_size=16).hexdigest()
+    return _TAG_PREFIX + digest
+
+
+def is_session_tag(tag: str) -> bool:
+    return tag.startswith(_TAG_PREFIX)
