@@ -206,6 +206,20 @@ def test_they_wait_too_if_the_only_worker_that_knows_starts_late():
     assert not nodes.first.is_led(), "a commit was lost"
 
 
+@open_bug("L126", "a commit was lost")
+def test_three_old_disks_of_six_wait_if_the_only_worker_that_knows_hangs():
+    nodes = Partitions(6)
+    nodes.kill(4)
+    nodes.roll_back([1, 2, 3], [1, 2, 3])
+    nodes.start(5, only=nodes.first)
+    nodes.start(1, 2, 3, 4)
+    try:
+        nodes.wait(25)
+    except Violation as violation:
+        pytest.fail(f"a commit was lost: {violation}")
+    assert not nodes.first.is_led(), "a commit was lost"
+
+
 def test_two_nodes_that_each_have_one_old_log_wait_like_two_old_disks():
     nodes = Partitions(3)
     for number, cluster in enumerate(nodes.both, 1):
