@@ -15,7 +15,7 @@
 | Let `drain_s` bound each step of a chat under way | Chosen. A stop grows longer only while a chat gets on. |
 
 **The fix.** During a stop, each chat of several steps, items or rounds follows its job, and each commit but the last begins the drain again.
-A chat at one worker may need a partition at another, so the workers share the time of that commit through a file in memory. The timer of last resort reads it too.
+A chat at one worker may need a partition at another, so the workers share the time of that commit as a datagram that nobody takes out. (A file in memory came first, but some builds of Python lack `memfd_create`.) The timer of last resort reads it too.
 
 **The cost.** The bound on the exit now counts from the last such commit, if that is later than the signal. The chat's `timeout_s` bounds that, so the shipped unit and chart wait 900 s longer before they kill.
 A step that needs more than `drain_s` with its wait for a slot still ends its chat with 504.

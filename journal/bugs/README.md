@@ -306,6 +306,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W214](W214-branch-that-cannot-hold-a-call.md): a branch that could not hold a call excused its missing members
 - [W216](W216-missing-index-gives-a-key-two-jobs.md): a missing index at the first start after a recovery gave a key two jobs (partly open)
 - [W215](W215-a-planned-stop-committed-poor-drafts.md): a planned stop committed drafts that were known to be poor
+- [W217](W217-a-withdrawn-offer-came-back.md): a refused call's offer came back from the log
 
 ## Leaks
 

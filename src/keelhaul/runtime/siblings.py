@@ -6,9 +6,9 @@ import math
 import os
 import pickle
 import signal
+import socket
 import struct
 import subprocess
-import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -32,11 +32,12 @@ class Siblings:
     def __init__(self, *, first: bool) -> None:
         # The barriers are pipes that nothing is written to. A reader sees the end of one once every
         # worker has closed its copy of the other end, or has died.
-        self._chat_step_file, *self._barriers = (
-            [_file_for_a_time(), *(end for _ in range(_MEETINGS) for end in os.pipe())]
+        sender, receiver, *self._barriers = (
+            [*_sockets_for_a_time(), *(end for _ in range(_MEETINGS) for end in os.pipe())]
             if first
-            else _inherited_descriptors()[: 1 + 2 * _MEETINGS]
+            else _inherited_descriptors()[: 2 + 2 * _MEETINGS]
         )
+        self._time_sender, self._time_receiver = sender, socket.socket(fileno=receiver)
         self._processes: list[subprocess.Popen[bytes]] = []
         self._stopping = False
         # Further descriptors for the workers to inherit.
@@ -46,7 +47,8 @@ class Siblings:
         """Run one worker. If it dies, the whole node must, or a partition could lack a copy."""
         if self._stopping:
             return
-        passed, (reader, writer) = [self._chat_step_file, *self._barriers, *self.shared], os.pipe()
+        passed = [self._time_sender, self._time_receiver.fileno(), *self._barriers, *self.shared]
+        reader, writer = os.pipe()
         on_own_thread(lambda: _send(settings, writer))
         # The event loop's own way to start a process would reset the signals.
         with open(reader, "rb"), signals.held_back():
@@ -79,12 +81,14 @@ class Siblings:
                 os.write(process.stdin.fileno(), b".")
 
     def note_chat_step(self) -> None:
-        os.pwrite(self._chat_step_file, _TIME.pack(time.monotonic()), 0)
+        # The new time goes in before the old one comes out, so a reader always finds one.
+        os.write(self._time_sender, _TIME.pack(time.monotonic()))
+        self._time_receiver.recv(_TIME.size)
 
     @property
     def chat_step_at(self) -> float:
         """When any worker last called `note_chat_step`, by `time.monotonic`. Safe on any thread."""
-        return float(_TIME.unpack(os.pread(self._chat_step_file, _TIME.size, 0))[0])
+        return float(_TIME.unpack(self._time_receiver.recv(_TIME.size, socket.MSG_PEEK))[0])
 
     async def meet(self, until: Callable[[], float]) -> None:
         """Return once every worker has got this far in stopping, or the time is up."""
@@ -111,15 +115,11 @@ class Siblings:
                 process.kill()
 
 
-def _file_for_a_time() -> int:
-    if hasattr(os, "memfd_create"):
-        # It is in memory, since the disk may be full, hung or read-only. Not every Python has this.
-        descriptor = os.memfd_create("keelhaul-stop")
-    else:
-        descriptor, path = tempfile.mkstemp()
-        os.unlink(path)
-    os.write(descriptor, _TIME.pack(-math.inf))
-    return descriptor
+def _sockets_for_a_time() -> tuple[int, int]:
+    """They hold it as an unread datagram. A file would not do, since the disk may be hung."""
+    sender, receiver = socket.socketpair(type=socket.SOCK_DGRAM)
+    sender.send(_TIME.pack(-math.inf))
+    return sender.detach(), receiver.detach()
 
 
 def _inherited_descriptors() -> list[int]:
