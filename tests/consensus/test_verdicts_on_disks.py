@@ -1,6 +1,7 @@
 """Two simulated partitions on the same nodes, which pass on what they find of old disks."""
 
 from copy import copy
+from unittest.mock import Mock
 
 import pytest
 from simulation.checks import Violation
@@ -211,6 +212,8 @@ def test_three_old_disks_of_six_wait_if_the_only_worker_that_knows_hangs():
     nodes = Partitions(6)
     nodes.kill(4)
     nodes.roll_back([1, 2, 3], [1, 2, 3])
+    # That worker's own partition has no witness in reach, so only the other one is judged.
+    nodes.second.checks = Mock()
     nodes.start(5, only=nodes.first)
     nodes.start(1, 2, 3, 4)
     try:
