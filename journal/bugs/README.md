@@ -307,6 +307,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W216](W216-missing-index-gives-a-key-two-jobs.md): a missing index at the first start after a recovery gave a key two jobs (partly open)
 - [W215](W215-a-planned-stop-committed-poor-drafts.md): a planned stop committed drafts that were known to be poor
 - [W217](W217-a-withdrawn-offer-came-back.md): a refused call's offer came back from the log
+- [W218](W218-session-in-a-bucket-outage.md): while the bucket was down, a session's call after a long gap got 503
+- [W219](W219-new-sessions-beside-a-batch.md): before `finalize`, new sessions got 503 beside a background batch
+- [W223](W223-a-refused-growth-happened.md): a growth was refused with "Nothing was changed", and then happened
 
 ## Leaks
 
@@ -610,6 +613,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C174](C174-preemption-drains-a-budget.md): preempted background steps used up a paid model's budget
 - [C170](C170-a-repartition-that-was-asked-for-slowly-never-began.md): a `repartition` that was asked for slowly never began
 - [C175](C175-damaged-index-stops-a-recovery.md): one damaged index kept a recovered cluster from starting
+- [C176](C176-one-hung-worker-stopped-every-node.md): one hung worker stopped every node, though enough others were sound
 
 ## Jobs and routing
 
@@ -944,3 +948,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T16](T16-the-manual-contradicted-itself.md): pages of the manual contradicted each other
 - [T17](T17-checker-crashes-on-busy.md): the promise checker crashed at a `busy` for a request with no job
 - [T18](T18-no-fencing-still-needs-luck.md): the planted bug `no-fencing` still needed luck
+- [T19](T19-review-of-changed-tests-and-promises.md): a review of changed tests, promises and new files
