@@ -8,6 +8,6 @@
 
 **Fix.** The quota and the bill now share one rule for a request that was turned away. Any other request that was sent counts its estimated prompt, and `max_tokens` too if it was cut before any text.
 
-**Cost.** A server that hangs or answers 500 uses up some of the tenant's quota. What a model reasons unseen before a time-out cannot be known, and is not counted.
+**Cost.** At first a short outage could use up the whole quota: see B160. What a model reasons unseen before a time-out cannot be known, and is not counted.
 
 **Test.** `tests/money/test_silent_attempts_and_the_quota.py`.

@@ -11,7 +11,7 @@ The tester's case now spends 7.6, and all 576 normal jobs complete.
 
 **Other options, not built.** Never preempting on a paid model would let a batch hold up normal jobs. Halving the number of requests after a burst comes too late for a small budget, since the worst case of all slots can be the whole of it.
 
-**Cost.** A batch with no `max_tokens` runs fewer steps at once on a small budget, even if nothing preempts it. Once the allowance is gone, the batch waits until the last request's overdraft has come back: hours, and a day at most.
+**Cost.** A batch with no `max_tokens` runs fewer steps at once on a small budget, even if nothing preempts it. At first the batch waited for hours once the allowance was gone: see J157.
 
 **Limit.** The count is each router's own, in proportion to its slots, and a restart forgets it. It goes by the model's budget, and not by a tenant's part of that.
 

@@ -79,7 +79,7 @@ def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
 
 
 def used(stream: Stream, outcome: Outcome | None) -> Tokens | None:
-    """What counts toward a quota. None if the model never ran, or a completion must tell.
+    """What counts toward a quota. None if nothing shows that, or a completion must tell.
 
     An output of 0 is not known. A request that is closed before its end has no outcome.
     """
@@ -88,20 +88,18 @@ def used(stream: Stream, outcome: Outcome | None) -> Tokens | None:
         prompt, output = _counts(stream, usage)
     elif isinstance(outcome, Completion):
         return None  # It has counts of its own.
-    elif outcome is not None and _stands_for_cut(stream, outcome):
+    elif stream.is_cut_unseen or (outcome is not None and _stands_for_cut(stream, outcome)):
         prompt, output = None, stream.prompt.max_tokens
-    elif not _may_have_run(stream, outcome):
-        return None
     else:
-        # A model may reason unseen, so it may have run though no text came.
-        prompt, output = None, stream.prompt.max_tokens if stream.is_cut_unseen else 0
+        return None
     return Tokens(prompt or estimate_tokens(stream.prompt.inputs.prompt_chars()), output)
 
 
-def _may_have_run(stream: Stream, error: AttemptError | None) -> bool:
-    if error is None:
+def may_have_run(stream: Stream, outcome: Outcome | None) -> bool:
+    """A model may reason unseen, so it may have run though no text came."""
+    if outcome is None:
         return stream.connection is not None
-    return not _was_turned_away(stream, error)
+    return not _was_turned_away(stream, outcome)
 
 
 def _stands_for_cut(stream: Stream, outcome: Outcome) -> bool:

@@ -155,6 +155,7 @@ class ModelClient:
             self._sweeps.remove(stream)
             self._relays.discard(stream)
             attempt.used_tokens = billing.used(stream, None)
+            attempt.may_have_run = billing.may_have_run(stream, None)
             stream.close()
         elif (judging := self._judging.pop(attempt, None)) is not None:
             judging.cancel()
@@ -183,6 +184,7 @@ class ModelClient:
         if isinstance(outcome, AttemptError):
             _set_echo_aside(stream, outcome)
         attempt.used_tokens = billing.used(stream, outcome)
+        attempt.may_have_run = billing.may_have_run(stream, outcome)
         if model.cost is not None:
             self.bills[attempt] = billing.billed(stream, outcome)
         if isinstance(outcome, AttemptError):

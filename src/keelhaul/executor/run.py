@@ -44,6 +44,10 @@ class Branch(Task):
     failed_on: set[str] = field(default_factory=set)
     # The requests that were made for it.
     sent: int = 0
+    # The prompt tokens that its requests are known to have used, and those that its quota has
+    # counted. The second is more while only requests with no text have ended.
+    known_prompt_tokens: int = 0
+    metered_prompt_tokens: int = 0
     # From the job's acceptance until the step was ready here, and its latest requests that ended.
     ready_s: float = 0.0
     spans: tuple[Span, ...] = ()
@@ -257,6 +261,7 @@ class RunningJob:
         branch.failed_on.clear()
         branch.ready_s, branch.spans = now - self.accepted_at, ()
         branch.failures = branch.inherited_failures = branch.sent = 0
+        branch.known_prompt_tokens = branch.metered_prompt_tokens = 0
         return branch
 
     def extend(self, record: Appended, after_s: float) -> None:

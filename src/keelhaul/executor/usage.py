@@ -27,26 +27,44 @@ class Usage:
         """Call as a request ends. One that no model ran counts for nothing."""
         if attempt.graded is not None:
             add(self._counters.judge_requests, attempt.model)
+        branch = cast(Branch, attempt.task)
         if completion is None and attempt.used_tokens is None and not attempt.streamed_chars:
+            if attempt.may_have_run:
+                # An outage looks just like unseen reasoning. So such requests only make sure that
+                # their step's prompt counts once, as it does anyway if the step gets an answer.
+                self._meter(branch, estimate_tokens(attempt.prompt_chars), 0)
             return
-        counters, tenant = self._counters, cast(Branch, attempt.task).run.tenant
+        counters, tenant = self._counters, branch.run.tenant
         key, pairs = usage_key(attempt.model, tenant), counters.output_tokens_used
         if key not in pairs and len(pairs) >= _MOST_PAIRS:
             key = usage_key(attempt.model, _OTHER_TENANTS)
         prompt_tokens, output_tokens = _tokens(attempt, completion)
         add(counters.prompt_tokens_used, key, prompt_tokens)
         add(counters.output_tokens_used, key, output_tokens)
-        if tenant in self._metered:
+        branch.known_prompt_tokens += prompt_tokens
+        self._meter(branch, branch.known_prompt_tokens, output_tokens)
+
+    def _meter(self, branch: Branch, step_prompt_tokens: int, output_tokens: int) -> None:
+        prompt_tokens = _unmetered(branch, step_prompt_tokens)
+        branch.metered_prompt_tokens += prompt_tokens
+        if (tenant := branch.run.tenant) in self._metered:
             self._metered[tenant] += prompt_tokens + output_tokens
 
     def of(self, tenants: Collection[str], running: Iterable[Attempt]) -> Counter[str]:
         """All that these metered tenants have used, with what their open requests have so far."""
         used = Counter({tenant: self._metered.get(tenant, 0) for tenant in tenants})
         for attempt in running:
-            tenant = cast(Branch, attempt.task).run.tenant
-            if attempt.streamed_chars and tenant in used:
-                used[tenant] += sum(_tokens(attempt, None))
+            branch = cast(Branch, attempt.task)
+            if attempt.streamed_chars and (tenant := branch.run.tenant) in used:
+                prompt_tokens, output_tokens = _tokens(attempt, None)
+                used[tenant] += _unmetered(branch, branch.known_prompt_tokens + prompt_tokens)
+                used[tenant] += output_tokens
         return used
+
+
+def _unmetered(branch: Branch, step_prompt_tokens: int) -> int:
+    """The part of this total for the step that its quota has yet to count."""
+    return max(step_prompt_tokens - branch.metered_prompt_tokens, 0)
 
 
 def _tokens(attempt: Attempt, completion: Completion | None) -> tuple[int, int]:

@@ -131,6 +131,10 @@ class Attempt:
     model_id: str = field(default="", kw_only=True)
     # Set by the driver if the reply ends with usage: the tokens of its prompt and of its output.
     used_tokens: tuple[int, int] | None = field(default=None, kw_only=True)
+    # Set by the driver before it preempts a request that still waits for a slot or for money.
+    is_unsent: bool = field(default=False, kw_only=True)
+    # Set by the driver at its end, if it was sent and its server did not turn it away.
+    may_have_run: bool = field(default=False, kw_only=True)
     # For an adapter, the model that the server's list shows it to run on.
     base_id: str | None = field(default=None, kw_only=True)
     # Whether the driver may end it as `Fault.LOOPING`. False once that has happened to its step.

@@ -275,6 +275,7 @@ class ExecutorHost:
             self._preempt(attempt)
 
     def _preempt(self, attempt: Attempt) -> None:
+        attempt.is_unsent = attempt in self._held_back
         self.core.router.preempt(self._now(), attempt)
         self._pump()
 

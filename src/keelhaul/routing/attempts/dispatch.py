@@ -178,7 +178,9 @@ class Dispatcher:
         if step.job.task.is_background and usable:
             usable = {m: limit for m, limit in usable.items() if self.room.admits(now, step, m)}
             if not usable:
-                self._await_room(step, allowed)
+                ticket = self._await_room(step, allowed)
+                if obstacle := self.room.obstacle(now, allowed):
+                    ticket.is_blocked, step.job.task.obstacle = True, obstacle
                 return
         choices = self.choices(step, usable)
         choice = self._policy.choose(now, step, choices) if choices else None
@@ -576,7 +578,7 @@ class Dispatcher:
 
     def _place_background(self, now: float, step: Step, choice: Choice) -> None:
         if (server := self.room.pick_server(now, step, choice)) is not None:
-            self.room.note_start(requests.send(self._state, now, step, choice, server))
+            self.room.note_start(now, requests.send(self._state, now, step, choice, server))
         elif step.drafts:
             ticket = self._await_room(step, [choice.model])
             until = max(step.drafts[-1].ended_at + SECOND_ATTEMPT_S, now + TICK_S)

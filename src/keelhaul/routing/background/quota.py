@@ -39,14 +39,14 @@ class Quota:
         self.is_idle = True
         self.batching = Batching()
         self.normal = 0.0
-        self._used_at = -math.inf
+        self.used_at = -math.inf
 
     def observe(self, now: float, elapsed_s: float, model: ModelState) -> None:
         if demand := model.running + len(model.waiting):
-            rate = 1.0 if now - self._used_at > IDLE_S else min(elapsed_s / AVERAGE_OVER_S, 1.0)
+            rate = 1.0 if now - self.used_at > IDLE_S else min(elapsed_s / AVERAGE_OVER_S, 1.0)
             self.normal += rate * (demand - self.normal)
-            self._used_at = now
-        self.is_idle = now - self._used_at > IDLE_S
+            self.used_at = now
+        self.is_idle = now - self.used_at > IDLE_S
         if self.is_idle:
             self.normal = 0.0
 

@@ -3,7 +3,7 @@
 import heapq
 import math
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from keelhaul.routing.background.quota import Quota, review
 from keelhaul.routing.background.waste import Waste
@@ -57,17 +57,28 @@ class Room:
         quota = self._quotas[model.name]
         if now < quota.paused_until or not model.open:
             return 0
-        if model.is_paid and not self._waste[model].has_room(now):
+        if model.is_paid and not self._waste[model].has_room(now, model, quota.used_at):
             return 0
         return max(quota.requests - model.background, 0)
 
-    def note_start(self, run: Run) -> None:
+    def note_start(self, now: float, run: Run) -> None:
         if run.choice.model.is_paid:
-            self._waste[run.choice.model].note_start(run, self._state.funds)
+            self._waste[run.choice.model].note_start(now, run, self._state.funds)
 
     def note_preemption(self, now: float, run: Run) -> None:
-        if (waste := self._waste.get(run.choice.model)) is not None:
+        if not run.is_unsent and (waste := self._waste.get(run.choice.model)) is not None:
             waste.note_preemption(now, run)
+
+    def obstacle(self, now: float, models: Iterable[ModelState]) -> str:
+        """Why steps that wait for these models are held back, if it is more than a lack of room."""
+        for model in models:
+            if (waste := self._waste.get(model)) is not None and waste.is_used_up(now):
+                return (
+                    f"Background steps that gave way to normal ones have cost as much of the budget"
+                    f" (`budget_per_day`) of model {model.name} as they may for now."
+                    " A lower `max_tokens` costs less."
+                )
+        return ""
 
     def total(self, now: float) -> BackgroundRoom:
         if not self.is_used(now):
@@ -130,7 +141,7 @@ class Room:
     def clear(self, now: float, server: Server) -> None:
         """A normal request has been crowded out of this server."""
         self._quotas[server.model.name].paused_until = now + PAUSE_S
-        for run in _preemptible(list(server.runs)):
+        for run in self._preemptible(list(server.runs)):
             self._preempt(now, run)
 
     def vacate(self, now: float) -> None:
@@ -142,7 +153,7 @@ class Room:
             if url in in_use and server.background:
                 kept = max(server.slots - len(server.runs) + server.background, 0)
                 runs = [run for run in server.runs if run.task.is_background]
-                for run in _preemptible(runs[kept:]):
+                for run in self._preemptible(runs[kept:]):
                     self._preempt(now, run)
 
     def time_tokens(self, now: float, run: Run, completion: Completion) -> None:
@@ -179,15 +190,19 @@ class Room:
         if count <= 0:
             return 0
         servers = [server for server in model.servers if server.background and server.counted_slots]
-        runs = _preemptible([run for server in servers for run in server.runs])
+        runs = self._preemptible([run for server in servers for run in server.runs])
         chosen = heapq.nsmallest(count, runs, key=lambda r: (_apartness(r.host), -r.started_at))
         for run in chosen:
             self._preempt(now, run)
         return len(chosen)
 
-
-def _preemptible(runs: Sequence[Run]) -> list[Run]:
-    return [run for run in runs if run.task.is_background and not run.is_being_judged]
+    def _preemptible(self, runs: Sequence[Run]) -> list[Run]:
+        protected = {waste.protected for waste in self._waste.values()}
+        return [
+            run
+            for run in runs
+            if run.task.is_background and not run.is_being_judged and run not in protected
+        ]
 
 
 def _apartness(server: Server) -> int:
