@@ -764,6 +764,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J149](J149-a-recovered-server-stayed-out-of-reach.md): jobs waited beside a server that had recovered, if another runner or partition held it
 - [J151](J151-trials-favoured-the-first-servers.md): after an outage, a waiting step tried only the first servers in the file
 - [J152](J152-a-planned-stop-held-a-job-whose-request-hung.md): a planned stop held a job whose request hung, until it timed out
+- [J157](J157-one-preemption-stops-a-batch.md): one preemption stopped all background work on an idle paid model
 
 ## Other faults
 
@@ -925,6 +926,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B158](B158-long-thought-pages.md): one long thought paged for hung servers
 - [B159](B159-servers-wanted-keeps-a-burst.md): `servers_wanted` kept a burst's figure while the pool could not grow
 - [B154](B154-added-servers-overfilled-others.md): adding servers made others get up to twice their `slots`
+- [B160](B160-an-outage-uses-up-a-quota.md): retries in a short outage used up `tokens_per_minute`
 
 ## Tests
 
