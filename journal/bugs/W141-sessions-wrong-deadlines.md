@@ -46,7 +46,7 @@ New sessions pay that for a while after a fail-over before `finalize`, and whene
 
 ## Still open
 
-The deadline starts again if the log lacks the session and its jobs are deleted or expired too. The search is still rationed under a leader on 0.6.0, and after `finalize` for a session that has not been saved yet.
+The deadline starts again if the log lacks the session and its jobs are deleted or expired too. A leader on 0.6.0 asks for no search, and it is still rationed after `finalize` for a session that has not been saved yet.
 
 Before `finalize` no fix is whole. Let a session begin under a leader on 0.6.0, which keeps it only in memory. Delete its jobs, and kill that leader. No disk or process now has the deadline, so the next call looks like a first one to any system.
 Past 32,000, any bounded memory must at last forget a session or refuse a new one.

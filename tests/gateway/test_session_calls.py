@@ -407,6 +407,26 @@ def test_only_a_call_that_counts_keeps_a_session_from_idling(calls, between, fai
     assert calls.call(1000) == 1000
 
 
+@pytest.mark.parametrize("fails_over", ["before the verdict", "after it"])
+def test_a_saved_offer_that_is_refused_keeps_no_session_from_idling(calls, fails_over):
+    calls.call(None, "first")
+    calls.took_s = {"first": 1}
+    calls.loop.now += 200
+    refused = {"deadline_s": 60, "after_s": 0.15, "is_refused": True}
+    overlapping(calls, refused, *[None] * (fails_over == "before the verdict"))
+    calls.shards[0].term += fails_over == "after it"
+    calls.loop.now += 120
+    assert calls.call(60) == 60
+
+
+def test_a_saved_offer_with_no_verdict_keeps_its_session_from_idling(calls):
+    calls.call(None, "first")
+    calls.took_s = {"first": 0.01}
+    calls.loop.now += 299.9
+    overlapping(calls, SLOW, None, {"deadline_s": 1000})
+    assert [round(request.deadline_s or 0) for request, _ in calls.jobs.values()] == [0, 700, 700]
+
+
 @pytest.mark.parametrize(("stopped_after_s", "left_s"), [(2, 685), (7, 1000)])
 def test_an_outage_is_idle_time_only_if_no_call_waited_it_out(calls, stopped_after_s, left_s):
     calls.call(1000, "first")

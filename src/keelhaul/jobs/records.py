@@ -206,6 +206,8 @@ class SessionSaved(_Record, frozen=True, tag=9):
     offers: tuple[tuple[int, float, float], ...] = ()
     # Whether an earlier session of its name has ended.
     is_successor: bool = False
+    # Since its last call that counted. An offer or its withdrawal is saved too, and is no call.
+    quiet_s: float = 0.0
 
 
 class Expired(_Record, frozen=True, tag=6):

@@ -213,6 +213,11 @@ class _Session:
     def has_unreported_offer(self, now: float) -> bool:
         return self.is_owed_deadline and len(self.offers) > len(self.awaited_deadlines_s(now))
 
+    def take_verdict(self, serial: int) -> _Offer | None:
+        """Stops waiting for that call, and returns any offer that it made."""
+        self.joined_at.pop(serial, None)
+        return self.offers.pop(serial, None)
+
     def inherit(self, now: float, calls: tuple[Unread, ...]) -> None:
         known = {each.job_id for each in self.unread}
         self.unread[:0] = [
@@ -268,13 +273,15 @@ class SessionBook:
                 [(serial, each.deadline_s, now - each.made_at) for serial, each in offers]
             ),
             is_successor=session.is_successor,
+            quiet_s=now - session.counted_at,
         )
 
     def restore(self, now: float, name: str, saved: SessionSaved, age_s: float) -> None:
         """Does nothing if the session is in memory, where it is at least as new."""
         if self._find(saved.tenant, name) is None:
             then = now - age_s
-            session = _Session(next(self._serials), then - saved.elapsed_s, then, saved.deadline_s)
+            began_at, counted_at = then - saved.elapsed_s, then - saved.quiet_s
+            session = _Session(next(self._serials), began_at, counted_at, saved.deadline_s)
             session.calls, session.has_reported_call = saved.calls, saved.calls > 0
             session.is_successor = saved.is_successor
             session.offers = {
@@ -282,6 +289,7 @@ class SessionBook:
                 for serial, deadline_s, offer_age_s in saved.offers
                 if serial not in self._withdrawn
             }
+            session.joined_at = {serial: each.made_at for serial, each in session.offers.items()}
             session.unread = [Unread(job, depth, "", then - s) for job, depth, s in saved.latest]
             if not session.is_empty:
                 self._add(now, saved.tenant, name, session)
@@ -361,7 +369,7 @@ class SessionBook:
         session = self._find(tenant, name)
         if session is not None and any(each.job_id == report.job_id for each in session.unread):
             return
-        offer = session.offers.pop(report.serial, None) if session is not None else None
+        offer = session.take_verdict(report.serial) if session is not None else None
         if offer is not None and not report.counts:
             self._note_withdrawal(now, report.serial)
         is_of_this_term = report.serial // _SERIALS_PER_TERM == self._term % _TERM_DIGESTS
@@ -378,7 +386,6 @@ class SessionBook:
                 session = _Session(next(self._serials), now, now)
             session.calls, session.pending = session.calls + 1, session.pending + 1
         self._remove(tenant, name)
-        session.joined_at.pop(report.serial, None)
         offer_s = offer.deadline_s if offer else None
         deadline_s = offer_s if report.deadline_s == _AS_OFFERED else report.deadline_s
         if report.counts:
