@@ -310,6 +310,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W218](W218-session-in-a-bucket-outage.md): while the bucket was down, a session's call after a long gap got 503
 - [W219](W219-new-sessions-beside-a-batch.md): before `finalize`, new sessions got 503 beside a background batch
 - [W223](W223-a-refused-growth-happened.md): a growth was refused with "Nothing was changed", and then happened
+- [W220](W220-saved-refusal-keeps-a-session-alive.md): after a restart, a refused call kept an idle session alive
+- [W221](W221-first-call-on-slow-disks.md): on very slow disks, a session's first call runs out of time (open)
 
 ## Leaks
 
