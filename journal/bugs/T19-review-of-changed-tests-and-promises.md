@@ -24,6 +24,7 @@
 | `test_a_list_that_runs_out_of_time_says_why` | As strict. It also shortens a new limit. |
 | `test_graph_stalls_on_an_executor_without_slots.py` | As strict. Its steps name the model that was the only one. |
 | The tests of W194, K41, K46, B114 and B119 | The same assertions, or more. K46's is now heavy, so only the heavy run guards it. |
+| `test_with_a_node_away_that_worker_is_waited_for_longer_unless_its_node_stops` | Only renamed, for C176. |
 | The others | They lost a mark of an open bug, gained cases, or follow a changed signature. |
 
 ## Promises
@@ -33,6 +34,7 @@
 | A stop takes at most `drain_s` + 4 s ([B109](B109-stop-breaks-a-workflows-chat.md)) | Weakened, and forced: a direct client's chat cannot outlive its connection, so this or "breaks no chat" had to give. The changelog says so. The runbook named the workflow's `timeout_s` as the bound, but a caller may set up to 30 days, which it now mentions. |
 | `recover` does not use the bucket ([W194](W194-one-key-two-jobs-with-a-bucket.md)) | Weakened. Reading the bucket is forced, since a stub cannot prove a match. Exiting is not: the node could serve and hold back those keys, which was not built. The changelog says so, and there is a way out. |
 | A connected majority resumes ([L126](L126-a-disk-known-to-be-old-was-still-trusted.md)) | Weakened for a hung worker while a node is away. That is forced by the promise that a node which saw a later disk prevents the loss. The changelog says so. |
+| A node in reach that saw a later disk prevents the loss ([C176](C176-one-hung-worker-stopped-every-node.md)) | Narrowed again: a worker that hangs for 20 s counts as out of reach. That buys availability inside the fault model with a loss outside it, at six nodes or more. The two states look alike, so one promise had to give. Spin's `SIX` assumes a holder in reach, so only L126's expected failure shows the loss. |
 | What "in reach" means ([L128](L128-a-snapshot-from-before-finalize-served-alone.md)) | Narrowed to 2 s and a shared secret. That is no fix, so L128 stays open, and its test asserts the wider promise. |
 | A judge's grade in a planned stop ([W215](W215-a-planned-stop-committed-poor-drafts.md)) | Every step that ends during a drain goes ungraded: 8 of 8, against none without the stop. It is open. |
 
