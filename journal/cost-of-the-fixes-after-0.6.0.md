@@ -30,3 +30,16 @@ The same method on 9dd404c1, with 20 s each of warm-up and measuring. The host t
 | Failed or refused jobs | 0, 0, 0 | 0, 0, 0 |
 
 In the two undisturbed pairs a step cost 5 and 6% more CPU. The mock servers, which had not changed, differed by up to 7% in those pairs, so this may be noise.
+
+## With the fixes of stops, slots and alerts
+
+The same again, on 03cb3163. The host took much CPU from the second pair, and little from the third.
+
+| | 0.6.0 | fixed |
+| --- | --- | --- |
+| CPU a step, ms | 6.65, 7.27, 6.28 | 6.87, 7.24, 6.62 |
+| Acknowledgement p99, ms | 96, 192, 72 | 110, 472, 76 |
+| CPU that the host withheld, s | 19, 179, 2 | 68, 317, 0 |
+| Failed or refused jobs | 0, 0, 0 | 0, 0, 0 |
+
+In the quiet pair a step again cost 5% more, and this time the mock servers did not differ. So that much is probably real.

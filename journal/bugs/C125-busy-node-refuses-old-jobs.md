@@ -1,4 +1,4 @@
-# C125: a busy node answered 503 for jobs in a sound bucket
+# C125: a busy node answered 503 for jobs in a sound bucket (partly open)
 
 **Found by** an independent tester (a model), from what [B99](B99-busy-node-blames-the-bucket.md) had left.
 
@@ -22,6 +22,6 @@ Other work shared the cores, and more of it in the later runs. The slowest list 
 
 **Wrong guess.** A read gives up its turn around each upload's lock, even if that is free. Keeping the turn gained nothing that we could measure, and was undone.
 
-**Limit.** A list from many small uploads takes over twice the CPU of one from the disk. A crowd that needs more than the node can give in 8 s still gets 503.
+**Limit.** A list from many small uploads takes over twice the CPU of one from the disk. A crowd that needs more than the node can give in 8 s still gets 503. On a crowded machine the test then had 9 refusals among 251 calls, so the bug stays open.
 
 **Tests.** `tests/bucket/test_busy_node_refuses_old_jobs.py`, and `test_lists_under_way_claim_only_their_pages_and_outlast_the_first_limit`.

@@ -584,7 +584,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C140](C140-two-lost-steps-hung-a-job.md): a job hung when two of its parallel steps were lost
 - [C141](C141-parallel-steps-went-two-at-a-time.md): sound parallel steps started two at a time
 - [C142](C142-a-batch-narrowed-other-jobs.md): a batch made its tenant's other jobs run one item at a time
-- [C125](C125-busy-node-refuses-old-jobs.md): a busy node answered 503 for jobs in a sound bucket
+- [C125](C125-busy-node-refuses-old-jobs.md): a busy node answered 503 for jobs in a sound bucket (partly open)
 - [C150](C150-combining-marks-freeze-nodes.md): 400 KB of accents stopped a cluster that had a paid model
 - [C151](C151-long-numbers-freeze-readers.md): `skip_if` tests of long numbers froze two nodes of three
 - [C152](C152-template-read-for-each-item.md): a long template was scanned anew for each item

@@ -15,6 +15,7 @@ from collections import Counter
 import pytest
 from support.faulty_bucket import NEEDS_WEED, only_in_the_bucket
 from support.machines import machines_in
+from support.open_bugs import open_bug
 from support.waiting import repeating
 
 from keelhaul.config.schema import Cluster
@@ -57,6 +58,7 @@ def read_on_a_full_core(tmp_path, local_s):
         assert {status for status, _ in found} == {200}, f"Expected only 200, and got {found}"
 
 
+@open_bug("C125", "Too many other jobs were in the way", always=False)
 def test_a_busy_node_serves_the_jobs_of_a_sound_bucket(tmp_path):
     read_on_a_full_core(tmp_path, local_s=0)
 
