@@ -105,6 +105,25 @@ def test_an_executor_keeps_no_slots_for_a_graph_that_new_jobs_need(
     assert bool(node.runs) != moves
 
 
+@pytest.mark.parametrize("runners", [1, 2])
+@pytest.mark.parametrize(("jobs", "moves"), [(12, False), (16, True)])
+def test_a_graph_leaves_idle_no_slots_of_a_model_that_it_does_not_use(runners, jobs, moves):
+    partition = ScriptedPartition(pool((1, 16), (1, 16)))
+    node = partition.add_executor(is_runner=False)
+    step = StepRequest(for_each=ForEach(items=tuple(range(500))), models=("m0",))
+    record = replace(partition.record(step=step, deadline_s=3000), may_be_wide=True)
+    partition.leader.offer(partition.now, 0, record)
+    partition.run(1)
+    holders = [partition.add_executor() for _ in range(runners)]
+    for _ in range(jobs):
+        partition.submit(step=StepRequest(models=("m1",)), deadline_s=3000)
+    for _ in range(4):
+        partition.run(1)
+        partition.answer(node)
+    assert sum(attempt.model == "m1" for each in holders for attempt in each.attempts) == jobs
+    assert bool(node.runs) != moves
+
+
 @open_bug("J82", "its items wait beside an idle pool")
 def test_a_graph_goes_on_beside_its_long_step_when_its_executor_stops(partition):
     node, other = [partition.add_executor(is_runner=False) for _ in range(2)]

@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from keelhaul.config.schema import Model
+from keelhaul.leader.protocol import Slots
 from keelhaul.routing.interface import Attempt
 
 _Call = Callable[[], object]
@@ -19,6 +20,9 @@ class SharedSlots:
         # By server. A request that runs has the call that preempts it, until that has been made.
         self._running = defaultdict[str, dict[Attempt, _Call | None]](dict)
         self._waiting = defaultdict[str, dict[Attempt, tuple[_Call, _Call]]](dict)
+        self._slots: Slots = {}
+        # By executor: what its leader says that other processes fill. Each counts all partitions.
+        self._elsewhere: dict[object, Slots] = {}
 
     def enter(self, attempt: Attempt, model: Model, start: _Call, preempt: _Call) -> bool:
         """True if the request may start now. Otherwise `start` is called when it may.
@@ -27,17 +31,28 @@ class SharedSlots:
         """
         if model.slots >= self.partitions:
             return True
-        if len(running := self._running[attempt.server]) < model.slots:
-            running[attempt] = preempt
+        self._slots[attempt.server] = model.slots
+        if self._has_room(attempt.server):
+            self._running[attempt.server][attempt] = preempt
             return True
         self._waiting[attempt.server][attempt] = start, preempt
         if not attempt.task.is_background:
             self._preempt_one(attempt.server)
         return False
 
-    def filled(self) -> Counter[str]:
+    def note_elsewhere(self, executor: object, filled: Slots) -> None:
+        last, self._elsewhere[executor] = self._elsewhere.get(executor, {}), filled
+        for url in last.keys() & self._waiting.keys():
+            self._start_waiting(url)
+
+    def filled(self, started_before: float) -> Counter[str]:
         """The requests that run, by server."""
-        return Counter({url: len(running) for url, running in self._running.items()})
+        return Counter(
+            url
+            for url, running in self._running.items()
+            for attempt in running
+            if attempt.started_at < started_before
+        )
 
     def vacate(self) -> None:
         """Preempt every background request, since a normal job waits in another process."""
@@ -57,13 +72,19 @@ class SharedSlots:
         """Call when a request has ended or is closed, whether or not it had started."""
         if (running := self._running.get(attempt.server)) is None:
             return
-        waiting = self._waiting[attempt.server]
-        waiting.pop(attempt, None)
-        if attempt in running:
-            del running[attempt]
-            if waiting:
-                first = min(waiting, key=lambda each: each.task.is_background)
-                start, running[first] = waiting.pop(first)
-                start()
-            elif not running:
-                del self._running[attempt.server], self._waiting[attempt.server]
+        self._waiting[attempt.server].pop(attempt, None)
+        running.pop(attempt, None)
+        self._start_waiting(attempt.server)
+
+    def _has_room(self, url: str) -> bool:
+        elsewhere = max([each.get(url, 0) for each in self._elsewhere.values()], default=0)
+        return len(self._running[url]) + elsewhere < self._slots[url]
+
+    def _start_waiting(self, url: str) -> None:
+        running, waiting = self._running[url], self._waiting[url]
+        while waiting and self._has_room(url):
+            first = min(waiting, key=lambda each: each.task.is_background)
+            start, running[first] = waiting.pop(first)
+            start()
+        if not (running or waiting):
+            del self._running[url], self._waiting[url], self._slots[url]

@@ -47,6 +47,10 @@ from keelhaul.settings.secrets import usable
 from keelhaul.telemetry.counters import Counters, add
 
 _log = logging.getLogger(__name__)
+# Leaders move shared slots within this long of each other, unless a cut link makes them disagree.
+_MOVE_S = 3.0
+# A leader's count of other processes' requests is believed for this long after its last order.
+_ELSEWHERE_S = 5.0
 # A server gets this long to notice that a request is over, before its shared slot is used again.
 _TURN_S = 0.05
 _FIRST_PROBE_S = 0.3
@@ -92,6 +96,8 @@ class ExecutorHost:
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._shared_slots = shared_slots
+        # When it last had slots, and when it last heard what other processes fill.
+        self._held_at = self._told_at = -math.inf
         self.core.assignment.sharing = self._sharing
         self._spending = spending
         self.core.use_funds(spending.funds)
@@ -127,8 +133,13 @@ class ExecutorHost:
         if self._early is not None:
             self._early[node] = orders
             return
+        if any(self.core.assignment.hold.slots.values()):
+            self._held_at = self._now()
         self.core.receive(self._now(), node, orders)
         hold = self.core.assignment.hold
+        if hold.elsewhere is not None:
+            self._told_at = self._now()
+            self._shared_slots.note_elsewhere(self, hold.elsewhere)
         if hold.give_way and not any(hold.slots.values()) and self._sharing():
             self._shared_slots.vacate()
         self._pump()
@@ -154,6 +165,8 @@ class ExecutorHost:
                     self.core.note_load(self.load, (cpu_s - cpu_before_s) / max(now - then, TICK_S))
                     self._outputs.is_refusing = self.core.assignment.hold.economize
                     self.core.tick(now)
+                    if now - self._told_at > _ELSEWHERE_S:
+                        self._shared_slots.note_elsewhere(self, {})
                     self._pump()
                     self._log_changes()
                     self._follow_if_ready(now)
@@ -165,7 +178,7 @@ class ExecutorHost:
     def _sharing(self) -> Counter[str]:
         """Unless one process must run every job, each partition has slots of its own."""
         is_shared = shares_slots(self.core.assignment.models, self._shared_slots.partitions)
-        return self._shared_slots.filled() if is_shared else Counter()
+        return self._shared_slots.filled(self._held_at + _MOVE_S) if is_shared else Counter()
 
     def _follow_if_ready(self, now: float) -> None:
         """A leader gives its slots to the executors that say they reach a server."""
