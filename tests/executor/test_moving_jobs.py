@@ -115,6 +115,8 @@ def test_a_graph_leaves_idle_no_slots_of_a_model_that_it_does_not_use(runners, j
     partition.leader.offer(partition.now, 0, record)
     partition.run(1)
     holders = [partition.add_executor() for _ in range(runners)]
+    # Until they have said which models their steps need, a job counts for every model.
+    partition.run(2)
     for _ in range(jobs):
         partition.submit(step=StepRequest(models=("m1",)), deadline_s=3000)
     for _ in range(4):
