@@ -1,8 +1,8 @@
-# J158: one request in another process blocked all of a shared server's slots
+# J158, J160: one request in another process blocked all of a shared server's slots
 
 **Found by** an independent tester (a model). The fix of B112 had caused it.
 
-**How it showed.** One server had 3 slots for 4 partitions. After a runner joined or a node returned during a step of 100 s, every job of the other partitions timed out. They did so too while a runner was cut off from one node, whose partition had steady work.
+**How it showed.** One server had 3 slots for 4 partitions. After a runner joined or a node returned during a step of 100 s, every job of the other partitions timed out. They did so too (J160) while a runner was cut off from one node, whose partition had steady work.
 
 **Cause.** The old process reports its requests to every leader, and each marked its partition's one slot as occupied, so one request counted four times. With a cut link the leaders choose different processes, and each new request was reported in its turn.
 
