@@ -1,6 +1,6 @@
 # Leads that nobody has followed
 
-Independent testers and the developers (all models) saw these once, or only read them in the code, while they tested the fixes of 0.5.0.
+Independent testers and the developers (all models) saw these once, or only read them in the code, while they tested the fixes of 0.5.0 and 0.6.0.
 None has a test. Those that could lose data come first. Paths are under `src/keelhaul/`.
 
 ## Stored data and histories
@@ -87,3 +87,53 @@ These no longer apply:
 Only read, met only in a storm, or not run at all: L34, L50, L54, W62, W82, W86 to W88, W90, W91, W93 to W95, S42, S46, S53, S57, S59, S60,
 S62 to S67, C46, C60 to C66, C68 to C71, C75 to C77, C83, J28, J35, J37, J40 to J46, J49 to J51, B50, B53, B55 to B57, B59, B61, B62 and B64 to B66.
 Also L55, L56, S68, S69, J47, J53 to J56, W101, B73 to B75, the last changes to L53, J52 and W96, those to the pacing of uploads, and B52 with a kill just after a hang-up.
+
+## From the fixes of 0.6.0
+
+Nobody has followed these. Each comes from reading the code, unless it says what was seen. Most runs were on a crowded machine.
+
+### Old disks and changes of the cluster
+
+- A machine that is off drops its peers' SYNs, which are repeated up to 2 s apart. A sole voter on an old disk that starts within a second could miss them all, and serve alone
+  ([L127](bugs/L127-an-old-sole-voter-served-beside-distant-nodes.md)). So could one whose secret or certificate has since been retired.
+- A cut log on one node of three, and a damaged log of another partition on a second, probably wait for ever ([L126](bugs/L126-a-disk-known-to-be-old-was-still-trusted.md) names only two cut logs).
+- Waiting for other partitions' verdicts on a disk costs the square of their number. Once, with 48, a node used 1.75 cores against 0.88 on 0.6.0. Once a restart took 18 s against 7.
+- A `RoomCheck` outlives a later request for the present number of partitions. That request is told `done`, and the growth can still be ordered up to 30 s later.
+- `RollCall` keeps the answers to an abandoned call, so a much later `reconfigure` can act on them.
+- The trial of new ports leaves out runners.
+- Until a new leader's first entry commits, the old leader's tail can return. So a revoke that gets 404, or an `apply` that changes nothing, does not fence an earlier try that got 504. The manual allows that.
+- Spin's `INHERITS` cases have at most three nodes, and no planned stop or archive.
+
+### Sessions and chats
+
+- Before `finalize`, 68 of 640 calls got a new deadline, some in plain rolling restarts. A leader on 0.6.0 makes no search, which may explain most ([W141](bugs/W141-sessions-wrong-deadlines.md)).
+  In another run five did after `finalize`, in unsaved sessions after a restart of all nodes. A new home could require the search for those.
+- Before `finalize`, the search after a fail-over reads jobs up to an hour old. With a short `local_s` it may need the bucket, even with no long gap ([W218](bugs/W218-session-in-a-bucket-outage.md)).
+- `is_over` counts pending calls, so overlapping calls that are then refused may end a session before its 256th.
+- Once, a live step failed while its leader was paused, and ran again under the next, so its chat got `stream_superseded`. An executor sends `Failed` only once.
+  In that run two reads also lost their connections within 1 s of their node's SIGTERM.
+
+### Slots and loans
+
+- Nothing is lent to a partition that merely has a queue. With 6 slots and 8 partitions, normal jobs waited over 12 s while two of three servers stood idle.
+  With 4 partitions, four waited as long in an upgrade, and none did on 0.6.0.
+- After a growth, an old partition's background batch borrows from its heir. Of 320 normal jobs, 16 got `busy` in one run and none in the next.
+- A new job with an affinity can go to an executor that is leaving, whose count of working slots is stale.
+- A leaving executor's share ignores the others' background steps, so a batch on a new runner may get one slot of each model.
+- Loans do not count a judge's requests, so a partition without the judge's slots may never get one.
+- The allowance for [preemption](bugs/C174-preemption-drains-a-budget.md) follows a router's share of slots, so one that holds few may spend it on one request.
+
+### Reports, clients and checkers
+
+- Two passes of restarts of model servers once failed 1 sound job of 1,725 as "4 servers crashed". Before J126's last change it was 3 of 1,380.
+- In an overload, `plan` once spoke of an outage of 15 s, and forecast 13.6% refused for a pool that could run 4 jobs a second and got 3.2.
+- The manual's table of client methods does not show that `ended` takes its `cursor` only by keyword.
+- In `overload` and `rough-growth`, three malformed submits got `busy` in place of 422, and six background jobs got it for no cause that the checker knows.
+  Most were across a pause of their node. It looks like a gap in the checker, which could fail CI now and then.
+
+### Not run
+
+- On slow disks: changes of membership, several partitions, a bucket, and syncs of 3 s on real nodes.
+- Sessions: over 32,000 on real nodes, first calls on full disks, five nodes, and `recover`.
+- The first start after `recover`, with a large bucket and a liveness probe. Loans in a rollback to 0.6.0, and floods on quiet cores.
+- No tester has run the fixes of W216, C175, B115, B118, B154, C154 or J152, or L127's longest wait.

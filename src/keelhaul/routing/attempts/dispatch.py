@@ -544,7 +544,7 @@ class Dispatcher:
     @works_on_step
     def _commit(self, now: float, step: Step, best: Draft) -> None:
         self.stop(now, step)
-        job, best = step.job, vetting.whole_first(step, best)
+        job, best = step.job, vetting.draft_to_commit(step, best)
         self._state.backlog_of(job.task).note_commit(len(step.drafts))
         job.last_server = best.run.host
         self._state.predictor.judge.commit(step, best)

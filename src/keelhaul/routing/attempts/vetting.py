@@ -4,6 +4,7 @@ from keelhaul.routing.interface import Completion, Failure, Fault
 from keelhaul.routing.pool.work import Draft, Run, Step
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.state import RouterState
+from keelhaul.routing.statistics.score_scale import SCALE_TOLERANCE
 
 # An output has reached a limit if it has this part of the tokens, by the server's count.
 COUNTED_SHARE = 0.98
@@ -25,7 +26,30 @@ def check(run: Run, completion: Completion, state: RouterState) -> Failure | Non
     return _check_cut(run, completion) if completion.finish_reason == "length" else None
 
 
-def whole_first(step: Step, best: Draft) -> Draft:
+def draft_to_commit(step: Step, best: Draft) -> Draft:
+    """`best` is the policy's choice, which stands unless another output is plainly better."""
+    return _whole_first(step, _by_unranked_score(step, best))
+
+
+def _by_unranked_score(step: Step, best: Draft) -> Draft:
+    """A model's first scores have no rank, so its confidence ignores them, however poor.
+
+    Scales differ, so such an output yields only to a far higher score from a model no weaker.
+    """
+    model, score = best.run.choice.model, best.completion.quality_score
+    if score is None or model.scale_of(step.job.forecast.tenant).rank(score) is not None:
+        return best
+    better = [
+        draft
+        for draft in step.drafts
+        if draft.run.choice.model.rank >= model.rank
+        and (draft.completion.quality_score or 0.0) > score + SCALE_TOLERANCE
+        and draft.completion.finish_reason != "length"
+    ]
+    return max(better, key=lambda draft: draft.confidence, default=best)
+
+
+def _whole_first(step: Step, best: Draft) -> Draft:
     """An output that was cut never beats a whole one, whatever their scores."""
     if best.completion.finish_reason != "length":
         return best
