@@ -48,7 +48,7 @@ These ran on real nodes, with two partitions where a release changed.
 | `backup` and `recover` by either release, and a single node's `restore` of either's backup | They work. Backups leave both files out. |
 | One node of three cannot write, cannot read the files, finds garbage or folders there, or hangs | It stays up. The quota holds, and a hang-up is still cancelled. |
 | Stale `tokens` after a rollback and a new upgrade | The tenant was refused within its minute, and not after. |
-| Stale `hang-ups` | **It cancelled a sound job,** also with no rollback. [K46](K46-lost-hang-up-and-decimal-nan.md) has the fix, which leaves clusters as they were. |
+| Stale `hang-ups` | **It cancelled a sound job,** also with no rollback. [K46](K46-lost-hang-up-and-decimal-nan.md) tells of the fix, and of why the file was then removed. |
 
 ## Known issues
 

@@ -34,10 +34,11 @@ def hang_up_on_a_chat(m, node="n1"):
         return next(events, {}).get("id")
 
 
-# The node has 1 s to see the hang-up and save it, which needs a quiet disk.
+# The kill must come within 2 s of the hang-up, which needs quiet cores.
 @pytest.mark.heavy
 @pytest.mark.idle
-@pytest.mark.parametrize("nodes", [1, pytest.param(3, marks=open_bug("K46", "runs on for nobody"))])
+@open_bug("K46", "runs on for nobody")
+@pytest.mark.parametrize("nodes", [1, 3])
 def test_a_chat_is_cancelled_though_every_node_dies_soon_after_the_hang_up(tmp_path, nodes):
     """docs/api.md: "A chat with no `Idempotency-Key` is cancelled when its caller hangs up"."""
     with machines_in(tmp_path, nodes) as m:
@@ -95,6 +96,25 @@ def test_nor_does_a_single_node_whose_earlier_release_served_the_repeat(tmp_path
             assert next(repeat)["id"] == job_id
             stop_under(m, "n1", repeat)
         assert ended(m, job_id, wait_s=10)["error"] is None
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+@pytest.mark.parametrize("end", ["kill", "stop"])
+def test_nor_does_a_single_node_that_ends_just_after_the_repeat(tmp_path, end):
+    with machines_in(tmp_path, 1, cluster=Cluster(workers=1, drain_s=1)) as m:
+        job_id = within(60, lambda: hang_up_on_a_chat(m))
+        ended(m, job_id, wait_s=0.3)
+        with proxied_chat(m, "n1", is_repeat=True) as repeat:
+            assert next(repeat)["id"] == job_id
+            if end == "stop":
+                stop_under(m, "n1", repeat)
+            else:
+                ended(m, job_id, wait_s=0.3)
+                m.kill("n1")
+                m.start("n1")
+                m.wait_ready("n1")
+        assert ended(m, job_id, wait_s=8)["error"] is None
 
 
 # Not strict, since the leader may change before the kill, and then run none of the chats.

@@ -67,9 +67,7 @@ class JobPath:
         # Has another node serve a request. It is given the result's type and the request's wait.
         self.pass_on: Callable[[requests.Request, type, float], Awaitable[Any]] | None = None
         self._replica = replica
-        # Told whenever `late_cancels` changes.
-        self.on_late_cancels: Callable[[], None] = lambda: None
-        self._late_cancels: dict[asyncio.Task[None], requests.Stop] = {}
+        self._late_cancels: set[asyncio.Task[None]] = set()
         self._condition = condition
         self._archived = EndedJobs(replica, archiver, mesh, calls)
         self._jobs = jobs = LocalJobs(replica, self._archived, cpu)
@@ -204,23 +202,10 @@ class JobPath:
 
     async def _note_late_cancel(self, stop: requests.Stop) -> None:
         """Two nodes keep it, so that it outlives either."""
-        self.cancel_later(stop)
+        self._late_cancels.add(task := asyncio.create_task(self._cancel_later(stop)))
+        task.add_done_callback(self._late_cancels.remove)
         if self.pass_on is not None and (onward := _onward(stop, 0.0)) is not None:
             await self.pass_on(onward, object, 0.0)
-
-    def late_cancels(self) -> list[requests.Stop]:
-        return list(self._late_cancels.values())
-
-    def cancel_later(self, stop: requests.Stop) -> None:
-        task = asyncio.create_task(self._cancel_later(stop))
-        self._late_cancels[task] = stop
-        task.add_done_callback(self._forget_late_cancel)
-        self.on_late_cancels()
-
-    def _forget_late_cancel(self, task: asyncio.Task[None]) -> None:
-        if not task.cancelled():
-            del self._late_cancels[task]
-            self.on_late_cancels()
 
     async def _cancel_later(self, stop: requests.Stop) -> None:
         """The node that asked for this may have been the leader, so it outlasts a fail-over."""
