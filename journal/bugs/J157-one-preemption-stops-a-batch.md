@@ -8,15 +8,14 @@
 
 **Fix.** With the allowance gone, a router runs a lone request (`routing/background/waste.py`).
 
-- If normal steps have another slot, the router does not preempt it, so nothing more is lost.
-- On an only slot it must give way. It waits for a lull of 10 s, which doubles with each loss, and has an allowance of its own.
+- It gives way like any other. So it waits for a lull of 10 s, which doubles with each loss, and has an allowance of its own.
 - A step that is held back names the budget in `explain` and in its time-out.
 - A request that gave way while it still waited for money or a slot cost nothing, and no longer counts.
 
-The tester's six jobs complete for 0.96, with 1, 2 or 8 slots. C174's case still spends 7.6 of 50.
+**What failed.** At first the lone request kept its slot if normal steps had another. With that, the tester's six jobs completed for 0.96, with 1, 2 or 8 slots, and C174's case still spent 7.6 of 50. But it made normal jobs time out, and was removed: see J164.
 
-**Cost.** A normal step can find one of a router's slots taken until that request ends. The batch runs one step at a time on each router: 9 steps in 30 idle seconds, where there were none.
+**Cost.** The batch runs one step at a time on each router, and only after a lull.
 
-**Still open.** A router may hold one slot of the model, or share its slots with others because the model has fewer than there are partitions. Bursts that fall between lulls can then use up the second allowance too, and the batch waits for up to a day. A request on an only slot must be stopped, which costs its worst case, or hold up normal jobs, or not start. Normal jobs and their money come first.
+**Still open.** Bursts that fall between lulls can use up the second allowance too, however many slots there are, and the batch then waits for up to a day. A request whose slot is needed must be stopped, which costs its worst case, or hold up normal jobs, or not start. Normal jobs and their money come first.
 
-**Test.** `tests/money/test_background_after_preemption.py`. Its last test is the expected failure.
+**Test.** `tests/money/test_background_after_preemption.py`. Three cases with repeated bursts are expected failures.

@@ -34,12 +34,19 @@ def batch_after_bursts(slots, bursts, gap_s):
 
 
 @pytest.mark.parametrize(
-    ("slots", "bursts", "gap_s"), [(1, 1, 2), (1, 20, 7), (2, 1, 2), (2, 20, 15), (32, 20, 15)]
+    ("slots", "bursts", "gap_s"),
+    [
+        (1, 1, 2),
+        (1, 20, 7),
+        (2, 1, 2),
+        pytest.param(2, 20, 15, marks=open_bug("J157", "the batch waits")),
+        pytest.param(32, 20, 15, marks=open_bug("J157", "the batch waits")),
+    ],
 )
 def test_a_batch_goes_on_and_is_not_paid_for_again(slots, bursts, gap_s):
     pool, batch = batch_after_bursts(slots, bursts, gap_s)
     pool.run(500)
-    assert set(batch) <= set(pool.completed)
+    assert set(batch) <= set(pool.completed), "the batch waits"
     assert len(pool.closed) == 1
 
 

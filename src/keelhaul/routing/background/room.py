@@ -57,7 +57,7 @@ class Room:
         quota = self._quotas[model.name]
         if now < quota.paused_until or not model.open:
             return 0
-        if model.is_paid and not self._waste[model].has_room(now, model, quota.used_at):
+        if model.is_paid and not self._waste[model].has_room(now, quota.used_at):
             return 0
         return max(quota.requests - model.background, 0)
 
@@ -141,7 +141,7 @@ class Room:
     def clear(self, now: float, server: Server) -> None:
         """A normal request has been crowded out of this server."""
         self._quotas[server.model.name].paused_until = now + PAUSE_S
-        for run in self._preemptible(list(server.runs)):
+        for run in _preemptible(list(server.runs)):
             self._preempt(now, run)
 
     def vacate(self, now: float) -> None:
@@ -153,7 +153,7 @@ class Room:
             if url in in_use and server.background:
                 kept = max(server.slots - len(server.runs) + server.background, 0)
                 runs = [run for run in server.runs if run.task.is_background]
-                for run in self._preemptible(runs[kept:]):
+                for run in _preemptible(runs[kept:]):
                     self._preempt(now, run)
 
     def time_tokens(self, now: float, run: Run, completion: Completion) -> None:
@@ -190,19 +190,15 @@ class Room:
         if count <= 0:
             return 0
         servers = [server for server in model.servers if server.background and server.counted_slots]
-        runs = self._preemptible([run for server in servers for run in server.runs])
+        runs = _preemptible([run for server in servers for run in server.runs])
         chosen = heapq.nsmallest(count, runs, key=lambda r: (_apartness(r.host), -r.started_at))
         for run in chosen:
             self._preempt(now, run)
         return len(chosen)
 
-    def _preemptible(self, runs: Sequence[Run]) -> list[Run]:
-        protected = {waste.protected for waste in self._waste.values()}
-        return [
-            run
-            for run in runs
-            if run.task.is_background and not run.is_being_judged and run not in protected
-        ]
+
+def _preemptible(runs: Sequence[Run]) -> list[Run]:
+    return [run for run in runs if run.task.is_background and not run.is_being_judged]
 
 
 def _apartness(server: Server) -> int:

@@ -1,8 +1,8 @@
 """What preemption may cost on a paid model, where a stopped request counts as its worst case.
 
 Background requests start side by side only while losing them all would be affordable, so fewer run
-at once after each preemption. When not even one is affordable, a lone request goes on, which is not
-preempted if normal steps have another slot. On an only slot it must be, so it waits for a lull.
+at once after each preemption. When not even one is affordable, a lone request goes on. It too gives
+way to every normal step, so it waits for a lull and has an allowance of its own.
 """
 
 import math
@@ -41,8 +41,6 @@ class Waste:
         self._open: dict[Run, float] = {}
         self._lone: Run | None = None
         self._lull_s, self._preempted_at = LULL_S, -math.inf
-        # The lone request, if it began with another slot beside it.
-        self.protected: Run | None = None
 
     def note_start(self, now: float, run: Run, funds: Funds) -> None:
         model = run.choice.model
@@ -50,7 +48,7 @@ class Waste:
         assert config.cost is not None
         self._forget_ended()
         if self._lone is None and self._allowance.left(now) <= 0:
-            self._lone, self.protected = run, run if model.slots > 1 else None
+            self._lone = run
         prompt_tokens = funds.most_prompt_tokens(run.inputs, config)
         worst = cost_of(config.cost, prompt_tokens, run.max_tokens)
         self._open[run] = worst / max(funds.of(config).budget * _share(model), 1.0)
@@ -60,20 +58,18 @@ class Waste:
         if run is self._lone:
             self._lone_allowance.use(now, worst)
             self._lull_s = min(2 * self._lull_s, LONGEST_LULL_S)
-            self._lone = self.protected = None
+            self._lone = None
         else:
             self._allowance.use(now, worst)
 
-    def has_room(self, now: float, model: ModelState, normal_at: float) -> bool:
+    def has_room(self, now: float, normal_at: float) -> bool:
         """`normal_at` is when a normal step last used the model."""
         self._forget_ended()
         if (left := self._allowance.left(now)) > 0:
             return sum(self._open.values()) < AT_RISK * left
         if self._open or self._lone_allowance.left(now) <= 0:
             return False
-        # Where a model has few slots, another router's step can preempt even a protected request.
-        is_safe = model.slots > 1 and self._lull_s == LULL_S
-        return is_safe or now - max(normal_at, self._preempted_at) >= self._lull_s
+        return now - max(normal_at, self._preempted_at) >= self._lull_s
 
     def is_used_up(self, now: float) -> bool:
         return self._allowance.left(now) <= 0
@@ -81,7 +77,7 @@ class Waste:
     def _forget_ended(self) -> None:
         self._open = {run: worst for run, worst in self._open.items() if run.live}
         if self._lone is not None and not self._lone.live:
-            self._lone = self.protected = None
+            self._lone = None
             self._lull_s = LULL_S
 
 
