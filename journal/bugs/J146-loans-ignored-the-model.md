@@ -8,6 +8,6 @@
 
 **Fix.** While loans are made or asked for, executors report their steps by model and priority (`Status.steps`). A plea names the models that it has steps for. Turns, and the order to give way, go by those. A step that has no model yet counts for each that it may use. The three cases now take 0.3 to 1.2 s.
 
-**Cost.** An executor counts its steps up to four times a second meanwhile. A step that runs at once on another model no longer gets its partition a turn at the scarce one. Loans to wide jobs still go by all models together.
+**Cost.** An executor counts its steps up to four times a second meanwhile. A step that runs at once on another model no longer got its partition a turn at the scarce one, which was W224 and W225. Loans to wide jobs still go by all models together.
 
 **Tests.** `tests/executor/test_loans_go_by_model.py` and `tests/leader/test_lending.py`.

@@ -221,6 +221,29 @@ def test_a_job_on_another_model_keeps_no_background_step_from_the_last_slot(numb
     assert runners[number].finished
 
 
+def test_background_steps_leave_the_last_slot_to_normal_steps_that_have_a_choice():
+    partitions, lender, borrower = one_slot_left()
+    borrower.background = 1
+    partitions.run(3)
+    assert borrower.finished
+    lender.steps = Steps(optional=["m0"])
+    partitions.run(3)
+    for _ in range(60):
+        partitions.run(TICK_S)
+        assert lender.hold.slots == partitions.own(0)
+
+
+def test_steps_that_have_a_choice_get_their_partitions_turns_at_the_last_slot():
+    partitions, *runners = one_slot_left()
+    for number in 0, 1:
+        on_another_model(partitions, number, Steps(optional=["m0"]))
+    (url,), held = partitions.own(0), Counter()
+    for _ in range(120):
+        partitions.run(TICK_S)
+        held.update(runner for runner in runners if runner.hold.slots.get(url))
+    assert all(held[runner] > 30 for runner in runners)
+
+
 @pytest.mark.parametrize("saw_it_fail", [0, 1])
 def test_a_server_that_has_recovered_goes_to_the_partition_that_has_steps(saw_it_fail):
     partitions, *runners = one_slot_left()

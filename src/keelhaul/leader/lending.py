@@ -45,6 +45,11 @@ class Situation(NamedTuple):
     def working(self, model: str) -> Counter[str]:
         return Counter({u: n for u, n in self.slots.get(model, {}).items() if u not in self.down})
 
+    @property
+    def normal_models(self) -> list[str]:
+        """Those that its normal jobs need or may choose."""
+        return sorted({*self.steps.normal, *(self.steps.optional if self.jobs else ())})
+
     def untested(self, model: str) -> Counter[str]:
         """The slots on failing servers, if no step here will show that they work again."""
         slots = {} if self.steps.has(model) else self.slots.get(model, {})
@@ -100,7 +105,7 @@ class Need(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def of(cls, own: Situation) -> "Need":
-        need = cls({}, {}, own.jobs > 0, list(own.steps.normal), list(own.steps.background))
+        need = cls({}, {}, own.jobs > 0, own.normal_models, list(own.steps.background))
         for model, slots in own.slots.items() if own.down or own.width else ():
             working = own.working(model).total()
             if 2 * working < sum(slots.values()):
@@ -314,7 +319,9 @@ class Lending:
             del self._leases[borrower]
         recalled = lease.out - lease.earmarked
         give_way = any(
-            model in own.steps.normal or any(model in x.urgent for x in self._leases.values())
+            model in own.steps.normal
+            or model in own.steps.optional
+            or any(model in x.urgent for x in self._leases.values())
             for model in lease.plea.need.background
             if not recalled.keys().isdisjoint(own.slots.get(model, ()))
         )
@@ -338,10 +345,12 @@ class Lending:
         }
         line = [p for p, need in needs.items() if need.has_normal_steps(model)]
         if plea.need.has_normal_steps(model):
-            line += [self._partition] * (model in own.steps.normal)
+            line += [self._partition] * (model in own.normal_models)
         elif model in plea.need.background:
-            # These take turns at what normal jobs leave.
-            working -= len(line) + own.steps.normal.get(model, 0)
+            # These take turns at what normal jobs leave. A step that has a choice would not wait
+            # for a slot to come back, so one is kept for it.
+            kept = max(own.steps.normal.get(model, 0), model in own.steps.optional)
+            working -= len(line) + kept
             line = [p for p, need in needs.items() if need.has_only_background_steps(model)]
             line += [self._partition] * (model in own.steps.background)
         else:
