@@ -8,6 +8,8 @@
 
 **Fix.** A `Hold` carries the count, and the new process's `SharedSlots` takes it off the server's slots once. A partition's slot is occupied only if none is left, or until the old executor has confirmed its count. An executor no longer reports other partitions' requests that began over 3 s after it lost its slots. The field is last in its message and has a default, so 0.6.0 ignores it.
 
+**Also.** `test_the_slots_of_running_steps_are_not_used_twice` (B113) failed before and after that fix, with 3 requests on 2 slots. `SharedSlots` did not know of a request that began before a `repartition` made its slot a shared one. It now notes every request.
+
 **Limit.** While leaders disagree because of a cut link, a server may get more requests than its slots (4 on 3 were seen), as in 0.6.0.
 
 **Test.** `tests/executor/test_shared_slots_after_a_move.py`.

@@ -29,10 +29,9 @@ class SharedSlots:
 
         `preempt` is called if it is a background job's, and a normal one needs its slot.
         """
-        if model.slots >= self.partitions:
-            return True
         self._slots[attempt.server] = model.slots
-        if self._has_room(attempt.server):
+        # It is noted even if its slot is not shared, since partitions may be added while it runs.
+        if model.slots >= self.partitions or self._has_room(attempt.server):
             self._running[attempt.server][attempt] = preempt
             return True
         self._waiting[attempt.server][attempt] = start, preempt
@@ -49,14 +48,14 @@ class SharedSlots:
         """The requests that run, by server."""
         return Counter(
             url
-            for url, running in self._running.items()
-            for attempt in running
+            for url in self._shared()
+            for attempt in self._running[url]
             if attempt.started_at < started_before
         )
 
     def vacate(self) -> None:
         """Preempt every background request, since a normal job waits in another process."""
-        for url in self._running:
+        for url in self._shared():
             while self._preempt_one(url):
                 pass
 
@@ -75,6 +74,9 @@ class SharedSlots:
         self._waiting[attempt.server].pop(attempt, None)
         running.pop(attempt, None)
         self._start_waiting(attempt.server)
+
+    def _shared(self) -> list[str]:
+        return [url for url, slots in self._slots.items() if slots < self.partitions]
 
     def _has_room(self, url: str) -> bool:
         elsewhere = max([each.get(url, 0) for each in self._elsewhere.values()], default=0)
