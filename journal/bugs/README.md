@@ -312,6 +312,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W223](W223-a-refused-growth-happened.md): a growth was refused with "Nothing was changed", and then happened
 - [W220](W220-saved-refusal-keeps-a-session-alive.md): after a restart, a refused call kept an idle session alive
 - [W221](W221-first-call-on-slow-disks.md): on very slow disks, a session's first call runs out of time (open)
+- [W224](W224-background-batch-keeps-the-strong-slot.md): a background batch kept the lent strong slot, and normal jobs got wrong answers
+- [W225](W225-no-turn-at-the-strong-slot.md): a partition that had lost its strong server never got a turn at the other
+- [W226](W226-a-first-poor-score-beat-a-good-one.md): an output that scored under 0.1 beat a stronger model's that scored over 0.9
 
 ## Leaks
 
@@ -767,6 +770,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J151](J151-trials-favoured-the-first-servers.md): after an outage, a waiting step tried only the first servers in the file
 - [J152](J152-a-planned-stop-held-a-job-whose-request-hung.md): a planned stop held a job whose request hung, until it timed out
 - [J157](J157-one-preemption-stops-a-batch.md): one preemption stopped all background work on an idle paid model
+- [J158, J160](J158-one-request-blocks-all-shared-slots.md): one request in another process blocked all of a shared server's slots
+- [J159](J159-a-graph-keeps-slots-of-other-models.md): after a runner joined, half of a model that a graph never used stood idle
+- [J164](J164-a-background-step-kept-the-last-slot.md): a background step kept a paid model's last slot, and normal jobs timed out
 
 ## Other faults
 
@@ -929,6 +935,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B159](B159-servers-wanted-keeps-a-burst.md): `servers_wanted` kept a burst's figure while the pool could not grow
 - [B154](B154-added-servers-overfilled-others.md): adding servers made others get up to twice their `slots`
 - [B160](B160-an-outage-uses-up-a-quota.md): retries in a short outage used up `tokens_per_minute`
+- [B161](B161-time-out-in-a-fail-over-names-no-cause.md): a job that times out in a fail-over does not name the spent budget (open)
 
 ## Tests
 

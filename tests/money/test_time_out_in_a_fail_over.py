@@ -1,0 +1,48 @@
+"""A job waits for money, "and if it reaches its `timeout_s`, its error names the budget"."""
+
+import time
+
+import pytest
+from support.machines import Machines
+from support.open_bugs import open_bug
+
+from keelhaul.config.schema import Cost
+
+pytestmark = [pytest.mark.heavy, pytest.mark.idle]
+NODES = ["n1", "n2", "n3"]
+
+
+def unnamed(folder, fault):
+    """The time-outs of the jobs whose errors do not name the budget."""
+    paid = {"cost": Cost(input=0.0, output=1e6), "budget_per_day": 1000, "listed_only": True}
+    with Machines(folder, models={"free": {}, "paid": paid}) as m:
+        m.start(*NODES, file=m.file(NODES))
+        m.wait_ready(*NODES)
+        leader = m.leader()
+        other = next(n for n in NODES if n != leader)
+        # The jobs are accepted while there is money. One request with no usage then spends it.
+        wait = {"instruction": "Take 2 s.", "models": ["free"]}
+        step = {"instruction": "Go.", "models": ["paid"], "max_tokens": 600}
+        began = time.monotonic()
+        ids = {s / 2: m.submit(other, steps=[wait, step], timeout_s=s / 2) for s in range(16, 40)}
+        m.completed(other, 1, steps=[step])
+        time.sleep(began + 10 - time.monotonic())
+        if fault:
+            getattr(m, fault)(leader)
+        for id in ids.values():
+            m.call(other, f"/v1/jobs/{id}?wait=30", timeout_s=45)
+        time.sleep(3)
+        ended = {s: m.call(other, f"/v1/jobs/{id}")[1] for s, id in ids.items()}
+        assert {job["error"]["code"] for job in ended.values()} == {"timed_out"}
+        return [s for s, job in ended.items() if "budget" not in job["error"]["message"]]
+
+
+@open_bug("B161", "name no budget", always=False)
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_time_out_in_a_fail_over_names_the_budget(tmp_path, fault):
+    assert unnamed(tmp_path, fault) == [], "some time-outs name no budget"
+
+
+@pytest.mark.control
+def test_control_without_a_fault(tmp_path):
+    assert unnamed(tmp_path, None) == []
