@@ -315,6 +315,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W224](W224-background-batch-keeps-the-strong-slot.md): a background batch kept the lent strong slot, and normal jobs got wrong answers
 - [W225](W225-no-turn-at-the-strong-slot.md): a partition that had lost its strong server never got a turn at the other
 - [W226](W226-a-first-poor-score-beat-a-good-one.md): an output that scored under 0.1 beat a stronger model's that scored over 0.9
+- [W227](W227-woken-node-restarts-a-deadline.md): a node that slept through a `repartition` gave a begun session a new deadline
 
 ## Leaks
 
@@ -960,3 +961,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T17](T17-checker-crashes-on-busy.md): the promise checker crashed at a `busy` for a request with no job
 - [T18](T18-no-fencing-still-needs-luck.md): the planted bug `no-fencing` still needed luck
 - [T19](T19-review-of-changed-tests-and-promises.md): a review of changed tests, promises and new files
+- [T20](T20-stories-expect-the-old-bound-on-a-stop.md): `keelhaul chaos stories` expects a stop within 30 s (open)

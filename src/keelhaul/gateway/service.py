@@ -113,7 +113,9 @@ class NodeService(Generic[_Worker]):
         layout, generations = self._started().layout, self._started().generations
         name = hash_key(layout.key_id, request.tenant or DEFAULT_TENANT, request.session.id)
         homes = [partial(self._ask, home, result=object) for home in generations.homes(name)]
-        submit = partial(self._submit, key=key, follows=follows, context=context)
+        submit = partial(
+            self._submit, key=key, follows=follows, context=context, stamped_in=generations.newest
+        )
         return await submit_call(request, submit, homes, self.read, self._recall, context)
 
     async def _call_by_id(self, tenant: str, job_id: str) -> list[Traced]:
@@ -136,7 +138,12 @@ class NodeService(Generic[_Worker]):
         return [job.id for job in await self._list(query)]
 
     async def _submit(
-        self, request: JobRequest, key: str | None, follows: int, context: RequestContext
+        self,
+        request: JobRequest,
+        key: str | None,
+        follows: int,
+        context: RequestContext,
+        stamped_in: int | None = None,
     ) -> tuple[Rendered, bool]:
         worker = self._started()
         tenant = request.tenant or DEFAULT_TENANT
@@ -158,6 +165,7 @@ class NodeService(Generic[_Worker]):
             keyed=keyed,
             follows=follows,
             own=worker.profile,
+            stamped_in=stamped_in,
         )
         is_taken = partial(submission.is_taken, worker, context, key_hash)
         funds = worker.funds
