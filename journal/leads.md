@@ -137,3 +137,8 @@ Nobody has followed these. Each comes from reading the code, unless it says what
 - Sessions: over 32,000 on real nodes, first calls on full disks, five nodes, and `recover`.
 - The first start after `recover`, with a large bucket and a liveness probe. Loans in a rollback to 0.6.0, and floods on quiet cores.
 - No tester has run the fixes of W216, C175, B115, B118, B154, C154 or J152, or L127's longest wait.
+
+## From the promise check of 4ca3817e
+
+- In a growth from 3 to 6 partitions with no other fault, two nodes showed each other as down for 3 s, and logged "it answers as partition 0" (`few-slots`, seed 880201, once, on crowded cores). The recorder's relays are not ruled out.
+- Around cuts, tokens were reserved on a paid server that had no request (`leaders`, seed 880202). It may be a step that waits for its worst case to commit.

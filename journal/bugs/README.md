@@ -316,6 +316,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W225](W225-no-turn-at-the-strong-slot.md): a partition that had lost its strong server never got a turn at the other
 - [W226](W226-a-first-poor-score-beat-a-good-one.md): an output that scored under 0.1 beat a stronger model's that scored over 0.9
 - [W227](W227-woken-node-restarts-a-deadline.md): a node that slept through a `repartition` gave a begun session a new deadline
+- [W228](W228-refused-call-starts-the-clock.md): a first call that got 503 starts its session's clock (open)
 
 ## Leaks
 
@@ -937,6 +938,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B154](B154-added-servers-overfilled-others.md): adding servers made others get up to twice their `slots`
 - [B160](B160-an-outage-uses-up-a-quota.md): retries in a short outage used up `tokens_per_minute`
 - [B161](B161-time-out-in-a-fail-over-names-no-cause.md): a job that times out in a fail-over does not name the spent budget (open)
+- [B162](B162-woken-node-says-busy.md): a node that wakes from a pause refuses requests as if it were short of CPU (open)
 
 ## Tests
 
