@@ -621,6 +621,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C170](C170-a-repartition-that-was-asked-for-slowly-never-began.md): a `repartition` that was asked for slowly never began
 - [C175](C175-damaged-index-stops-a-recovery.md): one damaged index kept a recovered cluster from starting
 - [C176](C176-one-hung-worker-stopped-every-node.md): one hung worker stopped every node, though enough others were sound
+- [C177](C177-growth-refuses-sessions-calls.md): a `repartition` briefly refuses sessions' calls (open)
 
 ## Jobs and routing
 
