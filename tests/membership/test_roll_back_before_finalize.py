@@ -144,6 +144,8 @@ def test_the_leader_rolls_back_after_all_nodes_died_in_a_finalize(tmp_path):
             m.way(lead, node).lag(0.3)
         m.call(lead, "/v1/cluster/finalize", method="POST")
         assert within(10, lambda: saved(m, lead).version)
+        # Otherwise the others may elect a leader and finalize, which rightly bars a roll-back.
+        m.cut(*(node for node in NODES if node != lead))
         m.isolate(lead)
         time.sleep(0.5)
         m.kill(*NODES)
