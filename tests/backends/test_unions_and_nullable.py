@@ -1,14 +1,15 @@
 """A call that lacks a required member is no answer, and a `nullable` null is a sound one."""
 
+import datetime
 import enum
 import functools
 import json
 import operator
+import uuid
 from typing import Literal
 
 import pydantic
 import pytest
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, answering, delta, finish, streamed
 from support.site import Site
 
@@ -145,11 +146,14 @@ def tagged(tag, *required, **others):
     return {"type": "object", "properties": {"kind": tag, **others}, "required": list(required)}
 
 
-def lacks(other, action):
+def beside_transfer(other):
     transfer = tagged({"const": "transfer"}, "to", unit={"enum": ["EUR"]})
     definitions = {"Tag": {"enum": ["balance"]}, "Text": {"type": "string"}}
-    schema = {"properties": {"action": {"anyOf": [transfer, other]}}, "$defs": definitions}
-    return Requirements().are_unmet({"action": action}, schema)
+    return {"properties": {"action": {"anyOf": [transfer, other]}}, "$defs": definitions}
+
+
+def lacks(other, action):
+    return Requirements().are_unmet({"action": action}, beside_transfer(other))
 
 
 @pytest.mark.parametrize(
@@ -170,12 +174,50 @@ def test_a_branch_that_was_not_meant_excuses_nothing(other):
     assert not lacks(other, {"kind": "transfer", "to": "X"})
 
 
-@open_bug("W214", "the call passed")
 @pytest.mark.parametrize(
-    "tag", [{"pattern": "^balance$"}, {"format": "date"}, {"not": {"const": "transfer"}}], ids=str
+    ("rule", "ruled_out", "admitted"),
+    [
+        ({"pattern": "^balance$"}, "transfer", "balance"),
+        ({"format": "date"}, "transfer", "2024-03-05"),
+        ({"not": {"const": "transfer"}}, "transfer", "other"),
+        ({"not": {"$ref": "#/$defs/Tag"}}, "balance", "transfer"),
+        ({"items": {"multipleOf": 0.05}}, [19.99], [19.95]),
+    ],
+    ids=str,
 )
-def test_nor_does_one_that_only_a_further_keyword_rules_out(tag):
-    assert lacks(tagged({"type": "string", **tag}), {"kind": "transfer"}), "the call passed"
+def test_nor_does_one_that_only_a_further_keyword_rules_out(site, rule, ruled_out, admitted):
+    schema = beside_transfer({"properties": {"note": rule}})
+    status, reply = call(site, schema, {"action": {"kind": "transfer", "note": ruled_out}})
+    assert status == 502, "the call passed"
+    assert "lacked an argument" in str(reply)
+    for action in {"note": admitted}, {"note": ruled_out, "to": "X"}:
+        assert call(site, schema, {"action": {"kind": "transfer", **action}})[0] == 200
+
+
+@pytest.mark.parametrize("rule", [{"pattern": "("}, {"not": {"$ref": "#/no"}}, {"multipleOf": 0}])
+def test_a_malformed_keyword_rules_nothing_out(site, rule):
+    schema = beside_transfer({"properties": {"note": {"items": rule}}})
+    assert call(site, schema, {"action": {"kind": "transfer", "note": ["a", 1]}})[0] == 200
+
+
+@pytest.mark.parametrize(
+    ("kind", "texts"),
+    [
+        (datetime.datetime, ["2024-03-05 10:00", "2024-03-05", "1709632800", "-5"]),
+        (datetime.date, ["2024-03-05T00:00:00", "0"]),
+        (datetime.time, ["10:00"]),
+        (datetime.timedelta, ["-P1D", "PT5S", "1 day, 10:00:00"]),
+        (uuid.UUID, ["AB" * 16, f"urn:uuid:{uuid.UUID(int=1)}"]),
+        (pydantic.AnyUrl, ["mailto:a b"]),
+    ],
+)
+def test_a_format_rules_out_nothing_that_pydantic_takes(kind, texts):
+    adapter = pydantic.TypeAdapter(kind)
+    other = {"properties": {"note": adapter.json_schema()}}
+    assert lacks(other, {"kind": "transfer", "note": "rent"})
+    for text in texts:
+        adapter.validate_python(text)
+        assert not lacks(other, {"kind": "transfer", "note": text}), text
 
 
 def test_a_call_that_lacks_nothing_in_its_own_branch_passes():

@@ -5,7 +5,7 @@ from typing import Any
 import msgspec
 
 from keelhaul.backends.schema_reader import TYPE_NAMES, Budget, SchemaReader
-from keelhaul.backends.unions import Unions
+from keelhaul.backends.unions import Breaks, Unions
 
 # The schema is a tenant's, and this runs on the event loop. Past these, another process checks it.
 _MOST_STEPS, _MOST_DEPTH = 20_000, 64
@@ -25,8 +25,14 @@ class Requirements:
     Other faults are left to the caller, whose library may well take "5" for a number.
     """
 
-    def __init__(self, most_steps: float = _MOST_STEPS, most_depth: int = _MOST_DEPTH) -> None:
-        self._budget = Budget(most_steps, most_depth)
+    def __init__(
+        self,
+        most_steps: float = _MOST_STEPS,
+        most_depth: int = _MOST_DEPTH,
+        breaks: Breaks | None = None,
+    ) -> None:
+        """Without `breaks` it gives up where a keyword that can take any time picks the branch."""
+        self._budget, self._breaks = Budget(most_steps, most_depth), breaks
         # By the id of each tool's schema.
         self._searches: dict[int, _Search] = {}
 
@@ -37,7 +43,7 @@ class Requirements:
 
     def are_unmet(self, arguments: dict[str, Any], parameters: object) -> bool:
         if id(parameters) not in self._searches:
-            self._searches[id(parameters)] = _Search(parameters, self._budget)
+            self._searches[id(parameters)] = _Search(parameters, self._budget, self._breaks)
         is_unmet = self._searches[id(parameters)].finds_gap(arguments)
         # A schema that was read only in part may seem to rule out the right branch.
         return self._budget.take_step() and is_unmet
@@ -46,10 +52,10 @@ class Requirements:
 class _Search:
     """For the calls of one tool."""
 
-    def __init__(self, parameters: object, budget: Budget) -> None:
+    def __init__(self, parameters: object, budget: Budget, breaks: Breaks | None) -> None:
         self._parameters, self._budget = parameters, budget
         self._reader = SchemaReader(parameters, budget)
-        self._unions = Unions(self._reader)
+        self._unions = Unions(self._reader, breaks)
         # By the ids of a union and a value. Without this a recursive union takes exponential time.
         self._verdicts: dict[tuple[int, int], bool] = {}
 

@@ -95,7 +95,9 @@ def _cause(text: str, schema: str, rigour: limits.Rigour) -> str | None:
         if rigour == "schemas":
             return None if all(map(schemas.is_checkable, value)) else limits.UNREADABLE
         if rigour == "required":
-            is_unmet = Requirements(math.inf, _MOST_DEPTH).are_unmet(value, schemas.parse(schema))
+            parameters = schemas.parse(schema)
+            requirements = Requirements(math.inf, _MOST_DEPTH, schemas.keyword_check(parameters))
+            is_unmet = requirements.are_unmet(value, parameters)
             return "lacked an argument that its tool requires" if is_unmet else None
         breach = schemas.first_breach(value, schemas.parse(schema), is_strict=rigour == "strict")
     except schemas.UncheckableError:

@@ -83,6 +83,27 @@ def first_breach(value: object, schema: dict[str, Any], *, is_strict: bool = Fal
     return breach and f"`{breach.validator or 'false'}` at {_place(breach)}"
 
 
+def keyword_check(schema: dict[str, Any]) -> Callable[[object, dict[str, Any]], bool]:
+    """Tells whether a value certainly breaks some keywords from within this loose schema."""
+
+    @functools.cache
+    def validator() -> Any:
+        check, validator_class = _check_for(_draft_of(schema), is_strict=False)
+        check.begin(schema)
+        return validator_class(schema, registry=referencing.Registry())
+
+    def breaks(value: object, keywords: dict[str, Any]) -> bool:
+        try:
+            return next(validator().descend(value, keywords), None) is not None
+        except (RecursionError, MemoryError):
+            raise
+        except Exception:
+            # As in `first_breach`.
+            return False
+
+    return breaks
+
+
 def is_checkable(schema: dict[str, Any]) -> bool:
     """False if some part of this strict schema would leave a value of its type in doubt."""
     draft = _draft_of(schema)

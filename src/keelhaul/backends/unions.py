@@ -7,12 +7,22 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from keelhaul.backends.schema_reader import TYPE_NAMES, Schema, SchemaReader, key_of, mapping
+from keelhaul.backends.string_formats import may_be_taken_for
+
+# Whether a value certainly breaks these keywords of the tool's schema.
+Breaks = Callable[[object, Schema], bool]
 
 _BOUNDS: dict[str, Callable[[Any, Any], bool]] = {
     "minimum": operator.ge,
     "maximum": operator.le,
     "exclusiveMinimum": operator.gt,
     "exclusiveMaximum": operator.lt,
+}
+# The keywords that can take any time, by the types of value that they are about.
+_COSTLY: dict[str, tuple[type, ...]] = {
+    "pattern": (str,),
+    "multipleOf": (int, float),
+    "not": (object,),
 }
 _SIZES: dict[type, str] = {str: "Length", list: "Items", dict: "Properties"}
 _TYPES = (*TYPE_NAMES.values(), "string", "number", "integer", "boolean")
@@ -44,8 +54,8 @@ class _Index:
 
 
 class Unions:
-    def __init__(self, reader: SchemaReader) -> None:
-        self._reader, self._budget = reader, reader.budget
+    def __init__(self, reader: SchemaReader, breaks: Breaks | None) -> None:
+        self._reader, self._budget, self._breaks = reader, reader.budget, breaks
         # By the id of each union, and the type of value.
         self._indexes: dict[tuple[int, type], _Index] = {}
         # By the id of each schema that lists its values.
@@ -92,12 +102,21 @@ class Unions:
         for part in self._reader.parts(schema):
             if not self._is_of_type(value, part) or not _is_in_bounds(value, part):
                 return 1
+            if not may_be_taken_for(part.get("format"), value) or self._breaks_costly(value, part):
+                return 1
             count += sum(self._fewest_in(each, value, depth) for each in self._reader.unions(part))
             for _, inner, its_schema in self._reader.contents(value, part):
                 count += self.misfits(inner, its_schema, depth + 1)
             if not self._budget.take_step():
                 break
         return count
+
+    def _breaks_costly(self, value: object, part: Schema) -> bool:
+        costly = {k: part[k] for k in _COSTLY if k in part and isinstance(value, _COSTLY[k])}
+        if costly and self._breaks is not None:
+            return self._breaks(value, costly)
+        self._budget.has_given_up |= bool(costly)
+        return False
 
     def _fewest_in(self, choices: list[object], value: object, depth: int) -> int:
         if (key := (id(choices), id(value))) not in self._fewest:
