@@ -1,10 +1,9 @@
-"""A session's deadline counts from its first accepted call, and a 503 changes nothing."""
+"""W228: a session's deadline counts from its first accepted call, and a 503 changes nothing."""
 
 import time
 
 import pytest
 from support.machines import job, machines_in
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
@@ -32,7 +31,6 @@ def first_accepted(folder, refused, wait_s):
         return answer[1]["deadline_s"]
 
 
-@open_bug("W228", "the clock had started", always=False)
 @pytest.mark.parametrize("wait_s", [1, 10])
 def test_a_refused_call_does_not_start_the_clock(tmp_path, wait_s):
     assert first_accepted(tmp_path, True, wait_s) > 599, "the clock had started"

@@ -78,8 +78,8 @@ class Calls:
 
         session = SessionCall(name, deadline_s, shares_deadline=True)
         request = JobRequest("", (StepRequest(),), session=session)
-        recall = session_recall.SessionRecall(self._latest, self._by_id, self._ending)
-        await submit_call(request, submit, self.homes, read, recall, in_time())
+        recall = session_recall.SessionRecall(self._latest, self._by_id, self._ending, self._of_key)
+        await submit_call(request, key.encode(), submit, self.homes, read, recall, in_time())
         return self.jobs[key][0].deadline_s
 
     async def _ask(self, home, shard, request):
@@ -110,6 +110,10 @@ class Calls:
             return Ending()
         ended_at = self.jobs[job_id][1] + self.took_s.get(job_id, 0)
         return Ending(self.loop.now - ended_at, ended_at <= self.shards[0].unbroken.stopped_after_s)
+
+    async def _of_key(self, key_hash):
+        key = key_hash.decode()
+        return [await self._ending("t", key) if key in self.jobs else Ending(self.loop.now + 60)]
 
     async def _by_id(self, tenant, job_id):
         request, created_at = self.jobs[job_id]
@@ -168,6 +172,50 @@ def test_an_unreported_call_that_is_never_repeated_is_looked_for(calls):
     assert calls.call(9000) == 589
     calls.finds_jobs = False
     assert calls.call() == 589
+
+
+def refused_unheard(calls, deadline_s, after_s):
+    calls.loses_reports = True
+    with pytest.raises(Problem):
+        calls.loop.run_until_complete(calls.send(deadline_s, "refused", is_refused=True))
+    calls.loses_reports = False
+    calls.loop.now += after_s
+
+
+@pytest.mark.parametrize("then", ["nothing", "a fail-over", "a repartition"])
+@pytest.mark.parametrize("key", ["refused", "another"])
+@pytest.mark.parametrize(
+    ("offer_s", "after_s"), [(600, 3), (600, 11), (150, 11), (None, 3), (None, 200)]
+)
+def test_a_refusal_that_the_home_never_heard_of_starts_no_clock(calls, offer_s, after_s, key, then):
+    refused_unheard(calls, offer_s, after_s)
+    calls.shards[0].term += then == "a fail-over"
+    if then == "a repartition":
+        calls.loop.now += 10
+        calls.repartition()
+    assert calls.call(600, key) == 600
+    assert not calls.jobs[key][0].session.has_begun
+    calls.loop.now += 20
+    assert calls.call() == 580
+
+
+def test_nor_does_it_in_a_session_that_follows_another_of_its_name(calls):
+    calls.call(1)
+    calls.loop.now += 100
+    refused_unheard(calls, 600, 11)
+    assert calls.call(600) == 600
+
+
+@pytest.mark.parametrize("after_s", [3, 11])
+@pytest.mark.parametrize("follows_a_refusal", [False, True])
+def test_an_unreported_call_starts_the_clock_though_its_job_is_deleted(
+    calls, after_s, follows_a_refusal
+):
+    if follows_a_refusal:
+        refused_unheard(calls, 600, 30)
+    unreported(calls, after_s)
+    calls.gone = {"first"}
+    assert [calls.call(600), calls.call()] == [600 - after_s] * 2
 
 
 def test_a_repeat_gives_another_session_no_deadline(calls):

@@ -43,7 +43,7 @@ class SessionWorkload(JobWorkload):
         request = super()._new_request()
         return headers.apply(request, has_deadline=False, has_workflow=False, unnamed=())
 
-    async def _offer(self, front, request, submit):
+    async def _offer(self, front, key_hash, request, submit):
         timeline = self._cluster.timeline
         fresh = SimpleNamespace(began_at=timeline.now, calls=0, deadlines={None})
         session = self._sessions.setdefault(request.session.id, fresh)
@@ -66,17 +66,20 @@ class SessionWorkload(JobWorkload):
             """Stored jobs are dated by the wall clock, which is not simulated."""
             return []
 
-        async def ending(tenant, job_id):
+        async def endings(of_key):
             async with (context := in_time(RELAY_S)):
-                asked = ReadEnding(naming.key_hash_of_id(job_id))
-                return await front._caller.call(asked, Ending, context)
+                return [await front._caller.call(ReadEnding(of_key), Ending, context)]
+
+        async def ending(tenant, job_id):
+            return (await endings(naming.key_hash_of_id(job_id)))[0]
 
         return await session_calls.submit_call(
             request,
+            key_hash,
             check_and_submit,
             [ask_home],
             read,
-            SessionRecall(no_calls, no_calls, ending),
+            SessionRecall(no_calls, no_calls, ending, endings),
             in_time(RELAY_S),
         )
 

@@ -1,5 +1,7 @@
 """How long ago a job ended, which says whether its session is idle."""
 
+import math
+
 import msgspec
 
 from keelhaul.consensus.status import ReplicaStatus
@@ -26,6 +28,7 @@ async def ending_of(key_hash: bytes, jobs: LocalJobs, replica: ReplicaStatus, no
     row = await jobs.row(shard.number, key_hash, after=old.through if old else 0)
     if row is not None:
         ended_s = (row.counted or row).ended_s
-    else:
-        ended_s = old.last_ended_s if old else ledger.expired_through_s
+    elif (ended_s := old.last_ended_s if old else ledger.expired_through_s) < 0:
+        # Nothing has expired yet, so the key has never had a job here.
+        ended_s = -math.inf
     return Ending(max(clock_s - ended_s, 0.0), ended_s <= shard.unbroken.stopped_after_s)

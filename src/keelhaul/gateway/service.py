@@ -93,7 +93,9 @@ class NodeService(Generic[_Worker]):
         self.waiting: Waiting | None = None
         self.worker: _Worker | None = None
         self._intake = Intake(lambda: self.worker.load.turn_s if self.worker else 0.0)
-        self._recall = SessionRecall(self._latest_ids, self._call_by_id, self._ending)
+        self._recall = SessionRecall(
+            self._latest_ids, self._call_by_id, self._ending, self._endings_of_key
+        )
         self._cpu_at_start = CpuQueue()
         self._secrets = SecretCheck(partial(self.reports, whole_cluster=True))
 
@@ -108,15 +110,16 @@ class NodeService(Generic[_Worker]):
     async def submit(
         self, request: JobRequest, key: str | None, follows: int, context: RequestContext
     ) -> tuple[Rendered, bool]:
+        layout, tenant = self._started().layout, request.tenant or DEFAULT_TENANT
+        key_hash = random_key_hash() if key is None else hash_key(layout.key_id, tenant, key)
+        keyed = key is not None and not isinstance(key, DrawnKey)
         if request.session is None:
-            return await self._submit(request, key, follows, context)
-        layout, generations = self._started().layout, self._started().generations
-        name = hash_key(layout.key_id, request.tenant or DEFAULT_TENANT, request.session.id)
+            return await self._submit(key_hash, keyed, follows, context, None, request)
+        generations = self._started().generations
+        name = hash_key(layout.key_id, tenant, request.session.id)
         homes = [partial(self._ask, home, result=object) for home in generations.homes(name)]
-        submit = partial(
-            self._submit, key=key, follows=follows, context=context, stamped_in=generations.newest
-        )
-        return await submit_call(request, submit, homes, self.read, self._recall, context)
+        submit = partial(self._submit, key_hash, keyed, follows, context, generations.newest)
+        return await submit_call(request, key_hash, submit, homes, self.read, self._recall, context)
 
     async def _call_by_id(self, tenant: str, job_id: str) -> list[Traced]:
         partition, _ = self._locate(job_id, tenant)
@@ -127,6 +130,10 @@ class NodeService(Generic[_Worker]):
     async def _ending(self, tenant: str, job_id: str) -> Ending:
         partition, job = self._locate(job_id, tenant)
         return await self._ask(partition, requests.ReadEnding(job.key_hash), Ending)
+
+    async def _endings_of_key(self, key_hash: bytes) -> list[Ending]:
+        homes, read = self._started().generations.homes(key_hash), requests.ReadEnding(key_hash)
+        return await all_of([self._ask(home, read, Ending) for home in homes])
 
     async def _latest_ids(
         self, tenant: str, session: str, most: int, within_s: float, ended_within_s: float
@@ -139,23 +146,21 @@ class NodeService(Generic[_Worker]):
 
     async def _submit(
         self,
-        request: JobRequest,
-        key: str | None,
+        key_hash: bytes,
+        keyed: bool,
         follows: int,
         context: RequestContext,
-        stamped_in: int | None = None,
+        stamped_in: int | None,
+        request: JobRequest,
     ) -> tuple[Rendered, bool]:
         worker = self._started()
-        tenant = request.tenant or DEFAULT_TENANT
         if self.config.trials:
             request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
         if request.trial is not None or any(step.names_models for step in request.steps):
             models = model_list(self.config.models)
             request = msgspec.structs.replace(request, model_lists=((0, models),))
         request = msgspec.structs.replace(request, settings_version=self._settings_version)
-        key_hash = random_key_hash() if key is None else hash_key(worker.layout.key_id, tenant, key)
         partition = partition_of(key_hash, worker.generations.partitions)
-        keyed = key is not None and not isinstance(key, DrawnKey)
         send = partial(
             submission.submit,
             worker,

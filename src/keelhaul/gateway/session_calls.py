@@ -28,6 +28,7 @@ Home = Callable[[JoinSession | ReportCall], Awaitable[Any]]
 
 async def submit_call(
     request: JobRequest,
+    key_hash: bytes,
     submit: Callable[[JobRequest], Awaitable[tuple[Rendered, bool]]],
     homes: Sequence[Home],
     read: Callable[[str, str], Awaitable[Rendered]],
@@ -39,12 +40,13 @@ async def submit_call(
     tenant, name = request.tenant or DEFAULT_TENANT, request.session.id
     deadline_s = request.session.deadline_s
     ended: dict[str, Ended] = {}
+    asked_at = asyncio.get_running_loop().time()
 
     async def join(home: Home, offer_s: float | None) -> Standing:
         # A closure that called itself would be a cycle, and keep each call's state in memory.
         idle_s = None
         while True:
-            answer = await home(JoinSession(tenant, name, offer_s, idle_s))
+            answer = await home(JoinSession(tenant, name, offer_s, idle_s, key_hash=key_hash))
             if (found := msgspec.convert(answer, Standing)).serial:
                 return found
             if found.outage_s is not None:
@@ -59,6 +61,7 @@ async def submit_call(
         for home in reversed(homes[:-1]):
             former = await join(home, None)
             await home(ReportCall(tenant, name, CallReport.of(former.serial, request, {}, None)))
+            former = await recall.without_refused(former, asked_at)
             if former.needs_search:
                 former = await recall.restore(tenant, name, former)
             if former.has_begun:
@@ -97,6 +100,7 @@ async def submit_call(
         news = CallReport.of(standing.serial, request, ended, job_id)
         # A home on 0.6.0 may stamp it with the deadline of a call that has since been refused.
         news = replace(news, deadline_s=deadline_s, elapsed_s=standing.elapsed_s)
+        news = replace(news, corrects_start=at_home is not joined)
         if is_inherited:
             news = replace(
                 news, inherited_calls=standing.accepted_calls, inherited_unread=standing.unread
@@ -108,10 +112,11 @@ async def submit_call(
                 await homes[-1](ReportCall(tenant, name, news))
 
     async with context:
-        standing = at_home = await join(homes[-1], deadline_s)
+        standing = at_home = joined = await join(homes[-1], deadline_s)
     is_inherited = False
     try:
         async with context:
+            standing = at_home = await recall.without_refused(joined, asked_at)
             is_known = standing.is_successor or (standing.has_begun and not standing.is_presumed)
             standing = await (search() if is_known else inherit())
             is_inherited = standing.has_begun and standing != at_home

@@ -42,7 +42,12 @@ class SessionHome:
             key_hash_of(*session), shard.clock(now)
         )
         standing = book.join(
-            now, *session, request.deadline_s, request.idle_s, may_be_dropped=may_be_dropped
+            now,
+            *session,
+            request.deadline_s,
+            request.idle_s,
+            may_be_dropped=may_be_dropped,
+            key_hash=request.key_hash,
         )
         try:
             if self._can_save and book.has_offer(*session, standing.serial):
@@ -56,7 +61,8 @@ class SessionHome:
             raise
         if not self._can_save:
             # Only its jobs outlast a leader, so a search that fails is no answer.
-            return replace(standing, needs_search=standing.may_be_inherited)
+            # Release 0.6.0 cannot say whether an unreported call made one.
+            return replace(standing, needs_search=standing.may_be_inherited, unreported=())
         return standing if standing.serial else replace(standing, outage_s=self._outage_s(*session))
 
     def report(self, request: ReportCall) -> SessionSaved | None:

@@ -21,6 +21,10 @@ from keelhaul.leader.sessions import AFTER_DEADLINE_S, IDLE_S, KEPT_S, Standing
 
 _PATIENCE_S = 1.0
 _CALLS_RECALLED = 4
+# Calls that join within this time begin their session together.
+_TOGETHER_S = 1.0
+# Two nodes' readings of a shard's clock differ by the delays of their messages.
+_SLACK_S = 1.0
 # Each search lists jobs in every partition, and for a while every new session wants one. So a
 # process makes only this many in this time, or they would overload a cluster after a fail-over.
 _MOST_SEARCHES, _PERIOD_S = 100, 20.0
@@ -28,15 +32,51 @@ _MOST_SEARCHES, _PERIOD_S = 100, 20.0
 _LatestIds = Callable[[str, str, int, float, float], Awaitable[list[str]]]
 _CallById = Callable[[str, str], Awaitable[list[Traced]]]
 _EndingOf = Callable[[str, str], Awaitable[Ending]]
+_EndingsOfKey = Callable[[bytes], Awaitable[list[Ending]]]
 
 
 class SessionRecall:
-    def __init__(self, latest_ids: _LatestIds, call_by_id: _CallById, ending: _EndingOf) -> None:
+    def __init__(
+        self,
+        latest_ids: _LatestIds,
+        call_by_id: _CallById,
+        ending: _EndingOf,
+        endings_of_key: _EndingsOfKey,
+    ) -> None:
         """`latest_ids` takes a tenant, a session, the most to give, their greatest age, and the
-        longest time since they ended.
+        longest time since they ended. `endings_of_key` asks each partition that the key has had.
         """
         self._latest_ids, self._call_by_id, self._ending = latest_ids, call_by_id, ending
+        self._endings_of_key = endings_of_key
         self._searched_at = deque[float](maxlen=_MOST_SEARCHES)
+
+    async def without_refused(self, standing: Standing, asked_at: float) -> Standing:
+        """Leaves out the unreported calls that have made no job, not even one that is gone.
+
+        `asked_at` is from before the home was asked, on the loop's clock.
+        """
+        calls = standing.unreported
+        key_hashes = [*{call.key_hash for call in calls if call.age_s > _TOGETHER_S} - {b""}]
+        if not key_hashes:
+            return standing
+        endings = await all_of([self._endings_of_key(each) for each in key_hashes])
+        slack_s = asyncio.get_running_loop().time() - asked_at + _SLACK_S
+        unused_s = {
+            key_hash: min([each.ago_s for each in found]) - slack_s
+            for key_hash, found in zip(key_hashes, endings, strict=True)
+        }
+        rest = tuple([call for call in calls if unused_s.get(call.key_hash, 0.0) <= call.age_s])
+        if rest == calls:
+            return standing
+        elapsed_s = max([call.age_s for call in rest], default=0.0)
+        has_begun = standing.has_begun and bool(rest)
+        return replace(
+            standing,
+            elapsed_s=min(elapsed_s, standing.elapsed_s),
+            has_begun=has_begun,
+            is_presumed=has_begun,
+            unreported=rest,
+        )
 
     async def restore(self, tenant: str, name: str, standing: Standing) -> Standing:
         async def search() -> Standing:

@@ -6,6 +6,7 @@ default are absent from disk format 1, whose records mean the job that holds the
 """
 
 import math
+from typing import NamedTuple
 
 import msgspec
 
@@ -185,6 +186,16 @@ class Labelled(_Record, frozen=True, tag=8):
     verdict: Verdict
 
 
+class SavedOffer(NamedTuple):
+    """The deadline of a session's call that has no verdict yet."""
+
+    serial: int
+    deadline_s: float
+    age_s: float
+    # That of the job which the call would make.
+    key_hash: bytes = b""
+
+
 class SessionSaved(_Record, frozen=True, tag=9):
     """How a session stood after a call or its offer. Release 0.6.0 cannot read it."""
 
@@ -202,8 +213,7 @@ class SessionSaved(_Record, frozen=True, tag=9):
     latest: tuple[tuple[str, int, float], ...]
     # That of the leader that saved it.
     term: int = 0
-    # The deadlines of calls with no verdict yet: each call's serial, its deadline and its age.
-    offers: tuple[tuple[int, float, float], ...] = ()
+    offers: tuple[SavedOffer, ...] = ()
     # Whether an earlier session of its name has ended.
     is_successor: bool = False
     # Since its last call that counted. An offer or its withdrawal is saved too, and is no call.

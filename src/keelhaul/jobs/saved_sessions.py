@@ -10,7 +10,7 @@ import numpy as np
 from keelhaul.jobs.records import SessionSaved
 
 MOST_SESSIONS = 32_000
-_SESSION_BYTES, _CALL_BYTES, _OFFER_BYTES = 121, 64, 28
+_SESSION_BYTES, _CALL_BYTES, _OFFER_BYTES = 121, 64, 46
 _SLOTS, _LAST_SECOND = 1 << 19, (1 << 32) - 1
 # By key hash, in the order of their last calls. The time is the entry's, on the shard's clock.
 SessionsImage = dict[bytes, tuple[float, SessionSaved]]

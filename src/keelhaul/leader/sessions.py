@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.jobs.records import SessionSaved
+from keelhaul.jobs.records import SavedOffer, SessionSaved
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.saved_sessions import key_hash_of
@@ -46,6 +46,14 @@ class Unread(msgspec.Struct, frozen=True, array_like=True):
     depth: int
     kind: str
     # Since it was accepted.
+    age_s: float
+
+
+class Unreported(msgspec.Struct, frozen=True, array_like=True):
+    """A call that has joined, and may or may not have made a job."""
+
+    # Empty if it is unknown.
+    key_hash: bytes
     age_s: float
 
 
@@ -80,6 +88,8 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     # With no serial, and from `AFTER_0_6` on: the time since its last call that the log's clock
     # has lost.
     outage_s: float | None = None
+    # While no call has been reported: the earlier ones, from which `elapsed_s` then counts.
+    unreported: tuple[Unreported, ...] = ()
 
     @property
     def latest(self) -> tuple[Unread, ...]:
@@ -140,6 +150,8 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
     # Those that the session made at a former home.
     inherited_calls: int = 0
     inherited_unread: tuple[Unread, ...] = ()
+    # Whether `elapsed_s` leaves out unreported calls that proved to have made no job.
+    corrects_start: bool = False
 
     @classmethod
     def of(
@@ -150,6 +162,11 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
         call, kind = request.session, request.steps[-1].kind
         times_s = call.deadline_s, call.elapsed_s
         return cls(serial, job_id is not None, job_id or "", call.depth, kind, ended, *times_s)
+
+
+class _Join(NamedTuple):
+    made_at: float
+    key_hash: bytes
 
 
 class _Offer(NamedTuple):
@@ -168,8 +185,8 @@ class _Session:
     calls: int = 0
     # Those of them that are yet to be reported.
     pending: int = 0
-    # By serial: when each call joined that was not reported, however long ago that was.
-    joined_at: dict[int, float] = field(default_factory=dict)
+    # By serial: the calls that were not reported, however long ago they joined.
+    joins: dict[int, _Join] = field(default_factory=dict)
     # By serial: the deadlines of the calls that were not reported, however long ago they came.
     offers: dict[int, _Offer] = field(default_factory=dict)
     # Each with when it was accepted, in the place of its age.
@@ -183,7 +200,11 @@ class _Session:
     @property
     def called_at(self) -> float:
         """A repeat or a refusal is no call, but one that was not reported may be."""
-        return max([self.counted_at, *self.joined_at.values()])
+        return max(self.counted_at, self.joined_at)
+
+    @property
+    def joined_at(self) -> float:
+        return max([each.made_at for each in self.joins.values()], default=-math.inf)
 
     def is_over(self, now: float) -> bool:
         return self.has_lapsed(now) or self.calls >= MAX_CALLS
@@ -215,7 +236,7 @@ class _Session:
 
     def take_verdict(self, serial: int) -> _Offer | None:
         """Stops waiting for that call, and returns any offer that it made."""
-        self.joined_at.pop(serial, None)
+        self.joins.pop(serial, None)
         return self.offers.pop(serial, None)
 
     def inherit(self, now: float, calls: tuple[Unread, ...]) -> None:
@@ -223,6 +244,20 @@ class _Session:
         self.unread[:0] = [
             replace(each, age_s=now - each.age_s) for each in calls if each.job_id not in known
         ]
+
+    def unreported_at(self, now: float) -> tuple[Unreported, ...]:
+        joins = () if self.has_reported_call else self.joins.values()
+        return tuple([Unreported(each.key_hash, now - each.made_at) for each in joins])
+
+    def saved_offers(self, now: float) -> tuple[SavedOffer, ...]:
+        offers = self.offers.items() if self.deadline_s is None else ()
+        key_hashes = {serial: each.key_hash for serial, each in self.joins.items()}
+        return tuple(
+            [
+                SavedOffer(serial, each.deadline_s, now - each.made_at, key_hashes.get(serial, b""))
+                for serial, each in offers
+            ]
+        )
 
     def unread_at(self, now: float) -> tuple[Unread, ...]:
         return tuple([replace(each, age_s=now - each.age_s) for each in self.unread])
@@ -258,7 +293,6 @@ class SessionBook:
 
     def record(self, now: float, tenant: str, name: str, wall_time: float) -> SessionSaved:
         session = self._find(tenant, name) or _Session(0, now, now)
-        offers = session.offers.items() if session.deadline_s is None else ()
         return SessionSaved(
             key_hash_of(tenant, name),
             tenant,
@@ -269,9 +303,7 @@ class SessionBook:
             session.calls - session.pending if session.has_reported_call else 0,
             tuple([(each.job_id, each.depth, each.age_s) for each in session.unread_at(now)]),
             self._term,
-            offers=tuple(
-                [(serial, each.deadline_s, now - each.made_at) for serial, each in offers]
-            ),
+            offers=session.saved_offers(now),
             is_successor=session.is_successor,
             quiet_s=now - session.counted_at,
         )
@@ -284,12 +316,10 @@ class SessionBook:
             session = _Session(next(self._serials), began_at, counted_at, saved.deadline_s)
             session.calls, session.has_reported_call = saved.calls, saved.calls > 0
             session.is_successor = saved.is_successor
-            session.offers = {
-                serial: _Offer(deadline_s, then - offer_age_s)
-                for serial, deadline_s, offer_age_s in saved.offers
-                if serial not in self._withdrawn
-            }
-            session.joined_at = {serial: each.made_at for serial, each in session.offers.items()}
+            for offer in saved.offers:
+                if offer.serial not in self._withdrawn:
+                    session.offers[offer.serial] = _Offer(offer.deadline_s, then - offer.age_s)
+                    session.joins[offer.serial] = _Join(then - offer.age_s, offer.key_hash)
             session.unread = [Unread(job, depth, "", then - s) for job, depth, s in saved.latest]
             if not session.is_empty:
                 self._add(now, saved.tenant, name, session)
@@ -312,6 +342,7 @@ class SessionBook:
         idle_s: float | None,
         *,
         may_be_dropped: bool = False,
+        key_hash: bytes = b"",
     ) -> Standing:
         """`idle_s` is for a second try, after a standing with no serial."""
         session = self._find(tenant, name)
@@ -330,7 +361,7 @@ class SessionBook:
         if session is None:
             session = _Session(next(self._serials), now, now, offers=offers, is_successor=is_known)
         self._remove(tenant, name)
-        if now - max(session.joined_at.values(), default=-math.inf) > _REPORT_S:
+        if now - session.joined_at > _REPORT_S:
             session.pending = 0
         awaited_s = session.awaited_deadlines_s(now)
         if not (session.calls or awaited_s):
@@ -357,11 +388,12 @@ class SessionBook:
             accepted_calls=session.calls - session.pending,
             is_presumed=has_begun and not session.has_reported_call,
             needs_search=needs_search,
+            unreported=session.unreported_at(now),
         )
         if deadline_s is not None and session.deadline_s is None:
             session.offers[standing.serial] = _Offer(deadline_s, now)
         session.calls, session.pending = session.calls + 1, session.pending + 1
-        session.joined_at[standing.serial] = now
+        session.joins[standing.serial] = _Join(now, key_hash)
         self._add(now, tenant, name, session)
         return standing
 
@@ -369,6 +401,7 @@ class SessionBook:
         session = self._find(tenant, name)
         if session is not None and any(each.job_id == report.job_id for each in session.unread):
             return
+        join = session.joins.get(report.serial) if session is not None else None
         offer = session.take_verdict(report.serial) if session is not None else None
         if offer is not None and not report.counts:
             self._note_withdrawal(now, report.serial)
@@ -389,6 +422,8 @@ class SessionBook:
         offer_s = offer.deadline_s if offer else None
         deadline_s = offer_s if report.deadline_s == _AS_OFFERED else report.deadline_s
         if report.counts:
+            if report.corrects_start and join is not None and not session.has_reported_call:
+                session.began_at = join.made_at - report.elapsed_s
             session.has_reported_call, session.counted_at = True, now
             session.began_at = min(session.began_at, now - report.elapsed_s)
             session.deadline_s = session.deadline_s or deadline_s
