@@ -17,8 +17,14 @@ The draft is still committed if the step and the job's rest would not fit in 80%
 
 **The cost.** Such a step's first attempt is made twice, even if it was right and the policy only doubted it. The job may miss its deadline for that.
 
-**What remains,** from the code: an output that still needs a judge when the slots move is committed without a grade, as it is when a judge is slow.
+**The second fix.** A review found that every output which ended during a stop went without its judge's grade, since the judge's slots had moved too.
+An executor that loses its slots, or is paused for its stop, now keeps one of the judge's while a running step may need it (`KeptSlot`).
+It reports that slot as an overstay, which leaders of 0.6.0 know too. So the next holder leaves it alone, and no server gets more than its `slots`.
+That holder has one slot fewer until the last such step ends, and the last grades are made one at a time.
+
+**What remains.** An executor with only one of the judge's slots keeps none. That slot may be the only one, and the next holder's outputs would then go ungraded instead, while its steps for that model waited.
+To grade without a slot would overfill the server, and to redo the step would break the promise that a stop redoes none.
 
 **A wrong lead.** The scripted test first failed with the fix. Its successor joined after the scores were learned, and that leader tells a newcomer nothing.
 
-**The test** is `tests/executor/test_stop_commits_a_poor_draft.py`.
+**The tests** are `tests/executor/test_stop_commits_a_poor_draft.py`, `tests/routing/quality_signals/test_last_grades.py`, and `test_an_output_that_ends_during_a_stop_is_graded`, whose case with one slot is the expected failure.

@@ -10,7 +10,7 @@ import time
 import pytest
 from support.job_calls import ended
 from support.machines import machines_in
-from support.model_servers import said, taking
+from support.model_servers import Gauge, said, taking
 from support.monitoring import busiest
 from support.open_bugs import open_bug
 from support.scripted_server import answering
@@ -70,23 +70,30 @@ def test_control_no_judge(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "stops",
+    ("stops", "slots"),
     [
-        pytest.param(True, marks=open_bug("W215", "without a grade")),
-        pytest.param(False, marks=pytest.mark.control),
+        (True, 2),
+        pytest.param(True, 1, marks=open_bug("W215", "without a grade")),
+        pytest.param(False, 2, marks=pytest.mark.control),
     ],
 )
-def test_an_output_that_ends_during_a_stop_is_graded(tmp_path, stops):
-    fields = {"quality": "judge", "side_requests": False}
-    models = {"small": ([answer], fields), "large": ([answer], {"slots": 2, **fields})}
+def test_an_output_that_ends_during_a_stop_is_graded(tmp_path, stops, slots):
+    fields, judge = {"quality": "judge", "side_requests": False}, Gauge(answer)
+    models = {"small": ([answer], fields), "large": ([judge], {"slots": slots, **fields})}
     with machines_in(tmp_path, 3, pool=models, cluster=Cluster(workers=1, drain_s=600)) as m:
         ids = [m.submit("n1", f"A letter. {number}", prefer="speed") for number in range(8)]
         time.sleep(2)
         holder = busiest(m)
+        other = next(name for name in m.founders if name != holder)
         if stops:
             m.children[holder].signal(signal.SIGTERM)
-        other = next(name for name in m.founders if name != holder)
+            time.sleep(0.5)
+            # The next holder fills all of the judge's slots that it may.
+            body = {"input": "A note.", "steps": [{"min_model": "large"}], "deadline_s": 600}
+            later = [m.submit(other, **body) for _ in range(8)]
+            assert all(ended(m, each, other, wait_s=60)["status"] == "completed" for each in later)
         steps = [ended(m, each, other, wait_s=60)["steps"][0] for each in ids]
+    assert judge.most <= slots
     scores = [step["quality_score"] for step in steps if step["model"] == "small"]
     assert scores
     assert None not in scores, "an output was committed without a grade"

@@ -13,6 +13,7 @@ _WHILE_BROKEN: dict[str, object] = {
     "admit": Refusal("The router is restarting.", 1.0),
     "take_actions": (),
     "background_room": BackgroundRoom(),
+    "kept_slots": {},
     "steps_left": {},
     "server_loads": (),
     "model_loads": (),

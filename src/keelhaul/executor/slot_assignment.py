@@ -105,6 +105,10 @@ class SlotAssignment:
             self._router.hold(now, self.models, usable)
         self._occupy()
 
+    def keep_for_grades(self) -> None:
+        """A kept slot counts as an overstay, so its next holder leaves it alone."""
+        self._router.keep_for_grades(Counter(self._usable) - Counter(self.hold.occupied))
+
     def pause(self, on: bool) -> None:
         """While paused, open requests go on, but every slot counts as taken."""
         if on != self._is_paused:
@@ -130,12 +134,11 @@ class SlotAssignment:
         return "throttled" in self._states.values()
 
     def overstays(self) -> Slots:
+        in_use = self.running | Counter(self._router.kept_slots())
         if not any((slots := self.hold.slots).values()):
             # The holder is in another process, where it cannot take turns with these requests.
-            return dict(self.running | self.sharing())
-        return {
-            url: extra for url, n in self.running.items() if (extra := n - slots.get(url, 0)) > 0
-        }
+            return dict(in_use | self.sharing())
+        return {url: extra for url, n in in_use.items() if (extra := n - slots.get(url, 0)) > 0}
 
     def reaches_servers(self, now: float) -> bool:
         return now - self.reached_at < _BLIND_S

@@ -379,8 +379,17 @@ class Router(Protocol):
     def vacate(self, now: float) -> None:
         """Preempt the background requests on slots that have gone to another router."""
 
+    def keep_for_grades(self, slots: Mapping[str, int]) -> None:
+        """Call before these slots are taken away, or paused for good.
+
+        One of each judge's is kept for as long as a running step's output may need it.
+        """
+
+    def kept_slots(self) -> Mapping[str, int]:
+        """For each server with such a slot: how many are in use there, counting that one."""
+
     def settle_held(self, now: float) -> None:
-        """No request can start, so outputs wait no longer for a grade to begin.
+        """No step can start, so outputs wait for a grade only if a slot was kept for it.
 
         One that needs a second attempt ceases to count for `Task.has_output`, so that its step can
         start again elsewhere. If its job has no time for that, it is committed.

@@ -96,6 +96,7 @@ class PolicyRouter:
         configured = self.state.permits.models
         self.state.hold(now, models, slots)
         self._watch.regroup(now)
+        self._dispatcher.grading.regroup()
         self.state.backlog.gauge()
         if list(configured) != list(self.state.permits.models):
             forget_allowed_models(self.state)
@@ -118,6 +119,12 @@ class PolicyRouter:
 
     def vacate(self, now: float) -> None:
         self._dispatcher.room.vacate(now)
+
+    def keep_for_grades(self, slots: Mapping[str, int]) -> None:
+        self._dispatcher.grading.keep_slots(slots)
+
+    def kept_slots(self) -> Mapping[str, int]:
+        return self._dispatcher.grading.kept_slots()
 
     def settle_held(self, now: float) -> None:
         self._dispatcher.settle_held(now)

@@ -4,7 +4,7 @@ The judge's request runs on a copy of the step, as a side request does. Whatever
 only the grade.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.grades import decoy_for, grade_in
+from keelhaul.routing.pool.kept_slot import KeptSlot
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Choice, Run, Step
 from keelhaul.routing.server_choice import fitting
@@ -51,6 +52,22 @@ class Grading:
         self.held: dict[Step, _Held] = {}
         # By judge: those that wait for a slot, which they get before any step.
         self._waiting: dict[ModelState, dict[Step, _Held]] = {}
+        self._kept: dict[ModelState, KeptSlot] = {}
+
+    def keep_slots(self, slots: Mapping[str, int]) -> None:
+        for judge in {model.judge for model in self._state.models if model.judge}:
+            if kept := KeptSlot.among(judge, slots):
+                self._kept[judge] = kept
+        self._return_unneeded_slots()
+
+    def regroup(self) -> None:
+        """Call when the slots have changed. A judge that has some again needs none kept."""
+        for judge in list(self._kept):
+            if any(server.slots for server in judge.servers):
+                del self._kept[judge]
+
+    def kept_slots(self) -> dict[str, int]:
+        return {kept.server.url: kept.slots_in_use for kept in self._kept.values()}
 
     def offer(self, step: Step, choices: Sequence[Choice]) -> None:
         """Name the judge of each choice whose output could be graded. A policy may decline it."""
@@ -69,17 +86,16 @@ class Grading:
         decoy, share = None, TESTS if run.choice.judge is None else USED_TESTS
         if judge.reputation.is_in_doubt(job.tenant):
             share = EARLY_TESTS
-        is_first = model.scale.total < FIRST_GRADES and judge.reputation.is_trusted(job.tenant)
         if self._state.rng.random() < share:
             decoy = decoy_for(output, job.task.request.input_text)
-        elif run.choice.judge is None and not is_first:
+        elif not _wants_grade(run, judge):
             return False
         seconds = _seconds(judge, chars)
         # A judge that was slow is tested all the same, or it could never recover.
         delay_s = (
             seconds if decoy is None else 2 * min(seconds, PATIENCE * judge.speed.seconds(chars, 1))
         )
-        delay_s += 0.0 if judge.open else judge.speed.step_s / judge.slots
+        delay_s += 0.0 if judge.open else judge.speed.step_s / max(judge.slots, 1)
         later_s = (job.path_tokens - step.tokens) * self._state.backlog.token_s
         if (spare_s := (job.due_at - now - later_s) / 2) < delay_s:
             return False
@@ -91,14 +107,15 @@ class Grading:
         return True
 
     def fill(self, now: float, judge: ModelState) -> None:
-        waiting = self._waiting.get(judge)
-        while waiting and judge.open:
+        waiting, kept = self._waiting.get(judge), self._kept.get(judge)
+        while waiting and (judge.open if kept is None else kept.is_free):
             held = waiting.pop(step := next(iter(waiting)))
             shown = held.output if held.grade is None or held.decoy is None else held.decoy
             chars = _chars(step, len(shown.text))
             # The settings may have changed while it waited.
             if self._judge(step, held.run.choice.model, chars) is judge:
-                held.request = self._sides.grade(now, step, held.choice, shown, chars)
+                server = kept.server if kept else None
+                held.request = self._sides.grade(now, step, held.choice, shown, chars, server)
             if held.request is None:
                 held.until = now
         if not waiting:
@@ -126,11 +143,14 @@ class Grading:
             has_failed = held.request is not None and not held.request.live
             if (has_failed or now >= held.until) and step in self.held:
                 self._end(now, step)
+        self._return_unneeded_slots()
+        for judge in self._kept:
+            self.fill(now, judge)
 
     def end_waits(self, now: float) -> None:
-        """Let go of the outputs whose judge has yet to get a slot."""
+        """Let go of the outputs whose judge has yet to get a slot, and has none kept."""
         for step, held in list(self.held.items()):
-            if held.request is None and step in self.held:
+            if held.request is None and held.choice.model not in self._kept and step in self.held:
                 self._end(now, step)
 
     def drop(self, now: float, step: Step) -> _Held:
@@ -139,6 +159,17 @@ class Grading:
         if held.request is not None and held.request.live:
             self._sides.close(now, held.request)
         return held
+
+    def _return_unneeded_slots(self) -> None:
+        if not self._kept:
+            return
+        needed = {held.choice.model for held in self.held.values()}
+        for job in self._state.backlog.jobs.values():
+            for run in job.step.runs if job.step and not job.keeps_first_output else ():
+                judge = self._judge(run.step, run.choice.model, _chars(run.step, 0))
+                if judge is not None and _wants_grade(run, judge):
+                    needed.add(judge)
+        self._kept = {j: kept for j, kept in self._kept.items() if j in needed and kept.works}
 
     def _ask(self, now: float, step: Step) -> None:
         held = self.held[step]
@@ -159,7 +190,7 @@ class Grading:
     def _judge(self, step: Step, model: ModelState, chars: int) -> ModelState | None:
         """The model's judge, if that works, may see the step, and can read all of it."""
         judge, job = model.judge, step.job
-        if judge is None or not judge.slots or job.task.is_background:
+        if judge is None or not (judge.slots or judge in self._kept) or job.task.is_background:
             return None
         if chars / judge.speed.prompt_chars_per_token >= judge.config.context_tokens:
             return None
@@ -171,6 +202,13 @@ class Grading:
         # Leave to use one of its adapters is no leave to use the model itself.
         is_permitted = any(each.name == judge.name for each in fitting.variants(step, judge))
         return judge if is_permitted else None
+
+
+def _wants_grade(run: Run, judge: ModelState) -> bool:
+    is_first = run.choice.model.scale.total < FIRST_GRADES
+    return run.choice.judge is not None or (
+        is_first and judge.reputation.is_trusted(run.step.job.tenant)
+    )
 
 
 def _seconds(judge: ModelState, chars: int) -> float:

@@ -51,14 +51,23 @@ class SideRequests:
         self._send(now, stand_in, choice, server)
 
     def grade(
-        self, now: float, step: Step, choice: Choice, output: Completion, prompt_chars: int
+        self,
+        now: float,
+        step: Step,
+        choice: Choice,
+        output: Completion,
+        prompt_chars: int,
+        kept: Server | None,
     ) -> Run | None:
-        """Asks a judge about the step's output."""
+        """Asks a judge about the step's output, on the server with its kept slot if it has one."""
         stand_in = _stand_in(step, JUDGE)
         stand_in.prompt_chars = prompt_chars
         stand_in.job.prefix = stand_in.job.footprint = None
-        if (server := placement.pick(now, stand_in, choice, self._state.rng)) is None:
+        if (server := kept or placement.pick(now, stand_in, choice, self._state.rng)) is None:
             return None
+        if server.url not in self._state.servers:
+            # The request must still count if the server's slots come back.
+            self._state.leaving[server.url] = server
         self._send(now, stand_in, choice, server)
         (run,) = stand_in.runs
         run.model, run.config, run.graded = choice.model.name, choice.model.config, output

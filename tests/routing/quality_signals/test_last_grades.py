@@ -1,0 +1,74 @@
+"""A router that may start no more steps keeps one of its judge's slots for their grades."""
+
+import pytest
+from msgspec.structs import replace
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.jobs.request import StepRequest
+
+SLOTS = {"small-0": 4, "large-0": 4}
+LARGE = StepRequest("Do it.", min_model="large")
+
+
+def running(steps, tokens=300):
+    pool = ScriptedPool([replace(m, quality="judge", side_requests=False) for m in models(1)])
+    pool.length = lambda attempt: tokens if attempt.graded is None else 1
+    pool.text = lambda attempt: attempt.graded and "Yes"
+    for step in steps:
+        pool.submit(step=step, prefer="speed")
+    pool.run(0.5)
+    return pool
+
+
+def lose_slots(pool):
+    pool.router.keep_for_grades(SLOTS)
+    pool.router.hold(pool.now, pool.models, {})
+
+
+def pause(pool):
+    pool.router.keep_for_grades(SLOTS)
+    pool.router.occupy(SLOTS)
+
+
+@pytest.mark.parametrize("stop", [lose_slots, pause])
+@pytest.mark.parametrize("count", [1, 4])
+def test_outputs_are_graded_within_the_slots_that_are_reported(stop, count):
+    pool = running([LARGE] * count)
+    stop(pool)
+    reported = [4]
+    for _ in range(100):
+        reported.append(pool.router.kept_slots().get("large-0", 0))
+        pool.run(0.1)
+        pool.router.settle_held(pool.now)
+        pool.perform()
+        assert len(pool.servers["large-0"].streams) <= reported[-1]
+    assert reported == sorted(reported, reverse=True)
+    assert reported[-1] == 0
+    assert [task.results[0].routing[0].judge for task in pool.completed] == ["large"] * count
+    assert all(task.results[0].routing[0].quality_score for task in pool.completed)
+
+
+def test_nothing_is_kept_without_an_output_to_grade():
+    pool = running([])
+    lose_slots(pool)
+    assert not pool.router.kept_slots()
+
+
+def test_nothing_is_kept_once_the_slots_are_back():
+    pool = running([LARGE])
+    lose_slots(pool)
+    assert pool.router.kept_slots()
+    pool.router.hold(pool.now, pool.models, SLOTS)
+    assert not pool.router.kept_slots()
+
+
+def test_a_judge_that_hangs_costs_only_the_grade():
+    pool = running([LARGE])
+    lose_slots(pool)
+    while not pool.sent[-1].graded:
+        assert not pool.completed
+        pool.run(0.1)
+    pool.servers["large-0"].hung = True
+    pool.run(10)
+    assert len(pool.completed) == 1
+    assert not pool.router.kept_slots()
