@@ -8,6 +8,6 @@
 
 **Fix.** Each try of a submit checks that the generation is still the one whose home was asked, and otherwise the call gets 503. Leaders already refuse a job of an old generation.
 
-**Limit.** A call with a try in doubt is not refused, since 503 says that nothing was done. By reading, it could keep the wrong deadline. We did not reproduce that.
+**Limit.** A call with a try in doubt is not refused, since 503 says that nothing was done. By reading, it could keep the wrong deadline. We did not reproduce that. [C177](C177-growth-refuses-sessions-calls.md) has since closed it at the home, and replaced the 503 with a repeat.
 
 **Test.** `tests/gateway/test_session_at_a_woken_node.py`.

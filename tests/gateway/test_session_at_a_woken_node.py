@@ -38,6 +38,9 @@ def moved(folder, pause, grow, workers=2):
         time.sleep(0.5)
         m.resume(sleeper)
         replies = [each.result() for each in seconds]
+        # C177: the node repeats a call with its new home by itself.
+        assert not [reply for _, reply in replies if "partitions" in reply.get("detail", "")]
+        assert 202 in [status for status, _ in replies]
         return [
             reply["deadline_s"]
             for status, reply in replies

@@ -52,6 +52,10 @@ class Calls:
         shard = SimpleNamespace(
             term=1, ledger=Ledger(), clock=float, unbroken=Unbroken(1), committed_protocol=AFTER_0_6
         )
+        shard.commit, shard.generations = 0, [0]
+        shard.memberships = SimpleNamespace(
+            at=lambda index: SimpleNamespace(generation=shard.generations[index])
+        )
         self.shards.append(shard)
         self.loop.run_until_complete(add())
 
@@ -236,6 +240,19 @@ def test_a_call_of_five_minutes_spans_a_repartition(calls):
     calls.repartition()
     calls.loop.now += 305
     assert [calls.call(), calls.call(9000), calls.call(30, name="next")] == [1495, 1495, 30]
+
+
+def test_a_home_that_lags_in_a_growth_hands_a_session_on_only_once_it_refuses_stale_calls(calls):
+    """C177: the growth is in its log, and commits after 2 s."""
+    shard, (home,) = calls.shards[0], calls.homes
+    shard.generations.append(4)
+    calls.loop.call_later(2, setattr, shard, "commit", 1)
+    calls.loop.run_until_complete(
+        home(JoinSession("t", "s", None, None, generation=4, has_moved=True))
+    )
+    with pytest.raises(Problem) as refusal:
+        calls.loop.run_until_complete(home(JoinSession("t", "s", 900, None, generation=0)))
+    assert refusal.value.code == "outgrown"
 
 
 @pytest.mark.parametrize("before", [1, 200, MAX_CALLS - 1, MAX_CALLS])

@@ -32,6 +32,7 @@ from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import submission
 from keelhaul.gateway.budget_check import budget_refusal
+from keelhaul.gateway.caller import RETRY_S
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.gateway.draft_feed import Watcher
 from keelhaul.gateway.endings import Ending
@@ -115,11 +116,32 @@ class NodeService(Generic[_Worker]):
         keyed = key is not None and not isinstance(key, DrawnKey)
         if request.session is None:
             return await self._submit(key_hash, keyed, follows, context, None, request)
-        generations = self._started().generations
         name = hash_key(layout.key_id, tenant, request.session.id)
-        homes = [partial(self._ask, home, result=object) for home in generations.homes(name)]
-        submit = partial(self._submit, key_hash, keyed, follows, context, generations.newest)
-        return await submit_call(request, key_hash, submit, homes, self.read, self._recall, context)
+        while True:
+            known = self._started().generations
+            homes = [partial(self._ask_home, known, name, home) for home in known.homes(name)]
+            submit = partial(self._submit, key_hash, keyed, follows, context, known.newest)
+            try:
+                return await submit_call(
+                    request, key_hash, submit, homes, self.read, self._recall, context
+                )
+            except Problem as problem:
+                if problem.code != OUTGROWN:
+                    raise
+            async with context:
+                await asyncio.sleep(RETRY_S)
+
+    def _ask_home(
+        self,
+        known: Generations,
+        name: bytes,
+        home: int,
+        request: requests.JoinSession | requests.ReportCall,
+    ) -> Awaitable[object]:
+        if isinstance(request, requests.JoinSession):
+            has_moved = home != known.home(name, known.newest)
+            request = msgspec.structs.replace(request, generation=known.newest, has_moved=has_moved)
+        return self._ask(home, request, object)
 
     async def _call_by_id(self, tenant: str, job_id: str) -> list[Traced]:
         partition, _ = self._locate(job_id, tenant)

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from keelhaul.consensus.status import ReplicaStatus
-from keelhaul.jobs.problem import unavailable
+from keelhaul.jobs.problem import outgrown, unavailable
 from keelhaul.jobs.records import SessionSaved
 from keelhaul.jobs.saved_sessions import key_hash_of
 from keelhaul.leader.sessions import CallReport, SessionBook, Standing
@@ -32,11 +32,19 @@ class SessionHome:
     ) -> Standing:
         """`confirm` and `commit` raise a Problem unless this node still leads."""
         session, until = (request.tenant, request.session), self._now() + _VERDICT_S
+        # A former home hands a session on only once it takes no more calls of older generations.
+        while request.has_moved and self._committed_generation < (request.generation or 0):
+            if self._now() > until:
+                raise unavailable("This session's former home has yet to hear of new partitions.")
+            await asyncio.sleep(_LOOK_S)
         while self._book_with(*session).is_undecided(*session, request.deadline_s, self._now()):
             if self._now() > until:
                 raise unavailable("The call that gives this session its deadline is undecided.")
             await asyncio.sleep(_LOOK_S)
         now, shard, book = self._now(), self._replica.shards[0], self._book
+        if request.generation is not None and request.generation < self._committed_generation:
+            # The session may have gone on at a new home.
+            raise outgrown()
         had_begun = book.has_begun(now, *session)
         may_be_dropped = shard.ledger.sessions.dropped.may_have(
             key_hash_of(*session), shard.clock(now)
@@ -76,6 +84,11 @@ class SessionHome:
     @property
     def _can_save(self) -> bool:
         return self._replica.shards[0].committed_protocol >= AFTER_0_6
+
+    @property
+    def _committed_generation(self) -> int:
+        shard = self._replica.shards[0]
+        return shard.memberships.at(shard.commit).generation
 
     def _book_with(self, tenant: str, name: str) -> SessionBook:
         now, shard = self._now(), self._replica.shards[0]

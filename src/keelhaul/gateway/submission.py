@@ -12,7 +12,7 @@ from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.packing import pack_request
-from keelhaul.jobs.problem import FIND_ONLY, OUTGROWN, Problem, key_ended, unavailable
+from keelhaul.jobs.problem import FIND_ONLY, OUTGROWN, Problem, key_ended, outgrown
 from keelhaul.jobs.records import Accepted, generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sizes import MAX_OBJECT_BYTES, object_bytes, too_many_values
@@ -46,7 +46,8 @@ async def submit(
 ) -> tuple[Rendered, bool]:
     """The key hash's job, and whether this call created it. `own` is this process.
 
-    `stamped_in` is the generation whose home gave a session's call its deadline.
+    `stamped_in` is the generation whose home gave a session's call its deadline. If there is a
+    newer one, this raises `outgrown`.
     """
     record, own_ids = _record(key_hash, request), set[str]()
     accept = Accept(0, record, keyed, affinity(request), follows, request.continues_a_session)
@@ -70,9 +71,10 @@ async def submit(
 
     while True:
         known = partitions.generations
-        # A former home knows nothing of the calls since the session moved.
+        # A former home knows nothing of the calls since the session moved, and one that runs
+        # release 0.6.0 answers all the same.
         if stamped_in not in (None, known.newest) and not context.in_doubt:
-            raise unavailable("The cluster has just gained partitions.")
+            raise outgrown()
         # A key hash that was drawn has a past only if a try of this very call may have made one.
         has_past = known.newest and (keyed or context.in_doubt)
         past = await _look_back(partitions, known, context, key_hash) if has_past else 0
