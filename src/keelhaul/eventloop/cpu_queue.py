@@ -22,6 +22,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
 
 from keelhaul.eventloop.lately import Lately
+from keelhaul.eventloop.pauses import PauseDetector
 from keelhaul.eventloop.room import wait_for_turn
 
 _T = TypeVar("_T")
@@ -96,6 +97,8 @@ class CpuQueue:
     def __init__(self, late_s: Callable[[], float] = float) -> None:
         """`late_s` gives the process's load signal."""
         self._late_s = late_s
+        # The queue's owner ticks it.
+        self.pauses = PauseDetector()
         self._accounts: dict[Payer, _Account] = {}
         # Each line is either in the heap, or held back for its payer's debt.
         self._lines: dict[Payer, _Line] = {}
@@ -157,7 +160,8 @@ class CpuQueue:
                 heapq.heappush(self._heap, line)
         turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         line.waiters.append((turn, cost_s, self._settled_at))
-        await wait_for_turn(turn, waited_s, _OVER_SHARE if must_wait else FLOODED)
+        cause = _OVER_SHARE if must_wait else FLOODED
+        await wait_for_turn(turn, waited_s, cause, self.pauses.awake_s)
 
     @types.coroutine
     def measure(

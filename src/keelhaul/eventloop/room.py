@@ -3,7 +3,8 @@
 import asyncio
 import heapq
 import itertools
-from collections.abc import AsyncIterator, Hashable
+import math
+from collections.abc import AsyncIterator, Callable, Hashable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 
@@ -103,8 +104,16 @@ def refuse_if_late(waited_s: float, cause: str) -> None:
         raise unavailable(cause)
 
 
-async def wait_for_turn(granted: asyncio.Future[bool], waited_s: float, cause: str) -> None:
-    timer = asyncio.get_running_loop().call_later(_MOST_WAIT_S - waited_s, _refuse, granted)
+async def wait_for_turn(
+    granted: asyncio.Future[bool],
+    waited_s: float,
+    cause: str,
+    awake_s: Callable[[], float] = lambda: math.inf,
+) -> None:
+    """`awake_s` gives the time since the process's last pause, which begins the wait again."""
+    timer = asyncio.get_running_loop().call_later(
+        _MOST_WAIT_S - waited_s, _refuse, granted, awake_s
+    )
     try:
         if not await granted:
             raise unavailable(cause)
@@ -112,6 +121,10 @@ async def wait_for_turn(granted: asyncio.Future[bool], waited_s: float, cause: s
         timer.cancel()
 
 
-def _refuse(granted: asyncio.Future[bool]) -> None:
-    if not granted.done():
+def _refuse(granted: asyncio.Future[bool], awake_s: Callable[[], float]) -> None:
+    if granted.done():
+        return
+    if (left_s := _MOST_WAIT_S - awake_s()) > 0:
+        asyncio.get_running_loop().call_later(left_s, _refuse, granted, awake_s)
+    else:
         granted.set_result(False)

@@ -409,6 +409,7 @@ class Worker:
             now = self._now()
             lag = max([executor.core.ready.lag(now) for executor in self.executors.values()])
             self.load.observe(now - due_at, lag)
+            self.cpu.pauses.tick()
 
     def _uplink(self, number: int) -> Uplink:
         profile, executor = self.profile, self.executors.get(number)
