@@ -1,11 +1,15 @@
-# B161: a job that times out in a fail-over does not name the spent budget (open)
+# B161: a job that timed out in a fail-over did not name the spent budget
 
 **Found by** the independent tester who checked clients' records against the promises (a model). 0.6.0 has it too.
 
-**How it shows.** With the leader paused, 4 of 24 jobs that waited for money said only that they had not ended in time. With no fault, all named the budget.
+**How it showed.** With the leader paused, 4 of 24 jobs that waited for money said only that they had not ended in time. With no fault, all named the budget.
 
-**Cause.** By reading: executors report a job's obstacle, and it is not stored. A new leader fails overdue jobs before any executor has tried them.
+**Cause.** Executors report a job's obstacle, and it is not stored. A new leader fails overdue jobs before any executor has tried them.
 
-**Why it is open.** No fix was tried. The leader could name the budget itself, if the step allows only paid models that lack its worst case.
+**Fix.** If no executor has said anything of the job, the leader prices its first unfinished step, by the rule that refuses new jobs.
 
-**Test.** `tests/money/test_time_out_in_a_fail_over.py` is an expected failure.
+**Not chosen.** Waiting for an executor's word would let it start a step, and spend money, after the time-out. Storing obstacles needs a new record.
+
+**Limit.** Other obstacles, such as a server's last error, are known only to an executor, and no promise names them. A background job that no executor ever took is still failed without being unpacked.
+
+**Tests.** `tests/money/test_time_out_in_a_fail_over.py`, and `test_only_the_next_step_of_an_accepted_job_waits_for_money`.

@@ -41,3 +41,13 @@ def test_a_guess_at_earlier_outputs_refuses_a_job_only_when_money_is_short():
         request = JobRequest(input="Why?", steps=(StepRequest(max_tokens=limit),) * 32)
         funds.balances = {"paid": Balance(int(0.09 * UNITS), int(spent * UNITS))}
         assert (budget_refusal(request, Config((), (paid,)), funds) is not None) == is_refused
+
+
+def test_only_the_next_step_of_an_accepted_job_waits_for_money():
+    paid = Model("paid", cost=Cost(3.0, 15.0), budget_per_day=1.0)
+    config, funds = Config((), (Model("free"), paid)), Funds(most_prompt_tokens)
+    steps = StepRequest(models=("free",)), StepRequest(models=("paid",))
+    request = JobRequest(input="Why?", steps=steps)
+    for spent, step, waits in (1, 0, False), (1, 1, True), (1, 2, False), (0, 1, False):
+        funds.balances = {"paid": Balance(UNITS, spent * UNITS)}
+        assert (budget_refusal(request, config, funds, only_step=step) is not None) == waits

@@ -4,7 +4,6 @@ import time
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cost
 
@@ -37,7 +36,6 @@ def unnamed(folder, fault):
         return [s for s, job in ended.items() if "budget" not in job["error"]["message"]]
 
 
-@open_bug("B161", "name no budget", always=False)
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_a_time_out_in_a_fail_over_names_the_budget(tmp_path, fault):
     assert unnamed(tmp_path, fault) == [], "some time-outs name no budget"

@@ -1,10 +1,15 @@
-"""Refuses a new job that has a step which only paid models may run, once their money is gone."""
+"""Finds a job's steps that only paid models may run, once their money is gone."""
+
+from functools import reduce
 
 from keelhaul.admission.refusal import Refusal
 from keelhaul.config.schema import Config, Model
 from keelhaul.jobs.graph import Graph
+from keelhaul.jobs.history import with_append
 from keelhaul.jobs.inputs import Inputs
+from keelhaul.jobs.ledger import History, acceptance, appends, finished_steps
 from keelhaul.jobs.messages import CHARS_PER_TOKEN
+from keelhaul.jobs.packing import unpack_request
 from keelhaul.jobs.prompt_size import PromptSize, estimate_tokens
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.money.amounts import UNITS, cost_of
@@ -14,7 +19,18 @@ from keelhaul.routing.pool.permits import Permits
 _RETRY_S = 30.0
 
 
-def budget_refusal(request: JobRequest, config: Config, funds: Funds) -> Refusal | None:
+def budget_obstacle(history: History, config: Config, funds: Funds) -> str:
+    """Names the budget if too little is left for an accepted job's first unfinished step."""
+    if not funds.balances:
+        return ""
+    request = reduce(with_append, appends(history), unpack_request(acceptance(history).body))
+    refusal = budget_refusal(request, config, funds, only_step=finished_steps(history))
+    return "" if refusal is None else refusal.cause
+
+
+def budget_refusal(
+    request: JobRequest, config: Config, funds: Funds, *, only_step: int | None = None
+) -> Refusal | None:
     permits = Permits()
     permits.configure(config.models)
     permits.tenants = config.tenant_models
@@ -23,6 +39,8 @@ def budget_refusal(request: JobRequest, config: Config, funds: Funds) -> Refusal
     graph = Graph()
     for index, step in enumerate(request.steps):
         graph.add(step)
+        if only_step not in (None, index):
+            continue
         chars = PromptSize.of(request, step).own_chars
         # Only a server can say that images or indentation do not fit.
         tokens, least = (

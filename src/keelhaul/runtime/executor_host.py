@@ -100,6 +100,7 @@ class ExecutorHost:
         self._held_at = self._told_at = -math.inf
         self.core.assignment.sharing = self._sharing
         self._spending = spending
+        self.funds = spending.funds
         self.core.use_funds(spending.funds)
         # Requests that wait for money or for another executor's slot, and whether each is followed.
         self._held_back: dict[Attempt, bool] = {}
