@@ -10,7 +10,6 @@ import pytest
 from support.disk_faults import WornDisk
 from support.machines import job, machines_in
 from support.monitoring import alerts, status, traffic
-from support.open_bugs import open_bug
 from support.waiting import within
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
@@ -43,7 +42,6 @@ def test_control_with_the_node_dead(tmp_path):
     check(tmp_path, "death")
 
 
-@open_bug("B115", "the budget allows an eviction")
 def test_a_node_whose_disk_hangs_fails_the_charts_probe(tmp_path):
     disk = WornDisk(tmp_path)
     with machines_in(tmp_path, 3, envs={"n3": disk.env}) as m, traffic(m, 2, job, at=["n1"]):
@@ -51,3 +49,4 @@ def test_a_node_whose_disk_hangs_fails_the_charts_probe(tmp_path):
         assert within(40, lambda: ("bare_majority", "page") in alerts(m, "n1"))
         is_unready = within(5, lambda: m.call("n3", "/readyz?ignore=room")[0] != 200)
         assert is_unready, "the budget allows an eviction"
+        assert m.is_ready("n1", "n2")

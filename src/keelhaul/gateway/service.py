@@ -488,6 +488,10 @@ class NodeService(Generic[_Worker]):
         order = {node.name: place for place, node in enumerate(self.config.nodes)}
         nodes.sort(key=lambda node: order.get(node.name, len(order)))
         causes.append(self.settings.trouble())
+        # Otherwise an orchestrator would count this node toward a majority, and stop another.
+        # Disks fill together, so a full one is left to the alerts.
+        own = [state for view in views for state in view if state.name == self.name]
+        causes += [s.detail for s in own if not (s.saves or stops_only_new_jobs(s.detail))]
         cause = min(filter(None, causes), key=stops_only_new_jobs, default=None)
         return ClusterHealth(cause, nodes, sorted(runners))
 
