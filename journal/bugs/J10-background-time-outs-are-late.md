@@ -44,7 +44,8 @@ A request that meets it meanwhile finds it ending. The sweep also no longer look
 The prototype's third run ended in an error while other tests filled its cores. Its output was not kept.
 
 **What stays.** The pace is about 30,000 a second for each worker, so several full partitions on one worker with one cut-off are still late. So may be a batch that is traced, or whose jobs have begun.
-No test runs that many. To end them all at one moment, a single record would have to stand for them, and reads, lists, the feed and deletions would each have to show jobs as ended before they have rows. That was not built.
+`test_the_full_partitions_of_one_worker_time_out_within_ten_seconds` is the expected failure. It has four full partitions in one process, with no disk, on a clock that follows their CPU time. Run to its end, the last job was 18 s late.
+To end them all at one moment, a single record would have to stand for them, and reads, lists, the feed and deletions would each have to show jobs as ended before they have rows. That was not built.
 
 **Options.** One record for many jobs would not spare each replica the work of making their rows. Refusing a batch past about 100,000 jobs with one cut-off would keep
 the promise, but would turn away batches that finish in time, to save seconds for those that do not.

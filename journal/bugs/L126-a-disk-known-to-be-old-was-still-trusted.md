@@ -18,6 +18,6 @@
 
 **What remains.** With two old disks, every node in reach and none empty, a worker that is over 5 s late is still missed. Waiting for it would let one hung worker stop the whole cluster after any power loss, and no node holds the lost entries in that case.
 
-**A lead beside it.** `DiskVerdicts` asks every partition in the node's identity, which after a missed growth may be more than the worker has links for. By reading, that was a `KeyError`. The worker now takes the identity's count before it opens a partition. We have no test that shows it.
+**A lead beside it.** `DiskVerdicts` asks every partition in the node's identity, which after a missed growth may be more than the worker has links for. By reading, that was a `KeyError`. The worker now takes the identity's count before it opens a partition. `tests/membership/test_worker_behind_its_identity.py` starts a node with a stale count and late news, and without the fix that node exits with the `KeyError`. The stale count alone was not enough, since the first partition tells its own worker before it asks. No unchanged node has shown it.
 
 **Tests.** In `tests/consensus`: `test_known_old_disks_are_not_trusted.py` and `test_verdicts_on_disks.py`.

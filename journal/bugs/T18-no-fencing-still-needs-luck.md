@@ -8,6 +8,6 @@
 
 **Fix.** The test now asks for three checks that the cut itself breaks. In those two runs `needs_majority` had 16 and 23 violations, `never_lost` 19 and 9, and `never_backward` 171 and 175.
 
-**Cost.** `committed_once` is now required to fire only on made-up records, in `tests/chaos/test_chaos_checks.py`.
+**Cost.** That left `committed_once` with no planted bug. So `half-an-output` was added, which commits a stream that broke off and needs no race. It broke that check 825 times. That a step never changes is still shown only on made-up records.
 
-**Test.** `test_a_planted_bug_is_caught[no-fencing]`.
+**Test.** `test_a_planted_bug_is_caught[no-fencing]` and `[half-an-output]`.

@@ -27,6 +27,31 @@
 | `test_with_a_node_away_that_worker_is_waited_for_longer_unless_its_node_stops` | Only renamed, for C176. |
 | The others | They lost a mark of an open bug, gained cases, or follow a changed signature. |
 
+## Later changes to tests
+
+A second reviewer (a model), who wrote none of them, read those since 03cb3163.
+
+| change | verdict |
+| --- | --- |
+| C146's test cuts the other two nodes off from each other | Right in intent, since a cluster that has finalized may bar a roll-back. But `cut` takes pairs and was given names, so it cut `n` from `2`, and the race was still there. It now cuts the link, and C146 showed in three runs of three. |
+| J159's test waits 2 s before its jobs come | **Loosened.** Without the wait the jobs get their slots, but the graph moves with no need. That happens if they come within 1 s of the runner's joining, while each job still counts for every model. The old set-up is back, as an expected failure of J82, beside the new one. |
+| C125 is marked open | Right, since it shows. But one refusal excused any other reply in the same run, even a 404. Those now fail the test. |
+| Two cases of J157 are marked open | Right: J164 took back what made them pass, and their workload is the same. But the mark kept their check of the money from running. `test_the_losses_end_and_the_waiting_steps_say_why` now has both cases. |
+| K46's case of one node is marked open | Right. Its fix was undone, and the assertion is the same. |
+| `leaked-reservation.patch` | Only a line of context changed. |
+| The others | They only gained cases. |
+
+## Do the tests fail without their fixes?
+
+Each fix, or each part of one, was undone in a copy of the source.
+
+| fix | result |
+| --- | --- |
+| W216, C175, W219, W225, W227, J159, C171, C172, B158, B159 | Their tests failed. |
+| J160 | The case of one slot failed. That of three passed, in one run. |
+| W218 | The list's bound and the row's each failed a test. No quick test saw whether a session asks for that bound, or lists at all while an unread call keeps it alive. `test_a_session_is_found_idle_or_busy_with_no_list_of_old_jobs` fails without either. |
+| W224 | The kept slot and the router's report each failed tests. None saw whether a running background step gives way. `test_a_background_step_on_the_last_slot_gives_way_to_steps_that_have_a_choice` fails without that. |
+
 ## Promises
 
 | promise | verdict |
@@ -53,4 +78,4 @@ These ran on real nodes, with two partitions where a release changed.
 ## Known issues
 
 L126, L128, W214, W215, J144, B8, B109, B115 and K41 now have expected failures, and K46 has one again.
-C102 needs hours and J10 over 400,000 jobs. K56 and K59 were seen once. Those four have none.
+J10 got one later. C102 needs hours, and K56 and K59 were seen once, so those three have none.

@@ -26,6 +26,7 @@ pytestmark = [pytest.mark.heavy, NEEDS_WEED]
 CLUSTER = Cluster(workers=1, partitions=4, retention_s=3600)
 SPIN = "import time\nuntil = time.time() + 40\nwhile time.time() < until: pass"
 BUSY_PROGRAMS, LISTERS, READERS = 6, 24, 16
+CROWDED_OUT = "Too many other jobs were in the way"
 
 
 def read_on_a_full_core(tmp_path, local_s):
@@ -55,10 +56,12 @@ def read_on_a_full_core(tmp_path, local_s):
         found = Counter(
             (status, body.get("detail", "")[:60]) for *_, (status, body) in lists + reads
         )
+        others = [each for each in found if each[0] != 200 and CROWDED_OUT not in each[1]]
+        assert not others and (200, "") in found, f"Expected only 200, and got {others}"
         assert {status for status, _ in found} == {200}, f"Expected only 200, and got {found}"
 
 
-@open_bug("C125", "Too many other jobs were in the way", always=False)
+@open_bug("C125", CROWDED_OUT, always=False)
 def test_a_busy_node_serves_the_jobs_of_a_sound_bucket(tmp_path):
     read_on_a_full_core(tmp_path, local_s=0)
 

@@ -15,7 +15,8 @@ LAST = framed(delta("Done.") + finish() + DONE) + END
 STEADY = [item for number in range(60) for item in (framed(delta(f"w{number} ")), 0.5)]
 SCRIPTS = {
     "thinks_unseen": [HEAD, 30.0, LAST],
-    "pauses": [HEAD, framed(delta("Let me see. ")), 30.0, LAST],
+    # On a server of one slot, a pause of 30 s ends a request even if no node stops.
+    "pauses": [HEAD, framed(delta("Let me see. ")), 25.0, framed(delta("Well. ")), 5.0, LAST],
 }
 
 

@@ -32,6 +32,20 @@ def test_a_job_whose_request_is_silent_leaves_an_executor_that_has_lost_its_slot
     assert partition.state(job).status == "completed"
 
 
+@pytest.mark.parametrize("stops", [False, True])
+def test_a_planned_stop_does_not_shorten_the_pause_that_an_only_slot_is_allowed(stops):
+    partition = ScriptedPartition(pool((1, 1)))
+    node = partition.add_executor(is_runner=False)
+    partition.submit(deadline_s=600)
+    (attempt,) = partition.sent
+    attempt.first_heard_at = attempt.last_heard_at = began_at = partition.now
+    if stops:
+        node.drain(partition.now)
+        partition.add_executor(is_runner=False)
+    partition.run(began_at + 29.9 - partition.now)
+    assert attempt in node.attempts
+
+
 @pytest.mark.parametrize("is_dead", [False, True])
 def test_a_runner_that_is_cut_off_from_one_model_leaves_its_slots_to_a_node(is_dead):
     partition = ScriptedPartition(pool((3, 4), (3, 4)))
@@ -106,8 +120,19 @@ def test_an_executor_keeps_no_slots_for_a_graph_that_new_jobs_need(
 
 
 @pytest.mark.parametrize("runners", [1, 2])
-@pytest.mark.parametrize(("jobs", "moves"), [(12, False), (16, True)])
-def test_a_graph_leaves_idle_no_slots_of_a_model_that_it_does_not_use(runners, jobs, moves):
+@pytest.mark.parametrize(
+    ("jobs", "after_s", "moves"),
+    [
+        (12, 2, False),
+        (16, 0, True),
+        (16, 2, True),
+        # Until the executors have said which models their steps need, a job counts for every model.
+        pytest.param(12, 0, False, marks=open_bug("J82", "the graph moved")),
+    ],
+)
+def test_a_graph_leaves_idle_no_slots_of_a_model_that_it_does_not_use(
+    runners, jobs, after_s, moves
+):
     partition = ScriptedPartition(pool((1, 16), (1, 16)))
     node = partition.add_executor(is_runner=False)
     step = StepRequest(for_each=ForEach(items=tuple(range(500))), models=("m0",))
@@ -115,15 +140,14 @@ def test_a_graph_leaves_idle_no_slots_of_a_model_that_it_does_not_use(runners, j
     partition.leader.offer(partition.now, 0, record)
     partition.run(1)
     holders = [partition.add_executor() for _ in range(runners)]
-    # Until they have said which models their steps need, a job counts for every model.
-    partition.run(2)
+    partition.run(after_s)
     for _ in range(jobs):
         partition.submit(step=StepRequest(models=("m1",)), deadline_s=3000)
     for _ in range(4):
         partition.run(1)
         partition.answer(node)
     assert sum(attempt.model == "m1" for each in holders for attempt in each.attempts) == jobs
-    assert bool(node.runs) != moves
+    assert bool(node.runs) != moves, "the graph stayed" if node.runs else "the graph moved"
 
 
 @open_bug("J82", "its items wait beside an idle pool")

@@ -37,6 +37,8 @@ class Calls:
         self.homes, self.shards, self.jobs, self.gone = [], [], {}, set()
         self.took_s, self.search_s, self.commit_s = {}, 0, 0
         self.loses_reports = self.finds_jobs = False
+        # For each list that was made: how long ago its jobs may have ended.
+        self.lists = []
         self.repartition()
 
     def wall_time(self):
@@ -104,6 +106,7 @@ class Calls:
         return None
 
     async def _latest(self, tenant, name, most, within_s, ended_within_s):
+        self.lists.append(ended_within_s)
         await asyncio.sleep(self.search_s)
         keys = [key for key, (request, _) in self.jobs.items() if request.session.id == name]
         keys = [key for key in reversed(keys) if self.finds_jobs and key not in self.gone]
@@ -527,6 +530,15 @@ async def test_a_job_that_expired_early_is_known_to_have_ended_long_ago():
     jobs = SimpleNamespace(live=lambda *_: None, row=lambda *_, **__: asyncio.sleep(0))
     ending = await ending_of(bytes(16), jobs, SimpleNamespace(shards=[shard]), 400)
     assert ending.ago_s > IDLE_S, "seems recent"
+
+
+@pytest.mark.parametrize(("took_s", "lists", "left_s"), [(1, [IDLE_S], 1000), (200, [], 690)])
+def test_a_session_is_found_idle_or_busy_with_no_list_of_old_jobs(calls, took_s, lists, left_s):
+    """Those may be in a bucket that is down."""
+    calls.call(1000, "first")
+    calls.took_s, calls.lists = {"first": took_s}, []
+    calls.loop.now += 310
+    assert (calls.call(1000), calls.lists) == (left_s, lists)
 
 
 @pytest.mark.parametrize(("uploaded_s", "is_idle"), [(99, True), (101, False)])

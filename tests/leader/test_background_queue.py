@@ -1,14 +1,18 @@
 """Background jobs at a leader, which keeps them out of memory and out of its accounts."""
 
+import gc
+import time
 from random import Random
 
 import msgspec
 import pytest
 from msgspec.structs import replace
+from support.open_bugs import open_bug
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.admission.account import Account
 from keelhaul.admission.controller import Controller, Storage
+from keelhaul.consensus.limits import TICK_S
 from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.ledger import LEAST_BACKGROUND_BYTES, Ledger
 from keelhaul.jobs.packing import pack_request
@@ -161,6 +165,33 @@ def test_a_batch_with_one_cut_off_times_out_at_over_ten_thousand_a_second(partit
     assert statuses(partition, jobs[:: len(jobs) - 1]) == {"accepted"}
     partition.run(1.2)
     assert not partition.replica.shards[0].ledger.live
+
+
+# Not strict, since the clock follows the CPU time that the leaders use.
+@pytest.mark.heavy
+@pytest.mark.timeout(600)
+@open_bug("J10", "s after their time-out", always=False)
+def test_the_full_partitions_of_one_worker_time_out_within_ten_seconds(request):
+    """Their logs and archives cost nothing here, so a real node is later."""
+    # A node collects no garbage while its jobs explain its size.
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    partitions = [ScriptedPartition() for _ in range(4)]
+    for each in partitions:
+        for _ in range(64):
+            submit(each, 4096, timeout_s=5)
+        each.run(5)
+    late_s = 0.0
+    while any(each.replica.shards[0].ledger.live for each in partitions):
+        assert late_s <= 10, f"jobs are unfinished {late_s:.1f} s after their time-out"
+        began_s = time.process_time()
+        for each in partitions:
+            each.replica.tick(each.now)
+            each.leader.tick(each.now, 3600)
+            each.pump()
+        late_s += (round_s := max(time.process_time() - began_s, TICK_S))
+        for each in partitions:
+            each.now += round_s
 
 
 def test_a_batch_times_out_unadopted_and_a_request_that_meets_one_finds_it_ending(partition):

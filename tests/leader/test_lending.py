@@ -233,6 +233,17 @@ def test_background_steps_leave_the_last_slot_to_normal_steps_that_have_a_choice
         assert lender.hold.slots == partitions.own(0)
 
 
+def test_a_background_step_on_the_last_slot_gives_way_to_steps_that_have_a_choice():
+    partitions, lender, borrower = one_slot_left()
+    borrower.background = 1
+    partitions.run(3)
+    assert borrower.running
+    borrower.work = lambda *_: None
+    lender.steps = Steps(optional=["m0"])
+    partitions.run(3)
+    assert borrower.hold.give_way
+
+
 def test_steps_that_have_a_choice_get_their_partitions_turns_at_the_last_slot():
     partitions, *runners = one_slot_left()
     for number in 0, 1:

@@ -145,7 +145,7 @@ def test_the_leader_rolls_back_after_all_nodes_died_in_a_finalize(tmp_path):
         m.call(lead, "/v1/cluster/finalize", method="POST")
         assert within(10, lambda: saved(m, lead).version)
         # Otherwise the others may elect a leader and finalize, which rightly bars a roll-back.
-        m.cut(*(node for node in NODES if node != lead))
+        m.cut(set(NODES) - {lead})
         m.isolate(lead)
         time.sleep(0.5)
         m.kill(*NODES)

@@ -50,8 +50,9 @@ def test_a_batch_goes_on_and_is_not_paid_for_again(slots, bursts, gap_s):
     assert len(pool.closed) == 1
 
 
-def test_on_an_only_slot_the_losses_end_and_the_waiting_steps_say_why():
-    pool, batch = batch_after_bursts(slots=1, bursts=20, gap_s=25)
+@pytest.mark.parametrize(("slots", "gap_s"), [(1, 25), (2, 15), (32, 15)])
+def test_the_losses_end_and_the_waiting_steps_say_why(slots, gap_s):
+    pool, batch = batch_after_bursts(slots, bursts=20, gap_s=gap_s)
     assert len(pool.closed) == 2
     assert all("`budget_per_day`" in task.obstacle for task in batch)
 
