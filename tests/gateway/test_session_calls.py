@@ -19,11 +19,10 @@ from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.traffic import Traced
 from keelhaul.jobs.ledger import Ledger, LedgerImage
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.records import Upload
+from keelhaul.jobs.records import Accepted, Entry, Expired, Failed, Upload
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.saved_sessions import SavedSessions
-from keelhaul.jobs.sessions import MAX_CALLS, SessionCall
-from keelhaul.jobs.uploads import Uploads
+from keelhaul.jobs.sessions import MAX_CALLS, SessionCall, session_tag
 from keelhaul.leader.sessions import IDLE_S
 from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import JoinSession
@@ -521,15 +520,38 @@ def test_an_outage_during_a_call_is_not_idle_time_though_another_follows_it(call
     assert calls.call(1000) == 665, "ended as idle"
 
 
-@open_bug("W210", "seems recent")
-async def test_a_job_that_expired_early_is_known_to_have_ended_long_ago():
-    """It ended at second 1, and jobs are kept for a minute."""
-    ledger = SimpleNamespace(expired_through_s=340, uploads=Uploads())
+def expired_calls(*ended_s):
+    """A ledger that keeps jobs for a minute, at second 400. Each key hash repeats its number."""
+    ledger = Ledger()
+    for number, time_s in enumerate(ended_s):
+        key_hash = bytes([number]) * 16
+        accepted = Accepted(key_hash, "", "t", 0, b"a body", tags=(session_tag("s"),))
+        for record in accepted, Failed(key_hash, "cancelled", ""):
+            ledger.apply(number, Entry(1, time_s, record, b"a row", 1))
+    ledger.apply(len(ended_s), Entry(1, 400, Expired(340)))
+    return ledger
+
+
+async def ago_s(ledger, number):
     shard = SimpleNamespace(number=0, ledger=ledger, clock=float, unbroken=Unbroken(1))
     shard.lacks_rows = False
     jobs = SimpleNamespace(live=lambda *_: None, row=lambda *_, **__: asyncio.sleep(0))
-    ending = await ending_of(bytes(16), jobs, SimpleNamespace(shards=[shard]), 400)
-    assert ending.ago_s > IDLE_S, "seems recent"
+    ending = await ending_of(bytes([number]) * 16, jobs, SimpleNamespace(shards=[shard]), 400)
+    return ending.ago_s
+
+
+async def test_a_job_that_expired_early_is_known_to_have_ended_long_ago():
+    ledger = expired_calls(1, 330)
+    assert [await ago_s(ledger, 0), await ago_s(ledger, 1)] == [399, 70]
+
+
+async def test_a_restart_makes_no_expired_job_seem_older():
+    assert await ago_s(Ledger(expired_calls(1, 330).image(2)), 1) == 70
+
+
+@open_bug("W210", "seems recent")
+async def test_an_expired_job_is_known_to_have_ended_long_ago_after_a_restart_too():
+    assert await ago_s(Ledger(expired_calls(1, 330).image(2)), 0) > IDLE_S, "seems recent"
 
 
 @pytest.mark.parametrize(("took_s", "lists", "left_s"), [(1, [IDLE_S], 1000), (200, [], 690)])

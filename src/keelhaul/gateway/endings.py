@@ -18,7 +18,7 @@ class Ending(msgspec.Struct, frozen=True, array_like=True):
 
 
 async def ending_of(key_hash: bytes, jobs: LocalJobs, replica: ReplicaStatus, now: float) -> Ending:
-    """Of the key's last job, even if that is gone. The caller has taken a read index."""
+    """Of the key's last call, even if that is gone. The caller has taken a read index."""
     shard = replica.shards[shard_of(key_hash, len(replica.shards))]
     if jobs.live(shard.number, key_hash) is not None:
         return Ending()
@@ -28,7 +28,9 @@ async def ending_of(key_hash: bytes, jobs: LocalJobs, replica: ReplicaStatus, no
     row = await jobs.row(shard.number, key_hash, after=old.through if old else 0)
     if row is not None:
         ended_s = (row.counted or row).ended_s
-    elif (ended_s := old.last_ended_s if old else ledger.expired_through_s) < 0:
-        # Nothing has expired yet, so the key has never had a job here.
-        ended_s = -math.inf
+    else:
+        ended_s = old.last_ended_s if old else ledger.expired_through_s
+        if (ended_s := min(ended_s, ledger.call_ended_by_s(key_hash))) < 0:
+            # The key has never had a call here.
+            ended_s = -math.inf
     return Ending(max(clock_s - ended_s, 0.0), ended_s <= shard.unbroken.stopped_after_s)

@@ -46,15 +46,13 @@ class SessionHome:
             # The session may have gone on at a new home.
             raise outgrown()
         had_begun = book.has_begun(now, *session)
-        may_be_dropped = shard.ledger.sessions.dropped.may_have(
-            key_hash_of(*session), shard.clock(now)
-        )
+        dropped_until_s = shard.ledger.sessions.dropped.latest_s(key_hash_of(*session))
         standing = book.join(
             now,
             *session,
             request.deadline_s,
             request.idle_s,
-            may_be_dropped=may_be_dropped,
+            may_be_dropped=dropped_until_s > shard.clock(now),
             key_hash=request.key_hash,
         )
         try:

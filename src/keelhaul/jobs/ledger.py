@@ -41,6 +41,7 @@ from keelhaul.jobs.row import Row
 from keelhaul.jobs.saved_sessions import SavedSessions, SessionsImage
 from keelhaul.jobs.sessions import is_session_tag
 from keelhaul.jobs.step_ids import StepId
+from keelhaul.jobs.time_filter import TimeFilter
 from keelhaul.jobs.uploads import Uploads
 
 # A smaller background job counts as this size, so that the limit on bytes also limits their number.
@@ -179,6 +180,8 @@ class Ledger:
         self.documents = dict(image.documents)
         self.uploads = image.uploads.copy()
         self.sessions = SavedSessions(image.sessions, image.dropped_sessions)
+        # When sessions' calls ended, which outlasts their rows. An image has only the last end.
+        self._call_ends, self._last_end_in_image_s = TimeFilter(), image.last_ended_s
 
     def apply_all(self, after: int, entries: list[Entry]) -> None:
         """As `apply` for each in turn, with a short cut for a plain job's next step."""
@@ -233,6 +236,9 @@ class Ledger:
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.key_hash, entry.time_s, counted=record.counted))
             self.uploads.note_deletion(record.row)
+            if record.counted is not None and record.counted.ended_s > self._last_end_in_image_s:
+                # A job whose text was erased leaves no row, so the image may have missed its end.
+                self._call_ends.add(record.key_hash, record.counted.ended_s)
         elif isinstance(record, Labelled):
             tenant, verdict = record.tenant, record.verdict
             self._add_row(Row(index, record.key_hash, entry.time_s, tenant=tenant, facts=verdict))
@@ -276,6 +282,10 @@ class Ledger:
             return list(self._live_calls.get(tag, {}).values())
         return list(self.live.values())
 
+    def call_ended_by_s(self, key_hash: bytes) -> float:
+        """No session's call with this key hash ended later. Negative if none has ended at all."""
+        return max(self._call_ends.latest_s(key_hash), self._last_end_in_image_s)
+
     def rows_since(self, index: int) -> list[Row]:
         return self._rows[bisect_right(self._rows, index, key=_INDEX) :]
 
@@ -312,6 +322,8 @@ class Ledger:
         job, end = acceptance(history), history[-1]
         if job.tags:
             self._unindex_call(job)
+            if any(map(is_session_tag, job.tags)):
+                self._call_ends.add(key_hash, end.time_s)
         if job.is_background:
             self._count_background(history, history, -1)
         if history.was_open:

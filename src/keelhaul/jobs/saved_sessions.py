@@ -1,17 +1,15 @@
 """The last committed state of each session, from which a new leader carries it on."""
 
 import hashlib
-import math
 from collections import defaultdict
 
 import msgspec
-import numpy as np
 
 from keelhaul.jobs.records import SessionSaved
+from keelhaul.jobs.time_filter import TimeFilter
 
 MOST_SESSIONS = 32_000
 _SESSION_BYTES, _CALL_BYTES, _OFFER_BYTES = 121, 64, 46
-_SLOTS, _LAST_SECOND = 1 << 19, (1 << 32) - 1
 # By key hash, in the order of their last calls. The time is the entry's, on the shard's clock.
 SessionsImage = dict[bytes, tuple[float, SessionSaved]]
 
@@ -20,42 +18,13 @@ def key_hash_of(tenant: str, name: str) -> bytes:
     return hashlib.blake2b(msgspec.msgpack.encode((tenant, name)), digest_size=16).digest()
 
 
-class DroppedSessions:
-    """A filter of those that were dropped for lack of room, and whose deadlines may still bind.
-
-    Each slot has the second on the shard's clock by which all that hash to it are over.
-    """
-
-    def __init__(self, image: bytes = b"") -> None:
-        self._until_s = np.frombuffer(image, "<u4").copy()
-
-    @property
-    def size(self) -> int:
-        return self._until_s.nbytes
-
-    def image(self) -> bytes:
-        return self._until_s.tobytes()
-
-    def add(self, key_hash: bytes, until_s: float) -> None:
-        if not self.size:
-            self._until_s = np.zeros(_SLOTS, "<u4")
-        slot, second = _slot(key_hash), math.ceil(min(max(until_s, 0), _LAST_SECOND))
-        self._until_s[slot] = max(int(self._until_s[slot]), second)
-
-    def may_have(self, key_hash: bytes, time_s: float) -> bool:
-        return self.size > 0 and int(self._until_s[_slot(key_hash)]) > time_s
-
-    def expire(self, time_s: float) -> None:
-        if self.size and self._until_s.max() <= time_s:
-            self._until_s = np.zeros(0, "<u4")
-
-
 class SavedSessions:
     def __init__(
         self, image: SessionsImage, dropped: bytes = b"", most: int = MOST_SESSIONS
     ) -> None:
         self._saved, self._most = dict(image), most
-        self.dropped = DroppedSessions(dropped)
+        # For those that were dropped for lack of room: until when their deadlines may bind.
+        self.dropped = TimeFilter(dropped)
         # The most that they take in a checkpoint.
         self.size = sum([_size(record) for _, record in image.values()])
 
@@ -100,10 +69,6 @@ class SavedSessions:
                 if record.deadline_s is not None or record.offers:
                     self.dropped.add(key_hash, time_s + record.lasts_s)
                 self._remove(key_hash)
-
-
-def _slot(key_hash: bytes) -> int:
-    return int.from_bytes(key_hash[:4]) % _SLOTS
 
 
 def _size(record: SessionSaved) -> int:
