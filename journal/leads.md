@@ -109,7 +109,6 @@ Nobody has followed these. Each comes from reading the code, unless it says what
 - Before `finalize`, 68 of 640 calls got a new deadline, some in plain rolling restarts. A leader on 0.6.0 makes no search, which may explain most ([W141](bugs/W141-sessions-wrong-deadlines.md)).
   In another run five did after `finalize`, in unsaved sessions after a restart of all nodes. A new home could require the search for those.
 - Before `finalize`, the search after a fail-over reads jobs up to an hour old. With a short `local_s` it may need the bucket, even with no long gap ([W218](bugs/W218-session-in-a-bucket-outage.md)).
-- `is_over` counts pending calls, so overlapping calls that are then refused may end a session before its 256th.
 - Once, a live step failed while its leader was paused, and ran again under the next, so its chat got `stream_superseded`. An executor sends `Failed` only once.
   In that run two reads also lost their connections within 1 s of their node's SIGTERM.
 

@@ -386,6 +386,26 @@ def test_one_refusal_does_not_withdraw_another_calls_equal_offer(calls):
     assert overlapping(calls, refused, SLOW, {"deadline_s": 2000}) == [1000] * 2
 
 
+@pytest.mark.parametrize(("is_refused", "deadline_s"), [(True, 1000), (False, 2000)])
+def test_only_an_accepted_call_is_a_sessions_last(calls, is_refused, deadline_s):
+    """W232."""
+    for _ in range(MAX_CALLS - 1):
+        calls.call(1000)
+    last = {"after_s": 1, "is_refused": is_refused}
+    overlapping(calls, last, {"deadline_s": 2000})
+    assert calls.jobs["at 1"][0].session.deadline_s == deadline_s
+
+
+def test_a_crowd_of_refused_calls_does_not_end_a_session(calls):
+    async def run():
+        crowd = [calls.send(key=f"r{n}", after_s=1, is_refused=True) for n in range(300)]
+        await asyncio.gather(*crowd, calls.send(2000, "next"), return_exceptions=True)
+
+    calls.call(1000)
+    calls.loop.run_until_complete(run())
+    assert calls.jobs["next"][0].session.deadline_s == 1000
+
+
 def test_a_later_call_reports_the_deadline_that_it_was_given(calls):
     calls.call(1000)
     calls.shards[0].ledger.sessions = SavedSessions({})

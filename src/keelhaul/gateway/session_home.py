@@ -39,7 +39,7 @@ class SessionHome:
             await asyncio.sleep(_LOOK_S)
         while self._book_with(*session).is_undecided(*session, request.deadline_s, self._now()):
             if self._now() > until:
-                raise unavailable("The call that gives this session its deadline is undecided.")
+                raise unavailable("A call on which this session's deadline depends is undecided.")
             await asyncio.sleep(_LOOK_S)
         now, shard, book = self._now(), self._replica.shards[0], self._book
         if request.generation is not None and request.generation < self._committed_generation:

@@ -231,6 +231,11 @@ class _Session:
         offers = self.offers.values() if self.deadline_s is None else ()
         return [each.deadline_s for each in offers if now - each.made_at <= _REPORT_S]
 
+    def awaits_last_call(self, now: float) -> bool:
+        """Whether it has made all its calls only if those that may yet be reported count."""
+        is_in_doubt = self.calls - self.pending < MAX_CALLS <= self.calls
+        return is_in_doubt and not self.has_lapsed(now) and now - self.joined_at <= _REPORT_S
+
     def has_unreported_offer(self, now: float) -> bool:
         return self.is_owed_deadline and len(self.offers) > len(self.awaited_deadlines_s(now))
 
@@ -327,11 +332,11 @@ class SessionBook:
     def is_undecided(
         self, tenant: str, name: str, deadline_s: float | None, now: float = 0.0
     ) -> bool:
-        """Whether a call would now get its deadline from another, which may yet be refused."""
-        session = self._find(tenant, name)
-        return session is not None and any(
-            s != deadline_s for s in session.awaited_deadlines_s(now)
-        )
+        """Whether a call's deadline would now depend on another, which may yet be refused."""
+        if (session := self._find(tenant, name)) is None:
+            return False
+        offers_s = session.awaited_deadlines_s(now)
+        return session.awaits_last_call(now) or any(s != deadline_s for s in offers_s)
 
     def join(
         self,
