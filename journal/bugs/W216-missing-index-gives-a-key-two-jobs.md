@@ -11,7 +11,7 @@
 **Still open.** The parts may be absent too, and come back later. That looks just like an upload that the old cluster let expire, which is usual when a backup is old, so refusing would stop most such recoveries.
 The stub has only 44 bits of each key, and deleting on those can destroy a sound job.
 
-**An attempt at that, undone.** We made the first start fail if nothing is left of an upload that may hold such a key. In the case `all` the node then did not start. It would do the same for an upload that has expired and never returns, and the only way on would be `recover --without-bucket`, which gives up every job in the bucket.
+**An attempt at that, undone.** We made the first start fail if nothing is left of an upload that may hold such a key. In the case `all` the node then did not start. It would do the same for an upload that has expired and never returns, and the only way on would be `recover --without-bucket`, which compares no upload at all, and so brings W194 back for the sound ones.
 An upload's age cannot settle it, since deletions or a shorter `retention_s` can remove it early. What is left to try is to keep the doubt, and compare the keys when the upload returns. That needs new state on disk.
 
 **Test.** `test_objects_that_are_put_back_give_no_key_two_jobs`. Its case `all` is an expected failure.
