@@ -6,7 +6,7 @@ monotonic clock. After each call, the driver performs `take_actions()` in order.
 """
 
 import enum
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -447,8 +447,8 @@ class Router(Protocol):
     def steps_left(self) -> StepsLeft:
         """About how many steps the normal jobs in flight have yet to finish."""
 
-    def server_loads(self, now: float) -> list[ServerLoad]:
-        """Every server that is held or still runs an attempt from here."""
+    def server_loads(self, now: float, unsent: Container[Attempt] = ()) -> list[ServerLoad]:
+        """Every server that is held or still runs an attempt from here, without the `unsent`."""
 
     def model_loads(self, now: float) -> list[ModelLoad]: ...
 

@@ -1,7 +1,8 @@
 """The router's entry point, which takes the driver's events and passes each to its handler."""
 
 import contextlib
-from collections.abc import Callable, Mapping, Sequence
+import math
+from collections.abc import Callable, Container, Mapping, Sequence
 from itertools import islice
 
 import msgspec
@@ -37,6 +38,7 @@ from keelhaul.routing.pool.crashes import Loss
 from keelhaul.routing.pool.footprint import Footprint
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
+from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.work import RoutedJob, Run, Step
 from keelhaul.routing.prediction.corrections import Observation
@@ -349,20 +351,24 @@ class PolicyRouter:
     def steps_left(self) -> StepsLeft:
         return self.state.backlog.steps
 
-    def server_loads(self, now: float) -> list[ServerLoad]:
+    def server_loads(self, now: float, unsent: Container[Attempt] = ()) -> list[ServerLoad]:
         leaving = [server for server in self.state.leaving.values() if server.runs]
         return [
             ServerLoad(
                 s.url,
                 s.model.name,
                 s.state,
-                len(s.runs),
-                self._watch.reserve(now, s),
+                sum(run not in unsent for run in s.runs),
+                self._reserved_for_sent(now, s, unsent),
                 s.cause or s.recent_trouble(now),
                 self.state.model_ids.change(s.model.config, s.url),
             )
             for s in (*self.state.servers.values(), *leaving)
         ]
+
+    def _reserved_for_sent(self, now: float, server: Server, unsent: Container[Attempt]) -> int:
+        self._watch.reserve(now, server)
+        return math.ceil(sum(run.reserved_tokens for run in server.runs if run not in unsent))
 
     def model_loads(self, now: float) -> list[ModelLoad]:
         waiting = count_waiting(self.state)

@@ -37,6 +37,7 @@ from keelhaul.routing.interface import (
     FreeSlot,
     Probe,
     Send,
+    ServerLoad,
 )
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime import tracing
@@ -150,6 +151,10 @@ class ExecutorHost:
             self._early.pop(node, None)
         self.core.disconnected(self._now(), node)
         self._pump()
+
+    def server_loads(self, now: float) -> list[ServerLoad]:
+        """A request that waits for money or for a shared slot is not on its server yet."""
+        return self.core.router.server_loads(now, self._held_back)
 
     def drain(self) -> None:
         self.core.drain(self._now())

@@ -323,7 +323,7 @@ class Worker:
             worker=self.profile.worker,
             shards_led=sum(len(p.leader.shards) for p in kept),
             jobs_in_flight=sum(len(executor.core.runs) for executor in self.executors.values()),
-            servers=[load for router in routers for load in router.server_loads(now)],
+            servers=[load for each in self.executors.values() for load in each.server_loads(now)],
             models=[load for router in routers for load in router.model_loads(now)],
             counters=self._counters,
             cpu_s=time.process_time(),
