@@ -6,12 +6,14 @@
 
 **Cause.** Since B109, each step that a workflow's chat commits begins the drain again. The check `exits` and the recorder counted from the signal.
 
-**Fix.** `exits` still allows 30 s, now from the end of the last reply that a model server finished for such a chat. That is never later than the commit. The reply counts only if:
+**Fix.** `exits` still allows 30 s, now from the last commit of such a chat. No client sees that commit, so it is placed 5 s after its model server's reply, which is the time that the checker gives any change to reach a machine, or at the chat's end if that is sooner. The reply counts only if:
 
 - the chat was open at that machine from its signal until then,
 - a later step of the chat was asked for, so it was not the last, and
-- it ended within 30 s of the signal or of the reply before.
+- it ended within 30 s of the signal or of the commit before.
 
 The recorder kills a stopping node 40 s after the last such chat has closed. That is only its patience, and the check still judges the time.
+
+**Wrong guess.** The first fix counted from the reply itself. In `overloaded-sessions` with seed 880203, on crowded cores, it then reported a stop that ended 31.2 s after a reply. The machine closed its chats 29.2 s after that reply, so its drain of 26 s had begun 3.2 s after it, while the chat was still open.
 
 **Test.** `tests/chaos/test_prolonged_stops.py` tries each condition on both sides of the bound.

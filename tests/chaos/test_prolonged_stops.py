@@ -34,15 +34,19 @@ def is_too_slow(took_s, ends_s, *, at="n1", start=-5, end=999, outcome="whole"):
 
 
 def test_each_step_but_the_last_begins_the_bound_again():
-    assert not is_too_slow(49.9, [20, 45]) and is_too_slow(50.1, [20, 45])
-    assert not is_too_slow(74.9, [20, 45, 70]) and is_too_slow(75.1, [20, 45, 70])
+    assert not is_too_slow(54.9, [20, 45]) and is_too_slow(55.1, [20, 45])
+    assert not is_too_slow(79.9, [20, 45, 70]) and is_too_slow(80.1, [20, 45, 70])
+
+
+def test_no_commit_counts_after_its_chat_has_ended():
+    assert not is_too_slow(51.9, [20, 21], end=22) and is_too_slow(52.1, [20, 21], end=22)
 
 
 @pytest.mark.parametrize(
     "case",
     [
         {"ends_s": [20]},
-        {"ends_s": [-1, 25]},
+        {"ends_s": [-5, 25]},
         {"ends_s": [30.05, 45]},
         {"ends_s": [20, 45], "at": "n2"},
         {"ends_s": [20, 45], "start": 5},
