@@ -3,6 +3,7 @@
 import http.client
 import json
 import signal
+import threading
 from collections import Counter
 from contextlib import closing, contextmanager
 
@@ -50,6 +51,28 @@ def test_a_chat_is_cancelled_though_every_node_dies_soon_after_the_hang_up(tmp_p
         m.wait_ready(*m.founders)
         job = ended(m, job_id, wait_s=16)
     assert job["status"] == "failed", "the chat runs on for nobody"
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+@pytest.mark.parametrize(
+    "late_s",
+    [
+        pytest.param(5, marks=open_bug("B167", "was cancelled under its repeat")),
+        pytest.param(0, marks=pytest.mark.control),
+    ],
+)
+def test_a_prompt_repeat_keeps_its_chat_though_its_node_is_slow(tmp_path, late_s):
+    """docs/api.md: "the proxy has 2 s to repeat it". A pause stands for an overload's waits."""
+    with machines_in(tmp_path, 3) as m:
+        first, second = set(m.founders) - {m.leader()}
+        job_id = within(60, lambda: hang_up_on_a_chat(m, first))
+        m.pause(second)
+        (waking := threading.Timer(late_s, m.resume, [second])).start()
+        with proxied_chat(m, second, is_repeat=True):
+            job = ended(m, job_id, first, wait_s=4)
+        waking.join()
+    assert job["error"] is None, "the chat was cancelled under its repeat"
 
 
 def stop_under(m, node, repeat):
