@@ -139,5 +139,8 @@ Nobody has followed these. Each comes from reading the code, unless it says what
 
 ## From the promise check of 4ca3817e
 
-- In a growth from 3 to 6 partitions with no other fault, two nodes showed each other as down for 3 s, and logged "it answers as partition 0" (`few-slots`, seed 880201, once, on crowded cores). The recorder's relays are not ruled out.
-- Around cuts, tokens were reserved on a paid server that had no request (`leaders`, seed 880202). It may be a step that waits for its worst case to commit.
+- In a growth, nodes log "it answers as partition 0". That is harmless: a node that has yet to hear of the growth is still trying its new ports, and that trial greets as partition 0.
+  Once, on crowded cores, two nodes also showed each other as down for 3 s (`few-slots`, seed 880201). By reading, a node's state is its worst in any partition, and a new partition has no links at first. That did not repeat.
+- Tokens that were reserved on a paid server with no request are [B166](bugs/B166-pool-counts-unsent-requests.md).
+- In `overloaded-sessions` with seed 880203, on very crowded cores, 13 calls got the documented 503 for a session whose deadline is undecided, and `majority_serves` reported them.
+  Calls that offer a deadline seem to be decided one after another, and each refusal took 1.5 to 4 s. An earlier run of that seed had none.

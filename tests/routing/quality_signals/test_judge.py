@@ -56,6 +56,23 @@ def test_a_good_judge_catches_most_flawed_outputs():
     assert judged.is_idle()
 
 
+def test_a_poor_grade_from_a_kept_slot_is_weighed_against_models_that_have_moved():
+    pool = judged_pool(is_sound)
+    pool.run(80, jobs_per_s=6)
+    pool.run(40)
+    pool.text = lambda attempt: "No" if attempt.graded else "flawed"
+    tasks = [pool.submit() for _ in range(8)]
+    pool.run(0.05)
+    pool.router.keep_for_grades(dict.fromkeys(pool.servers, 4))
+    pool.router.hold(pool.now, pool.models, {})
+    pool.sent.clear()
+    pool.run(10)
+    assert any(attempt.graded and attempt.task in tasks for attempt in pool.sent)
+    pool.router.hold(pool.now, pool.models, dict.fromkeys(pool.servers, 4))
+    pool.run(60)
+    assert all(task in pool.completed for task in tasks)
+
+
 @pytest.mark.parametrize("yes_share", [0.5, 1.0])
 def test_a_judge_that_likes_decoys_as_well_is_soon_left_alone(yes_share):
     rng = random.Random(2)

@@ -152,9 +152,9 @@ class Planner(Pacing):
         for choice in choices:
             price, seconds = markup * choice.price, choice.seconds
             if choice.judge is not None:
-                choice.judging_cost = (
-                    self.prices.quote(choice.judge) + time_cost
-                ) * choice.judging_s
+                # A judge whose slots have moved may still grade in a kept one, but has no price.
+                judge_price = self.prices.quote(choice.judge) if choice.judge.slots else 0.0
+                choice.judging_cost = (judge_price + time_cost) * choice.judging_s
             choice.cost = price * (seconds + choice.stall_s) + time_cost * (seconds + choice.wait_s)
             choice.cost += choice.fee
         return utility
