@@ -20,7 +20,12 @@ That is the tolerance that already tells a model's worse work from its different
 
 **Wrong guesses.** We first suspected that two equal wrong answers outvoted the right one, but these steps were not polled. Our first scripted pool showed nothing, since its strong model was so busy that the weak one had its 20 scores at once.
 
-**Still open.** With ranks for both models, the strong one's lowest scores can read as worse than the weak one's poor ones. That took 3 of 28,269 jobs on the virtual clock, with or without the fix. Each had five outputs, all thought wrong.
-We did not build the same rule for ranked scores. Each model may have its own scale, and one whose scale lies 0.45 lower would then lose every contest, right or wrong. A whole fix must learn that a model with one narrow mode of scores is never wrong.
+**Second fix.** With ranks for both models, the strong one's lowest scores could still read as worse than the weak one's poor ones. That took 3 of 28,269 jobs on the virtual clock. Each had five outputs, all thought wrong.
+The same rule could not simply cover ranked scores, since a model whose scale lies 0.45 lower would lose every contest, right or wrong. So a ranked output yields only if it is thought wrong, and a tenth of its own model's scores lie over 0.45 higher too.
+That left 0 of 28,273 jobs, with the same 40 seeds.
 
-**Test.** `tests/routing/quality_signals/test_poor_draft_beats_a_good_one.py`. Its second case is the expected failure.
+On the tuning worlds, at size `tiny` and with one seed, the ratio of misses was 1.000 for `scored`, `surge`, `overload` and `labels`. It was 0.989 ± 0.008 for `judge`, and 1.001 ± 0.002 for `useless-judge`. Other rows were not run.
+
+**Limit.** The router still takes such a strong model's lowest scores for mistakes, and makes further attempts that it does not need. Scores under 0.45 apart are compared by rank alone.
+
+**Test.** `tests/routing/quality_signals/test_poor_draft_beats_a_good_one.py`.

@@ -3,8 +3,9 @@
 import random
 
 import pytest
-from support.open_bugs import open_bug
 from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.routing.statistics.score_scale import Scale
 
 
 def committed_steps(seed, jobs_per_s):
@@ -29,7 +30,7 @@ def committed_steps(seed, jobs_per_s):
     "jobs_per_s",
     [
         pytest.param(6, id="small has few scores"),
-        pytest.param(12, id="both have many", marks=open_bug("W226", "a right one")),
+        pytest.param(12, id="both have many"),
     ],
 )
 def test_a_plainly_wrong_output_does_not_beat_a_right_one(jobs_per_s):
@@ -43,3 +44,12 @@ def test_a_plainly_wrong_output_does_not_beat_a_right_one(jobs_per_s):
     assert contests
     wrong = [step for step in contests if step.output == "WRONG"]
     assert not wrong, f"{len(wrong)} of {len(contests)} wrong outputs beat a right one"
+
+
+@pytest.mark.parametrize(("good", "is_far_down"), [(0.95, True), (0.45, False)])
+def test_a_score_is_not_poor_only_because_its_models_scale_lies_low(good, is_far_down):
+    scale = Scale()
+    for score in [0.05, 0.05, good] * 10:
+        scale.add(score, 0.5)
+    assert scale.is_far_down(0.05) == is_far_down
+    assert not scale.is_far_down(good)

@@ -28,16 +28,21 @@ def check(run: Run, completion: Completion, state: RouterState) -> Failure | Non
 
 def draft_to_commit(step: Step, best: Draft) -> Draft:
     """`best` is the policy's choice, which stands unless another output is plainly better."""
-    return _whole_first(step, _by_unranked_score(step, best))
+    return _whole_first(step, _by_plain_score(step, best))
 
 
-def _by_unranked_score(step: Step, best: Draft) -> Draft:
-    """A model's first scores have no rank, so its confidence ignores them, however poor.
+def _by_plain_score(step: Step, best: Draft) -> Draft:
+    """Confidence goes by a score's rank among its model's, which can hide how poor it is.
 
-    Scales differ, so such an output yields only to a far higher score from a model no weaker.
+    A model's first scores have no rank, and the lowest of one that is never wrong pass for
+    mistakes. Scales differ, so an output yields only to a far higher score from a model no weaker.
+    One with a rank must also be thought wrong, and lie as far below its own model's good scores.
     """
     model, score = best.run.choice.model, best.completion.quality_score
-    if score is None or model.scale_of(step.job.forecast.tenant).rank(score) is not None:
+    if score is None or len(step.drafts) == 1:
+        return best
+    scale = model.scale_of(step.job.forecast.tenant)
+    if scale.rank(score) is not None and (best.confidence >= 0.5 or not scale.is_far_down(score)):
         return best
     better = [
         draft

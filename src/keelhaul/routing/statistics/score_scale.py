@@ -56,6 +56,8 @@ OWN_MARGIN_SPREAD = 0.3
 MISPLACED = 0.002
 # Scales differ, but a mean score this far below a weaker model's means worse work.
 SCALE_TOLERANCE = 0.45
+# This share of a model's scores stands for its good ones.
+TOP_SHARE = 0.1
 
 # Bins are finest near 0 and 1, where squashed scores crowd.
 _EDGES = np.sin(np.linspace(0, math.pi / 2, BINS + 1)) ** 2
@@ -178,6 +180,11 @@ class Scale(Reading):
         if score is None or self.estimate is None:
             return None
         return self._ranks[bisect(_INNER_EDGES, score)]
+
+    def is_far_down(self, score: float) -> bool:
+        """Whether the model's good scores are higher by more than scales differ."""
+        higher = self.counts[bin_of(score + SCALE_TOLERANCE) + 1 :]
+        return bool(higher.sum() >= TOP_SHARE * self.total)
 
     def share(self) -> News | None:
         if not self._unshared:
