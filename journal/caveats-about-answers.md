@@ -39,6 +39,6 @@ Each row has two histories that show the same bytes. Whatever is done with them 
 
 | the caveat | what is known |
 | --- | --- |
-| Behind a proxy that drops `system_fingerprint`, a small loss of the prompt goes unseen (W164). | One reply cannot show it: a count of 4,000 for 3,500 words is a sound server's, or is what a cut left under a less thrifty tokenizer. But a second request with filler can, as it does for Ollama. Two cheaper forms of that [were tried](bugs/W164-small-count-hides-a-cut-prompt.md#probes-with-filler). One works for a single steady server, but failed jobs on sound ones. |
+| Behind a proxy that drops `system_fingerprint`, a small loss of the prompt goes unseen (W164). | One reply cannot show it: a count of 4,000 for 3,500 words is a sound server's, or is what a cut left under a less thrifty tokenizer. But a second request with filler can, as it does for Ollama. Four forms of that [were tried](bugs/W164-small-count-hides-a-cut-prompt.md#probes-with-filler). Three work for a single steady server, but each refused the answers of some sound ones. |
 | Until an upgrade from 0.6.0 is finalized, a session's deadline can start again, and a whole call before cut text is left out. | Both need a record that 0.6.0 cannot read. |
 | Reports may differ between nodes on jobs that were deleted before `finalize` (results). | [Their figures were not recorded](counting-deleted-jobs.md). |

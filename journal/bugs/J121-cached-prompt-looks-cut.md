@@ -7,6 +7,7 @@
 **Cause.** The fix to [W164](W164-small-count-hides-a-cut-prompt.md) judges small counts too.
 
 **Fix.** None by default. The tester proposed to believe a server that has once counted so large a prompt in full. But one address may be a proxy for replicas with different contexts, or be restarted with a smaller one. One that then drops the system message sends these very bytes, 1,000 and then 12, with a wrong answer.
+A recount that spoils the cache was weighed too, and not built. It may reach another replica, and [such probes passed cut prompts](W164-small-count-hides-a-cut-prompt.md#the-small-probe), so it would trade this failure for a wrong answer.
 The error now names `low_prompt_counts`, which [can be set during an upgrade](J103-no-vouching-before-finalize.md).
 
 **Test.** `tests/backends/test_sound_replies_near_broken_ones.py` has the expected failure, the setting and the error.

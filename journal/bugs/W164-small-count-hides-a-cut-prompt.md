@@ -55,4 +55,24 @@ An independent tester (a model) then ran it on real nodes, against mocks of soun
 
 Most of that comes from filler far larger than the prompt, and from taking a failed probe for doubt. Smaller filler and a pass on failure would mend it, but would still double what every sound server reads at first, and would pass a cut whenever the probe fails.
 The probes go to every server that is not Ollama or llama.cpp, to catch those two behind a proxy that hides them. So we undid the fix: it harmed far more set-ups than it guarded.
-What is left to try is that smaller probe, sent only to servers whose list of models does not show vLLM or SGLang.
+
+## The small probe
+
+The last idea was to send no large filler at all. A server with no fingerprint, whose list of models shows neither vLLM nor SGLang, counts each answer's own prompt again with a few more tokens, as Ollama does. A probe that fails passes the answer.
+**C** compares that count with the answer's. **D** compares it with a second recount, so that both come the same way. They are in [a patch](../small-probe.patch), with the trial.
+
+The mocks got the same 200 chats, and a cell has the same two figures as above.
+
+| the server | today | C | D |
+| --- | --- | --- | --- |
+| Cuts the prompt to the context | 42, 0 | 0, 0 | 0, 0 |
+| Drops whole messages | 33, 0 | 0, 0 | 0, 0 |
+| Is a proxy for a large and a small replica | 19, 0 | 13, 14 | 5, 13 |
+| Is sound, and counts exactly | 0, 0 | 0, 0 | 0, 0 |
+| Is sound, and estimates 5% high when it streams | 0, 0 | 0, 200 | 0, 0 |
+| Is sound, and leaves what it had cached out of a recount | 0, 0 | 0, 200 | 0, 0 |
+| Is a proxy for two sound replicas whose templates differ by 25 tokens | 0, 0 | 0, 48 | 0, 52 |
+
+Neither was merged. Both refuse a quarter of a sound pair's answers, and still pass cuts behind a proxy for unlike replicas.
+D also sent a sound server 400 further requests for 200 chats. A mock that listed itself as vLLM got none, but a proxy that hides the fingerprint may hide that too.
+More filler would cover the templates' difference, but would refuse whole prompts that come as near to the context. Neither was tried on a real server.
