@@ -24,4 +24,6 @@ Other work shared the cores, and more of it in the later runs. The slowest list 
 
 **Limit.** A list from many small uploads takes over twice the CPU of one from the disk. A crowd that needs more than the node can give in 8 s still gets 503. On a crowded machine the test then had 9 refusals among 251 calls, so the bug stays open.
 
+In one later run on a crowded machine, lists were also refused while they waited for room ("too many lists to make"). Another order of service would not help: each of 24 callers waits for about 24 lists, whichever goes first. What is left is to make a list from the bucket cheaper, which has not been tried.
+
 **Tests.** `tests/bucket/test_busy_node_refuses_old_jobs.py`, and `test_lists_under_way_claim_only_their_pages_and_outlast_the_first_limit`.
