@@ -91,6 +91,31 @@ def test_the_manuals_loop_brings_back_a_pod_that_a_bad_change_left_down(tmp_path
                 loop.kill()
 
 
+@pytest.mark.parametrize("replicas", [3, 5])
+def test_the_manuals_loop_mends_two_pods_whose_nodes_exit(tmp_path, replicas):
+    """C191. With five, those are the added pods. With three, one is evicted and one is lost."""
+    with installed(tmp_path) as kh:
+
+        def secrets():
+            volumes = [v for p in kh.plane.get("pods")["items"] for v in p["spec"]["volumes"]]
+            return [v["secret"]["secretName"] for v in volumes if v["name"] == "secrets"]
+
+        words = "--from-literal=cluster-secret=short", "--from-literal=operator-token=operator"
+        kh.plane.run("kubectl", "create", "secret", "generic", "wrong", *words)
+        assert not kh.upgrade(secretName="wrong", nodes={"replicas": replicas}).returncode
+        if replicas == 3:
+            assert kh.until(30, lambda: kh.evict("kh-0"))
+            kh.plane.run("kubectl", "delete", "pod", "kh-1", "--wait=false")
+        assert kh.until(90, lambda: secrets().count("wrong") == 2)
+        kh.until(8, lambda: False)
+        assert not kh.upgrade(secretName="keys").returncode
+        with kh.plane.shell(manuals_loop()) as loop:
+            try:
+                assert kh.until(75, lambda: {*secrets()} == {"keys"} and len(kh.ready_pods()) >= 3)
+            finally:
+                loop.kill()
+
+
 @pytest.mark.control
 def test_control_with_every_pod_up(tmp_path):
     running, (code, reply) = submit_during_an_upgrade(tmp_path, evicted=False)

@@ -19,7 +19,7 @@ class Release:
         self.folder, self.plane, self.kubelet = folder, plane, kubelet
         # Pods that the kubelet cannot start yet, as while an image is pulled or a machine is down.
         self.held = set()
-        self.running, self._ready, self._stopping = {}, {}, set()
+        self.running, self._ready, self._runs, self._stopping = {}, {}, {}, set()
         self.values = {
             "image": "keelhaul:1",
             "secretName": "keys",
@@ -69,10 +69,12 @@ class Release:
             elif process is None:
                 if name not in self.held:
                     self.kubelet.start(pod)
-                    self.running[name], self._ready[name] = pod, False
-            elif (ready := self.is_ready(name)) != self._ready[name]:
-                self.kubelet.report(pod, is_ready=ready)
-                self._ready[name] = ready
+                    self.running[name], self._ready[name], self._runs[name] = pod, False, True
+            else:
+                ready, runs = self.is_ready(name), self.kubelet.runs(name)
+                if (ready, runs) != (self._ready[name], self._runs[name]):
+                    self.kubelet.report(pod, is_ready=ready)
+                    self._ready[name], self._runs[name] = ready, runs
 
     def until(self, seconds, check):
         deadline = time.monotonic() + seconds

@@ -190,13 +190,18 @@ class Kubelet:
             (place / "..next").symlink_to(version.name)
             (place / "..next").replace(place / "..data")
 
+    def runs(self, name):
+        return name in self.processes and self.processes[name].poll() is None
+
     def report(self, pod, *, is_ready):
         # Kubernetes refuses a loopback address as an endpoint. Nothing is ever sent to this one.
         shown = f"192.0.2.{self.address(pod['metadata']['name']).rpartition('.')[2]}"
         ready = {"type": "Ready", "status": str(is_ready)}
         status = {"phase": "Running", "podIP": shown, "podIPs": [{"ip": shown}]}
-        patch = json.dumps({"status": status | {"conditions": [ready]}})
-        name = pod["metadata"]["name"]
+        name, (container,) = pod["metadata"]["name"], pod["spec"]["containers"]
+        state = {"name": container["name"], "ready": is_ready, "started": self.runs(name)}
+        status |= {"conditions": [ready], "containerStatuses": [state]}
+        patch = json.dumps({"status": status})
         self.plane.run("kubectl", "patch", "pod", name, "--subresource=status", "-p", patch)
 
     def _command(self, pod, words):

@@ -1,12 +1,14 @@
 """`keelhaul check`: validate a configuration and try its model servers."""
 
 from collections import defaultdict
+from contextlib import aclosing
 from pathlib import Path
 
 import click
 import msgspec
 import uvloop
 
+from keelhaul.api.strict_schemas import StrictSchemas
 from keelhaul.backends.inspection import Finding, inspect_servers
 from keelhaul.config.addresses import without_queries
 from keelhaul.config.discovery import Discovery
@@ -60,7 +62,9 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
         discovery = Discovery()
         discovery.refresh(config, _OFFLINE_S if offline else None)
         config, unreadable = discovery.apply(config), discovery.errors(config).values()
-        report.summary = f"{path} is valid: {_contents(config)}"
+        report.errors = uvloop.run(_refused_workflows(config))
+        if not report.errors:
+            report.summary = f"{path} is valid: {_contents(config)}"
         report.warnings = _warnings(config)
         # A node takes the file all the same, and a reload that revokes a key must not wait.
         (report.warnings if offline else report.errors).extend(unreadable)
@@ -76,6 +80,15 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
     else:
         _show(report)
     raise SystemExit(0 if report.ok else 1)
+
+
+async def _refused_workflows(config: Config) -> list[str]:
+    async with aclosing(StrictSchemas()) as schemas:
+        return [
+            f"workflow {workflow.name}: {refusal}"
+            for workflow in config.workflows
+            if (refusal := await schemas.refusal(workflow.steps, None))
+        ]
 
 
 def _try_bucket(config: Config, report: Report) -> None:

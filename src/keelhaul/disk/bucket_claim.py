@@ -115,6 +115,10 @@ class BucketClaim:
             self._looked_at = asked_at
             return sorted({each.folder for each in rivals})
 
+    async def look(self) -> None:
+        """Changes nothing, and raises if this node cannot list the claims."""
+        await self._listed(self._folders())
+
     async def dismiss_rivals(self, folders: Sequence[str]) -> None:
         """Removes their claims. Raises if one still runs, which it shows by claiming again."""
         await self.keep()
