@@ -316,7 +316,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W225](W225-no-turn-at-the-strong-slot.md): a partition that had lost its strong server never got a turn at the other
 - [W226](W226-a-first-poor-score-beat-a-good-one.md): an output that scored under 0.1 beat a stronger model's that scored over 0.9
 - [W227](W227-woken-node-restarts-a-deadline.md): a node that slept through a `repartition` gave a begun session a new deadline
-- [W228](W228-refused-call-starts-the-clock.md): a first call that got 503 starts its session's clock (open)
+- [W228](W228-refused-call-starts-the-clock.md): a first call that got 503 started its session's clock
+- [W232](W232-refused-calls-end-a-session.md): calls that were then refused ended their session
 
 ## Leaks
 
@@ -621,7 +622,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C170](C170-a-repartition-that-was-asked-for-slowly-never-began.md): a `repartition` that was asked for slowly never began
 - [C175](C175-damaged-index-stops-a-recovery.md): one damaged index kept a recovered cluster from starting
 - [C176](C176-one-hung-worker-stopped-every-node.md): one hung worker stopped every node, though enough others were sound
-- [C177](C177-growth-refuses-sessions-calls.md): a `repartition` briefly refuses sessions' calls (open)
+- [C177](C177-growth-refuses-sessions-calls.md): a `repartition` briefly refused sessions' calls
+- [C189](C189-kept-judge-slot-breaks-the-router.md): a grade from a kept slot made a stopping router divide by zero
+- [C191](C191-two-broken-pods.md): the manual's loop never mended two pods that a bad change had broken
 
 ## Jobs and routing
 
@@ -776,6 +779,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J158, J160](J158-one-request-blocks-all-shared-slots.md): one request in another process blocked all of a shared server's slots
 - [J159](J159-a-graph-keeps-slots-of-other-models.md): after a runner joined, half of a model that a graph never used stood idle
 - [J164](J164-a-background-step-kept-the-last-slot.md): a background step kept a paid model's last slot, and normal jobs timed out
+- [J172](J172-check-passed-a-dead-workflow.md): `keelhaul check` passed a workflow that the upgrade stopped
 
 ## Other faults
 
@@ -938,8 +942,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B159](B159-servers-wanted-keeps-a-burst.md): `servers_wanted` kept a burst's figure while the pool could not grow
 - [B154](B154-added-servers-overfilled-others.md): adding servers made others get up to twice their `slots`
 - [B160](B160-an-outage-uses-up-a-quota.md): retries in a short outage used up `tokens_per_minute`
-- [B161](B161-time-out-in-a-fail-over-names-no-cause.md): a job that times out in a fail-over does not name the spent budget (open)
-- [B162](B162-woken-node-says-busy.md): a node that wakes from a pause refuses requests as if it were short of CPU (open)
+- [B161](B161-time-out-in-a-fail-over-names-no-cause.md): a job that timed out in a fail-over did not name the spent budget
+- [B162](B162-woken-node-says-busy.md): a node that woke from a pause refused requests as if it were short of CPU
+- [B166](B166-pool-counts-unsent-requests.md): `/v1/pool` counted requests that no server had
+- [B167](B167-slow-repeat-loses-its-chat.md): in an overload, a chat can be cancelled although its proxy repeated it at once (open)
+- [B172](B172-follower-without-the-bucket.md): the status did not name a follower that could not use the bucket
 
 ## Tests
 
@@ -964,4 +971,5 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T17](T17-checker-crashes-on-busy.md): the promise checker crashed at a `busy` for a request with no job
 - [T18](T18-no-fencing-still-needs-luck.md): the planted bug `no-fencing` still needed luck
 - [T19](T19-review-of-changed-tests-and-promises.md): a review of changed tests, promises and new files
-- [T20](T20-stories-expect-the-old-bound-on-a-stop.md): `keelhaul chaos stories` expects a stop within 30 s (open)
+- [T20](T20-stories-expect-the-old-bound-on-a-stop.md): `keelhaul chaos stories` expected every stop to end within 30 s
+- [T23](T23-a-pause-as-long-as-the-limit.md): a test paused its stream for just as long as a router waits

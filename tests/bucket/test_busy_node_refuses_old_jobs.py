@@ -26,7 +26,8 @@ pytestmark = [pytest.mark.heavy, NEEDS_WEED]
 CLUSTER = Cluster(workers=1, partitions=4, retention_s=3600)
 SPIN = "import time\nuntil = time.time() + 40\nwhile time.time() < until: pass"
 BUSY_PROGRAMS, LISTERS, READERS = 6, 24, 16
-CROWDED_OUT = "Too many other jobs were in the way"
+# A list runs out of time as it is made, or while it waits behind the others.
+CROWDED_OUT = "Too many other jobs were in the way", "This node has too many lists to make"
 
 
 def read_on_a_full_core(tmp_path, local_s):
@@ -56,12 +57,13 @@ def read_on_a_full_core(tmp_path, local_s):
         found = Counter(
             (status, body.get("detail", "")[:60]) for *_, (status, body) in lists + reads
         )
-        others = [each for each in found if each[0] != 200 and CROWDED_OUT not in each[1]]
+        crowded_out = [each for each in found if each[0] == 503 and each[1].startswith(CROWDED_OUT)]
+        others = [each for each in found if each[0] != 200 and each not in crowded_out]
         assert not others and (200, "") in found, f"Expected only 200, and got {others}"
-        assert {status for status, _ in found} == {200}, f"Expected only 200, and got {found}"
+        assert not crowded_out, f"Lists were crowded out: {found}"
 
 
-@open_bug("C125", CROWDED_OUT, always=False)
+@open_bug("C125", "Lists were crowded out", always=False)
 def test_a_busy_node_serves_the_jobs_of_a_sound_bucket(tmp_path):
     read_on_a_full_core(tmp_path, local_s=0)
 

@@ -19,7 +19,7 @@ class LoneLeader(ScriptedPartition):
         self.router = Mock(
             **{"admit.return_value": None, "take_actions.return_value": []},
             **{"server_loads.return_value": [], "share.return_value": None},
-            **{"background_room.return_value": BackgroundRoom()},
+            **{"background_room.return_value": BackgroundRoom(), "kept_slots.return_value": []},
         )
         super().__init__(make_router=lambda seed: self.router)
         self.executor = self.add_executor()
