@@ -144,3 +144,4 @@ Nobody has followed these. Each comes from reading the code, unless it says what
 - Tokens that were reserved on a paid server with no request are [B166](bugs/B166-pool-counts-unsent-requests.md).
 - In `overloaded-sessions` with seed 880203, on very crowded cores, 13 calls got the documented 503 for a session whose deadline is undecided, and `majority_serves` reported them.
   Calls that offer a deadline seem to be decided one after another, and each refusal took 1.5 to 4 s. An earlier run of that seed had none.
+- In `sleepers` with seed 880204, `steps_survive_leaders` raised a false alarm. A runner that woke from a pause sent one request for a step that a node had long finished, as the guarantees allow. The check takes that for a move.
