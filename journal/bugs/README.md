@@ -625,6 +625,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C177](C177-growth-refuses-sessions-calls.md): a `repartition` briefly refused sessions' calls
 - [C189](C189-kept-judge-slot-breaks-the-router.md): a grade from a kept slot made a stopping router divide by zero
 - [C191](C191-two-broken-pods.md): the manual's loop never mended two pods that a bad change had broken
+- [C190](C190-wide-job-breaks-off-paid-steps.md): a wide job on a free model breaks off another partition's paid background steps (open)
+- [C193](C193-failed-disk-calls-leak.md): lists that reached the bucket leaked memory, and kept removed files open
 
 ## Jobs and routing
 
@@ -780,6 +782,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J159](J159-a-graph-keeps-slots-of-other-models.md): after a runner joined, half of a model that a graph never used stood idle
 - [J164](J164-a-background-step-kept-the-last-slot.md): a background step kept a paid model's last slot, and normal jobs timed out
 - [J172](J172-check-passed-a-dead-workflow.md): `keelhaul check` passed a workflow that the upgrade stopped
+- [J170](J170-long-steps-block-other-partitions.md): one partition's long steps blocked every other partition's slots (partly open)
+- [J171](J171-no-rival-with-one-slot.md): a silent request gets no rival if its partition has only one slot (open)
 
 ## Other faults
 
@@ -947,6 +951,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B166](B166-pool-counts-unsent-requests.md): `/v1/pool` counted requests that no server had
 - [B167](B167-slow-repeat-loses-its-chat.md): in an overload, a chat can be cancelled although its proxy repeated it at once (open)
 - [B172](B172-follower-without-the-bucket.md): the status did not name a follower that could not use the bucket
+- [B170](B170-added-servers-beside-a-scarce-model.md): beside a scarce model, adding servers to another overfills one (open)
+- [B171](B171-a-shared-slot-is-dealt-to-one.md): a scarce model got a second server, and the first ran two requests on one slot
 
 ## Tests
 
@@ -973,3 +979,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T19](T19-review-of-changed-tests-and-promises.md): a review of changed tests, promises and new files
 - [T20](T20-stories-expect-the-old-bound-on-a-stop.md): `keelhaul chaos stories` expected every stop to end within 30 s
 - [T23](T23-a-pause-as-long-as-the-limit.md): a test paused its stream for just as long as a router waits
+- [T24](T24-planted-false-refusal-went-unseen.md): the planted false refusal was no longer caught by its own check

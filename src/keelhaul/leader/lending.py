@@ -180,6 +180,8 @@ class Lending:
         self._in_doubt = Counter[str]()
         self._unheard = set(self.creditors)
         self._doubt_ends_at = math.inf
+        # The borrowers whose leases show all that they fill of this partition's slots.
+        self._accounted = set[int]()
 
     def doubt(self, now: float, slots: Counter[str]) -> None:
         """A partition that stays silent is waited for as long as it may go on using a loan."""
@@ -217,6 +219,8 @@ class Lending:
     def recount(self, partitions: int) -> None:
         """Every other partition must be told which lost slots this one still fills."""
         self.creditors |= set(range(partitions)) - {self._partition}
+        if partitions != self._partitions:
+            self._accounted.clear()
         self._partitions = partitions
 
     def inherit(self, slots: Counter[str], parents: int) -> None:
@@ -239,6 +243,7 @@ class Lending:
         count = len(self._leases) + len(self._borrowed) + len(self._in_doubt)
         if now >= self._doubt_ends_at:
             self._in_doubt.clear()
+        self._accounted -= {p for p, x in self._leases.items() if now - x.heard_at >= _LENT_S}
         self._leases = {p: x for p, x in self._leases.items() if now - x.heard_at < _LENT_S}
         self._borrowed = {p: x for p, x in self._borrowed.items() if now - x[0] < _BORROWED_S}
         return count != len(self._leases) + len(self._borrowed) + len(self._in_doubt)
@@ -260,6 +265,7 @@ class Lending:
             self.creditors.discard(lender)
         had_doubts = bool(self._in_doubt)
         if grant.owes_nothing:
+            self._accounted.add(lender)
             self._note_heard(lender)
         return held != grant.slots or had_doubts != bool(self._in_doubt)
 
@@ -269,9 +275,12 @@ class Lending:
         before = self.lent, self.overstays
         self._note_heard(plea.borrower)
         if (lease := self._leases.get(plea.borrower)) is None:
-            # It may have slots from this partition's last leader.
-            mine = Counter({u: part[u] for part in own.slots.values() for u in filled if u in part})
+            # It may have slots from the last leader, or from a lease that expired. Otherwise its
+            # overstays are on its own slots or on another lender's.
+            urls = () if plea.borrower in self._accounted else filled
+            mine = Counter({u: part[u] for part in own.slots.values() for u in urls if u in part})
             lease = self._leases[plea.borrower] = _Lease(plea, now, mine & Counter(plea.held), mine)
+        self._accounted.add(plea.borrower)
         inherited = self._inherited
         if inherited and plea.borrower in inherited.unheard and self._is_current(plea):
             lease.out |= inherited.slots

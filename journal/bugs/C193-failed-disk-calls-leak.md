@@ -1,0 +1,11 @@
+# C193: lists that reached the bucket leaked memory, and kept removed files open
+
+**Found by** the independent tester of the long run (a model). It may be a part of C102.
+
+**How it showed.** After 930 lists a node had grown by 22 MiB, and held over six removed files. 0.6.0 grew by 25 MiB.
+
+**Cause.** `DiskThread.run` wrapped each call in a closure over its future. A call's error, such as "this job is in the bucket", then led by its traceback back to that future, and the cycle held the whole search.
+
+**Fix.** The thread asks whether the future was cancelled outside the call's frames. The tester's case then grew by 9 MiB, and held no file.
+
+**Test.** `test_what_a_failed_disk_call_held_is_freed_without_a_collection`.

@@ -1,0 +1,20 @@
+# J170: one partition's long steps blocked every other partition's slots (partly open)
+
+**Found by** the independent tester of the fixes to slots (a model).
+
+**How it showed.** One server had 16 slots, and the first of four partitions ran four steps of 100 s. After an `apply`, the others' short jobs timed out beside 12 idle slots.
+That came with the fix of B154. On 0.6.0 a wide job, a recalled loan or a planned stop could do the same.
+
+**Cause.** A plea lists all of the borrower's requests on slots that it no longer holds. Each lender took those for its own slots whenever it opened a lease, so four requests counted 16 times.
+
+**Fix.** A lender does that only for a borrower that it has yet to hear from in its term, or whose lease has expired. For any other, its leases already show what is filled.
+
+**Cost.** After `slots` is lowered, a server can stay over the new number until the steps that were running end, as on 0.6.0.
+
+**Still open.** Both last only until the long steps end.
+
+- A lender that is newly elected, as in a planned stop, cannot tell whose slots a borrower fills. One of the tester's three jobs still timed out there. A plea would have to name the lender of each slot.
+- After a `repartition` that leaves a model fewer slots than partitions, each new partition counts its parent's step against its one slot. 0.6.0 ran those jobs, and overfilled the server (B113).
+  We kept the wait, since without the parent's whole count no heir can know that a slot is free.
+
+**Tests.** `tests/executor/test_long_steps_of_another_partition.py`. The growth is an expected failure.
