@@ -90,6 +90,24 @@ def test_objects_that_are_put_back_give_no_key_two_jobs(tmp_path, ending):
         check()
 
 
+@open_bug("W216", "two jobs")
+def test_a_lost_index_beside_a_damaged_part_gives_no_key_two_jobs(tmp_path):
+    with reused_key(tmp_path) as (m, archive, check):
+        saved = later_uploads(bucket := Bucket.of(archive), "")
+        for name, content in saved.items():
+            if name.endswith("/index"):
+                bucket.delete([name])
+            else:
+                overwrite(bucket, name, content[:-20] + bytes(20))
+        recover(m, "n1", tmp_path / "backup-n1")
+        for name, content in saved.items():
+            if name in bucket.names(""):
+                overwrite(bucket, name, content)
+            else:
+                bucket.create(name, content)
+        check()
+
+
 def test_a_damaged_index_does_not_stop_a_recovered_cluster(tmp_path):
     """C175."""
     with reused_key(tmp_path) as (m, archive, check):

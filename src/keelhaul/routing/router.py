@@ -199,7 +199,7 @@ class PolicyRouter:
             self._dispatcher.forget(now, job)
             return
         if is_first and not (task.step or request.open):
-            self._sessions.calls_left.observe(now, request)
+            self._sessions.observe(now, job, self.state.models)
             self._conversations.observe(now, job)
         if not task.progress.is_chain:
             key = task.id, task.accepted_at

@@ -13,9 +13,11 @@ from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, StepResult
 from keelhaul.jobs.sessions import EarlierStep
 from keelhaul.routing.interface import Task
+from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import LEAST_DEADLINE_S, TIMEOUT_MARGIN, RoutedJob
-from keelhaul.routing.prediction.calls_left import CallsLeft, LaterCall
+from keelhaul.routing.prediction.calls_left import CallsLeft, LaterCall, usual_bounds
 from keelhaul.routing.predictor import Predictor
+from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.statistics.forecast import Forecast
 
 # Each earlier step takes time to judge again, and the latest say the most.
@@ -40,7 +42,7 @@ class Sessions:
         request = task.request
         assert request.session is not None
         earlier = request.session.earlier[-RECALLED_STEPS:]
-        kinds, shares = _later_steps(self._later_calls(now, task))
+        kinds, shares = _later_steps(calls := self._later_calls(now, task))
         forecast = self._predictor.forecast(_as_one_job(task, earlier, kinds))
         results = [_result(step) for step in earlier]
         if (unlabelled := forecast.unlabelled) is not None:
@@ -51,8 +53,20 @@ class Sessions:
         forecast.leave_out(len(earlier))
         if unlabelled is not None:
             unlabelled.size, unlabelled.wordiness = forecast.size, forecast.wordiness
-        forecast.later = shares
+        forecast.later, forecast.later_bounds = shares, usual_bounds(calls)
         return forecast
+
+    def observe(self, now: float, job: RoutedJob, models: Sequence[ModelState]) -> None:
+        """The job has been accepted."""
+        if (request := job.task.request).session is None:
+            return
+        bounds = [
+            tuple([model.name for model in permitted])
+            for index, step in enumerate(request.steps)
+            if len(permitted := fitting.permitted_models(job, index, models)) < len(models)
+            and not step.may_be_local
+        ]
+        self.calls_left.observe(now, request, bounds)
 
     def later_tokens(self, task: Task, forecast: Forecast) -> list[float]:
         own = len(task.request.steps)

@@ -1,10 +1,13 @@
-"""Learns how many calls a session has left, and of which kinds.
+"""Learns how many calls a session has left, of which kinds, and which models they are bound to.
 
 Nothing says that a call is a session's last, and a router sees only some of each session's calls.
 But each call names the one before it. So the chance that one call follows another is the number of
 calls that name it, over the number of such calls, whichever sessions those belong to.
 """
 
+import math
+from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -20,9 +23,15 @@ REVISION_S = 1.0
 PAUSES_REMEMBERED, LONGEST_PAUSE_S = 200, 120.0
 # Clients choose their own labels, so their number needs a bound.
 MOST_PLACES, MOST_FOLLOWERS = 20_000, 8
+# Refused sessions teach nothing, so bounds that are no longer used must lapse by themselves.
+BOUNDS_HALF_LIFE_S, GUESSED_FREE_CALLS = 10.0, 0.5
+# A bound counts if this share of the sessions meet it. The others are refused along with them.
+USUAL_SHARE = 0.75
 
 # A tenant, its workflow, a call's depth in its session, and the kind of its last step.
 _Key = tuple[str | None, str | None, int, str]
+# The names of the only models that a step may use.
+Bound = tuple[str, ...]
 
 
 class LaterCall(NamedTuple):
@@ -32,6 +41,34 @@ class LaterCall(NamedTuple):
     chance: float
     steps: float
     pause_s: float
+    # By bound: the chance that it is made and has that bound, and how many such steps to expect.
+    bounds: dict[Bound, tuple[float, float]]
+
+
+@dataclass(slots=True)
+class _Bounds:
+    """Of the calls that lately came next. Each counts for the bound of most of its steps."""
+
+    aged_at: float = 0.0
+    calls: float = 0.0
+    # By bound: the calls that had it, and how many such steps the latest had.
+    counts: dict[Bound, tuple[float, int]] = field(default_factory=dict)
+
+    def note(self, now: float, bounds: Sequence[Bound]) -> None:
+        kept, counts = self._kept(now), self.counts
+        self.aged_at, self.calls = now, self.calls * kept + 1
+        commonest = sorted(counts, key=counts.__getitem__)[-MOST_FOLLOWERS:]
+        self.counts = {bound: (counts[bound][0] * kept, counts[bound][1]) for bound in commonest}
+        for bound, steps in Counter(bounds).most_common(1):
+            self.counts[bound] = self.counts.get(bound, (0.0, 0))[0] + 1, steps
+
+    def shares(self, now: float) -> list[tuple[Bound, float, int]]:
+        kept = self._kept(now)
+        each = kept / (self.calls * kept + GUESSED_FREE_CALLS)
+        return [(bound, calls * each, steps) for bound, (calls, steps) in self.counts.items()]
+
+    def _kept(self, now: float) -> float:
+        return math.pow(0.5, max(now - self.aged_at, 0.0) / BOUNDS_HALF_LIFE_S)
 
 
 @dataclass(slots=True)
@@ -44,6 +81,7 @@ class _Place:
     steps: float = 1.0
     pause_s: float = 0.0
     followed: int = 0
+    bounds: _Bounds = field(default_factory=_Bounds)
     ahead: tuple[float, list[LaterCall]] | None = None
 
     def age(self, now: float) -> None:
@@ -62,8 +100,11 @@ class CallsLeft:
             key = request.tenant, request.workflow, call.depth, request.steps[-1].kind
             self._touch(now, key).calls += 1
 
-    def observe(self, now: float, request: JobRequest) -> None:
-        """The call has been accepted. One that overlaps another adds no time to its session."""
+    def observe(self, now: float, request: JobRequest, bounds: Sequence[Bound] = ()) -> None:
+        """The call has been accepted. One that overlaps another adds no time to its session.
+
+        `bounds` has one for each step that may not use every model.
+        """
         if (call := request.session) is None or call.overlaps:
             return
         names, kind = (request.tenant, request.workflow), request.steps[-1].kind
@@ -77,35 +118,45 @@ class CallsLeft:
             before.pause_s += (
                 min(call.pause_s, LONGEST_PAUSE_S) - before.pause_s
             ) / before.followed
+            before.bounds.note(now, bounds)
 
     def ahead(self, now: float, request: JobRequest) -> list[LaterCall]:
         """The calls that may follow this one, each after the one before."""
         assert request.session is not None
         key = request.tenant, request.workflow, request.session.depth, request.steps[-1].kind
         if (place := self._places.get(key)) is None:
-            return self._walk(key)
+            return self._walk(now, key)
         if place.ahead is None or not 0 <= now - place.ahead[0] < REVISION_S:
-            place.ahead = now, self._walk(key)
+            place.ahead = now, self._walk(now, key)
         return place.ahead[1]
 
-    def _walk(self, key: _Key) -> list[LaterCall]:
+    def _walk(self, now: float, key: _Key) -> list[LaterCall]:
         tenant, workflow, first, kind = key
         later, chances, unknown = list[LaterCall](), {kind: 1.0}, _Place(0.0)
         for depth in range(first, first + MOST_AHEAD):
             following, steps, pause_s = dict[str, float](), 0.0, 0.0
+            bounds = dict[Bound, tuple[float, float]]()
             for kind, chance in chances.items():
                 place = self._places.get((tenant, workflow, depth, kind), unknown)
                 followers = place.followers or {kind: 0.0}
+                recent = place.bounds.shares(now)
                 for follower, count in followers.items():
                     # A router's sample may hold more of the later calls than of the earlier. That
                     # is left in, since it makes up for the samples that hold fewer.
                     part = chance * (count + GUESSED_CHANCE / len(followers)) / (place.calls + 1)
                     following[follower] = following.get(follower, 0.0) + part
                     steps, pause_s = steps + part * place.steps, pause_s + part * place.pause_s
+                    for bound, share, each in recent:
+                        calls, expected = bounds.get(bound, (0.0, 0.0))
+                        bounds[bound] = calls + part * share, expected + part * share * each
             if (total := sum(following.values())) < LEAST_CHANCE:
                 break
             kinds = sorted(following, key=following.__getitem__, reverse=True)[:MOST_FOLLOWERS]
-            later.append(LaterCall(kinds[0], min(total, 1.0), steps / total, pause_s / total))
+            excess = max(total, 1.0)
+            bounds = {bound: (calls / excess, n / excess) for bound, (calls, n) in bounds.items()}
+            later.append(
+                LaterCall(kinds[0], total / excess, steps / total, pause_s / total, bounds)
+            )
             chances = {kind: following[kind] * min(2 / total, 1.0) for kind in kinds}
         return later
 
@@ -116,3 +167,13 @@ class CallsLeft:
         if len(self._places) > MOST_PLACES:
             del self._places[next(iter(self._places))]
         return place
+
+
+def usual_bounds(calls: Sequence[LaterCall]) -> dict[Bound, float]:
+    """The steps that are expected under each bound that most of the sessions meet."""
+    met = [(bound, *figures) for call in calls for bound, figures in call.bounds.items()]
+    usual = {bound: 0.0 for bound, chance, _ in met if chance >= USUAL_SHARE}
+    for bound, _, steps in met:
+        if bound in usual:
+            usual[bound] += steps
+    return usual

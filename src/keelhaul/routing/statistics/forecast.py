@@ -51,6 +51,8 @@ class Forecast(msgspec.Struct):
     wordiness: dict[int, float] = {}
     # For a call of a session: how much of a step is expected of each after the call's own.
     later: tuple[float, ...] = ()
+    # How many of those steps are expected to be bound, by the names of the models they may use.
+    later_bounds: dict[tuple[str, ...], float] = {}
     # The noise of the current step, once one of its outputs has lost to another.
     noise: Effect | None = None
     # The chance that the steps committed so far leave it on course for a right answer.
