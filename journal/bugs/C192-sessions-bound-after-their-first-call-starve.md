@@ -1,0 +1,28 @@
+# C192: sessions that were bound to one model after their first call starved (partly open)
+
+**Found by** the independent tester of upgrades (a model), in the fix of C154. Release 0.6.0 has it too.
+
+**How it showed.** Each session had a free `plan` call and seven `solve` calls with `max_model: small`. With room for about 150, about 490 of 520 were admitted, and 5 or 6 were on time.
+
+**Cause.** Admission took a session's later calls to have the first one's bounds. That call found room on another model, and no later call is refused.
+
+**Fix.** Routers learn the bounds of later calls along with their kinds, for each tenant and workflow. If three quarters of the sessions meet a bound, a first call is charged the queueing of those steps. A model with a free slot adds nothing, and the wait is scaled by the tenant's share as any other is.
+Such a session does not overflow to a paid model that its later calls may not use. Without that rule, all 260 sessions of the scripted test were admitted and late.
+On a real node, the tester's case now has 152 on time, 364 refused and 4 unfinished.
+
+**What failed.** We first kept the mean of the last 32 calls, and ignored it after an idle minute. But refused sessions teach nothing, so while `small` stayed full, a workflow that had dropped its bound still had 38 of 40 refused over two minutes later. The counts now halve every 10 s, and in that test none is refused after a minute.
+
+**Cost.** None on the tuning worlds, whose steps have no bounds. Each figure is one run on the virtual clock.
+
+| missed | before | after |
+| --- | --- | --- |
+| `keelhaul bench routing --alone --rows overload --worlds 0-3` | 43.0% | 43.0% |
+| `benchmarks/routing/sessions.py`, sessions in worlds 0 to 2 and three partitions, load 0.95 | 19.8% | 19.8% |
+| The same, load 2 | 39.3% | 39.3% |
+
+A first call cannot show whether its session is one of a workflow's few free ones, so in an overload those are refused with the rest. In a scripted pool with 12 bound sessions to each free one, the free ones on time fell from 20 to 6, and the bound ones rose from 0 to 76.
+
+**Still open.** If under three quarters of a workflow's sessions are bound, they are admitted and starve as before: with 5 bound to 3 free, 6 of 100 are on time. The first attempt did count the bound at 8 to 3. Bound sessions on time rose from 0 to 42, but free ones fell from 50 to 20, though there was room for them. So a lower share only moves the harm, and the first call would have to say what follows.
+By reading, a bound is also not learned if a router sees under about one such session in 10 s, or if it comes only from the length of later prompts.
+
+**Tests.** `tests/routing/queueing/test_sessions_bound_later.py`. `test_an_overload_of_them_is_refused_among_many_free_sessions` is an expected failure.
