@@ -27,3 +27,13 @@ Two connections in a run of 43,000 were also left in a cycle, for a cause that w
 
 So did `test_a_call_is_freed_without_a_collection` and `test_a_checker_that_has_ended_is_freed_without_a_collection`. `test_only_so_many_servers_are_remembered` covers the last.
 [The soak](../soak.md#with-small-caches) has what still grows.
+
+**Why it has no expected failure.** A soak of 0.7.0 offered 20 jobs a second for 31 minutes, with the real caches, on one core that tests shared at times.
+
+| minute | 5 | 10 | 15 | 20 | 25 | 31 |
+| --- | --- | --- | --- | --- | --- | --- |
+| The smallest node, MiB | 249 | 262 | 275 | 286 | 291 | 302 |
+| The largest | 253 | 269 | 282 | 295 | 302 | 312 |
+
+So memory still grew by about 1.5 MiB a minute at the end. But the run had only 29,776 jobs, and the index of prefixes took about 90,000 to fill in the hour's soak. Objects were not counted.
+A test this short would fail with or without a leak. One that could tell needs hours, and `benchmarks/production/soak.py` is the way to run it.
