@@ -6,6 +6,8 @@
 
 **Cause.** `DiskThread.run` wrapped each call in a closure over its future. A call's error, such as "this job is in the bucket", then led by its traceback back to that future, and the cycle held the whole search.
 
-**Fix.** The thread asks whether the future was cancelled outside the call's frames. The tester's case then grew by 9 MiB, and held no file.
+**Fix.** The closure refers to the future weakly. With an earlier form of that fix, the tester's case grew by 9 MiB, and held no file.
+
+**Still open.** On Python 3.15 the test failed with that earlier form, for a cause that we did not find. It may fail from 3.12 on, and must pass on 3.11.
 
 **Test.** `test_what_a_failed_disk_call_held_is_freed_without_a_collection`.

@@ -627,6 +627,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C191](C191-two-broken-pods.md): the manual's loop never mended two pods that a bad change had broken
 - [C190](C190-wide-job-breaks-off-paid-steps.md): a wide job on a free model breaks off another partition's paid background steps (open)
 - [C193](C193-failed-disk-calls-leak.md): lists that reached the bucket leaked memory, and kept removed files open
+- [C192](C192-sessions-bound-after-their-first-call-starve.md): sessions that were bound to one model after their first call starved (partly open)
 
 ## Jobs and routing
 

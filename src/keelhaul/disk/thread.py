@@ -4,6 +4,7 @@ import asyncio
 import math
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from functools import partial
 from queue import SimpleQueue
@@ -17,7 +18,7 @@ _Done = Callable[[Any, Exception | None], None]
 class DiskThread:
     def __init__(self, name: str) -> None:
         self._loop = asyncio.get_running_loop()
-        self._calls = SimpleQueue[tuple[Callable[[], Any], _Done, Callable[[], bool]] | None]()
+        self._calls = SimpleQueue[tuple[Callable[[], Any], _Done] | None]()
         self._began_at = math.inf
         self._thread = threading.Thread(target=self._work, name=name, daemon=True)
         self._thread.start()
@@ -30,13 +31,14 @@ class DiskThread:
     def run(self, call: Callable[[], _T]) -> asyncio.Future[_T]:
         """Calls run one at a time, in order. One that is cancelled before its turn is skipped."""
         result: asyncio.Future[_T] = self._loop.create_future()
-        # No frame of the call may refer to the future, or its error's traceback would form a cycle.
-        self._calls.put((call, partial(_settle, result), result.cancelled))
+        # A strong reference from the call's frame would form a cycle with its error's traceback.
+        awaited = weakref.proxy(result)
+        self.start(lambda: None if awaited.cancelled() else call(), partial(_settle, result))
         return result
 
     def start(self, call: Callable[[], Any], done: _Done) -> None:
         """As `run`, but `done` runs in the loop, one turn sooner than a future's callback would."""
-        self._calls.put((call, done, bool))
+        self._calls.put((call, done))
 
     async def close(self) -> None:
         self._calls.put(None)
@@ -44,14 +46,14 @@ class DiskThread:
 
     def _work(self) -> None:
         while (item := self._calls.get()) is not None:
-            call, done, is_cancelled = item
+            call, done = item
             self._began_at = time.monotonic()
             try:
-                self._loop.call_soon_threadsafe(done, None if is_cancelled() else call(), None)
+                self._loop.call_soon_threadsafe(done, call(), None)
             except Exception as error:
                 self._loop.call_soon_threadsafe(done, None, error)
             # The call may hold much text, and the next may be long in coming.
-            del item, call, done, is_cancelled
+            del item, call, done
             self._began_at = math.inf
 
 
