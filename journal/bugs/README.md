@@ -981,3 +981,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T20](T20-stories-expect-the-old-bound-on-a-stop.md): `keelhaul chaos stories` expected every stop to end within 30 s
 - [T23](T23-a-pause-as-long-as-the-limit.md): a test paused its stream for just as long as a router waits
 - [T24](T24-planted-false-refusal-went-unseen.md): the planted false refusal was no longer caught by its own check
+- [T25](T25-the-simulators-checker-crashes.md): the simulator's checker crashes on four schedules (open)
