@@ -142,6 +142,5 @@ Nobody has followed these. Each comes from reading the code, unless it says what
 - In a growth, nodes log "it answers as partition 0". That is harmless: a node that has yet to hear of the growth is still trying its new ports, and that trial greets as partition 0.
   Once, on crowded cores, two nodes also showed each other as down for 3 s (`few-slots`, seed 880201). By reading, a node's state is its worst in any partition, and a new partition has no links at first. That did not repeat.
 - Tokens that were reserved on a paid server with no request are [B166](bugs/B166-pool-counts-unsent-requests.md).
-- In `overloaded-sessions` with seed 880203, on very crowded cores, 13 calls got the documented 503 for a session whose deadline is undecided, and `majority_serves` reported them.
-  Calls that offer a deadline seem to be decided one after another, and each refusal took 1.5 to 4 s. An earlier run of that seed had none.
-- In `sleepers` with seed 880204, `steps_survive_leaders` raised a false alarm. A runner that woke from a pause sent one request for a step that a node had long finished, as the guarantees allow. The check takes that for a move.
+- The 503s for sessions whose deadline is undecided are [C187](bugs/C187-first-calls-wait-in-line.md).
+- The false alarm of `steps_survive_leaders` is [T21](bugs/T21-a-stale-request-seemed-a-move.md).

@@ -628,6 +628,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C190](C190-wide-job-breaks-off-paid-steps.md): a wide job on a free model breaks off another partition's paid background steps (open)
 - [C193](C193-failed-disk-calls-leak.md): lists that reached the bucket leaked memory, and kept removed files open
 - [C192](C192-sessions-bound-after-their-first-call-starve.md): sessions that were bound to one model after their first call starved (partly open)
+- [C187](C187-first-calls-wait-in-line.md): in an overload, a session's overlapping first calls can get 503 (open)
 
 ## Jobs and routing
 
@@ -982,3 +983,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T23](T23-a-pause-as-long-as-the-limit.md): a test paused its stream for just as long as a router waits
 - [T24](T24-planted-false-refusal-went-unseen.md): the planted false refusal was no longer caught by its own check
 - [T25](T25-the-simulators-checker-crashes.md): the simulator's checker crashes on four schedules (open)
+- [T21](T21-a-stale-request-seemed-a-move.md): the stories' checker took a woken executor's stale request for a moved step

@@ -41,6 +41,15 @@ A second reviewer (a model), who wrote none of them, read those since 03cb3163.
 | `leaked-reservation.patch` | Only a line of context changed. |
 | The others | They only gained cases. |
 
+A third reviewer (a model) read those since 1ff7e276.
+
+| change | verdict |
+| --- | --- |
+| [T20](T20-stories-expect-the-old-bound-on-a-stop.md)'s bound on a stop | **Too lax by up to 5 s.** A commit now counts no later than the next step's first request. |
+| W214's test | **It had dropped three cases.** They are back and pass, and the bug's remainder got an expected failure. |
+| C125's wider breach | **It could excuse refused reads,** where only lists are known to be refused. Reads now fail the test. |
+| T23's pause, T24's run, the tests of W210 and W215, and the stand-in for the kubelet | Right. |
+
 ## Do the tests fail without their fixes?
 
 Each fix, or each part of one, was undone in a copy of the source.

@@ -10,6 +10,7 @@ from typing import Literal
 
 import pydantic
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_server import DONE, answering, delta, finish, streamed
 from support.site import Site
 
@@ -192,6 +193,33 @@ def test_nor_does_one_that_only_a_further_keyword_rules_out(site, rule, ruled_ou
     assert "lacked an argument" in str(reply)
     for action in {"note": admitted}, {"note": ruled_out, "to": "X"}:
         assert call(site, schema, {"action": {"kind": "transfer", **action}})[0] == 200
+
+
+@pytest.mark.parametrize(
+    "tag", [{"pattern": "^balance$"}, {"format": "date"}, {"not": {"const": "transfer"}}], ids=str
+)
+def test_nor_does_one_whose_tag_such_a_keyword_rules_out(site, tag):
+    schema = beside_transfer(tagged({"type": "string", **tag}))
+    assert call(site, schema, {"action": {"kind": "transfer"}})[0] == 502, "the call passed"
+
+
+@open_bug("W214", "the call passed")
+@pytest.mark.parametrize(
+    ("rule", "ruled_out"),
+    [
+        ({"propertyNames": {"enum": ["day"]}}, {"rent": 1}),
+        ({"patternProperties": {"^r": {"type": "array"}}}, {"rent": 1}),
+        ({"uniqueItems": True}, [1, 1]),
+        ({"contains": {"const": "day"}}, ["rent"]),
+        ({"if": {"type": "string"}, "then": {"const": "day"}}, "rent"),
+    ],
+    ids=str,
+)
+def test_nor_does_one_that_any_other_keyword_rules_out(site, rule, ruled_out):
+    schema = beside_transfer({"properties": {"note": rule}})
+    status, reply = call(site, schema, {"action": {"kind": "transfer", "note": ruled_out}})
+    assert status != 200, "the call passed"
+    assert "lacked an argument" in str(reply)
 
 
 @pytest.mark.parametrize("rule", [{"pattern": "("}, {"not": {"$ref": "#/no"}}, {"multipleOf": 0}])

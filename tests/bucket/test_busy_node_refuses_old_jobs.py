@@ -54,13 +54,14 @@ def read_on_a_full_core(tmp_path, local_s):
             for each in busy:
                 each.kill()
                 each.wait()
-        found = Counter(
-            (status, body.get("detail", "")[:60]) for *_, (status, body) in lists + reads
+        listed, read = (
+            Counter((status, body.get("detail", "")[:60]) for *_, (status, body) in calls)
+            for calls in (lists, reads)
         )
-        crowded_out = [each for each in found if each[0] == 503 and each[1].startswith(CROWDED_OUT)]
-        others = [each for each in found if each[0] != 200 and each not in crowded_out]
-        assert not others and (200, "") in found, f"Expected only 200, and got {others}"
-        assert not crowded_out, f"Lists were crowded out: {found}"
+        assert set(read) == {(200, "")}, f"Expected only 200 for reads, and got {read}"
+        crowded = [each for each in listed if each[0] == 503 and each[1].startswith(CROWDED_OUT)]
+        assert set(listed) - set(crowded) == {(200, "")}, f"Expected only 200, and got {listed}"
+        assert not crowded, f"Lists were crowded out: {listed}"
 
 
 @open_bug("C125", "Lists were crowded out", always=False)

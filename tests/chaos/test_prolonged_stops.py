@@ -21,11 +21,11 @@ def with_a_chat(record, steps, at, start):
     return chat
 
 
-def is_too_slow(took_s, ends_s, *, at="n1", start=-5, end=999, outcome="whole"):
-    """The signal comes at time 0, and the chat's steps end at `ends_s`."""
+def is_too_slow(took_s, ends_s, *, at="n1", start=-5, end=999, outcome="whole", steps=None):
+    """The signal comes at time 0, and the chat's steps end at `ends_s`. Each takes 1 s."""
     life = Life("n1", -60, signal="term", signalled=0, end=took_s, exit_code=0)
     record = Record("single", 1, lives=[life])
-    with_a_chat(record, len(ends_s), at, start).end = end
+    with_a_chat(record, steps or len(ends_s), at, start).end = end
     record.requests += [
         Request(step, "s", "m", "J1", step, [], ended - 1, ended, ended, outcome=outcome)
         for step, ended in enumerate(ends_s)
@@ -39,7 +39,16 @@ def test_each_step_but_the_last_begins_the_bound_again():
 
 
 def test_no_commit_counts_after_its_chat_has_ended():
-    assert not is_too_slow(51.9, [20, 21], end=22) and is_too_slow(52.1, [20, 21], end=22)
+    assert not is_too_slow(51.9, [20, 45], end=22) and is_too_slow(52.1, [20, 45], end=22)
+
+
+def test_nor_after_the_next_step_has_started():
+    assert not is_too_slow(50.9, [20, 22]) and is_too_slow(51.1, [20, 22])
+
+
+def test_a_step_counts_though_its_chat_ends_before_the_next_can_start():
+    case = {"ends_s": [20], "steps": 2, "end": 21}
+    assert not is_too_slow(50.9, **case) and is_too_slow(51.1, **case)
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,11 @@
+# C187: in an overload, a session's overlapping first calls can get 503 (open)
+
+**Found by** a developer (a model), in `overloaded-sessions` with seed 880203, on very crowded cores. It was first filed as a false alarm, under [T21](T21-a-stale-request-seemed-a-move.md).
+
+**How it shows.** A connected majority answered 13 calls with 503 `unavailable`, since their session's deadline was undecided. An earlier run of that seed had none.
+
+**Cause.** A call waits while another that offers a different deadline is undecided, so such calls are decided one after another. Each refusal took 1.5 to 4 s, and a call waits only 6 s in all.
+
+**Why it is open.** No fix was tried. The call did nothing and may be repeated, and calls that all offer the same deadline do not wait for each other.
+
+**Test.** `test_each_overlapping_first_call_gets_its_own_verdict_in_an_overload` is an expected failure, on a virtual clock.
