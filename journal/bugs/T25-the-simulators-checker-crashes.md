@@ -1,9 +1,13 @@
-# T25: the simulator's checker crashes on four schedules (open)
+# T25: the simulator's checker missed a leader that had yet to write
 
 **Found by** a developer (a model), with `make simulate`.
 
-**How it shows.** `python -m simulation replay 3 173 --workload jobs` raises `KeyError`. So do 274 and 421, and 114 with `--workload sessions`. They do on `1ff7e276` too.
+**How it showed.** `python -m simulation replay 3 173 --workload jobs` raised `KeyError`, for a committed entry of a term whose leader the checker had never seen. So did 274 and 421, and 114 with `--workload sessions`.
 
-**Cause.** In the one that we read, `real_time` in `tests/simulation/checks.py` has no clock offset for the term of a committed entry. We did not find why, and have not ruled out a fault in the system. No fix was tried.
+**Cause.** The simulator looked for new leaders only when a node wanted to write. A leader that inherits its log serves at once, and its slow disk then gathers entries for a moment before it writes. If both followers save its first entry in that moment, the entry commits first.
 
-**Test.** None yet, beyond those replays.
+We suspected consensus, and looked at all four. In each, the term's owner was the shard's only leader, all three disks had its term, and both followers' disks had the entry. That is a sound commit.
+
+**Fix.** The simulator looks after every call. The checker also requires, in every workload, that each committed entry is of a term whose leader it saw. Before, most workloads skipped the check of the clock for such a term. All 7,650 schedules pass.
+
+**Test.** `test_a_leader_is_checked_though_it_commits_before_its_first_write`.

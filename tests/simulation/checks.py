@@ -147,6 +147,7 @@ class Checks:
         if through <= len(committed):
             return
         for entry in entries[len(known) :]:
+            require(entry.term in self._leaders[shard], "only a leader makes entries", shard, entry)
             if committed and entry.term != committed[-1].term:
                 self._check_clock(shard, committed[-1].term, entry.term)
             committed.append(entry)

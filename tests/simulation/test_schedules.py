@@ -127,3 +127,9 @@ def test_every_planted_bug_still_fits_the_code(name):
 
 def test_a_planned_restart_needs_no_operator_though_its_witness_seemed_dead():
     run_schedule(3, 2804, "records")
+
+
+@pytest.mark.parametrize(("seed", "workload"), [(173, "jobs"), (114, "sessions")])
+def test_a_leader_is_checked_though_it_commits_before_its_first_write(seed, workload):
+    """T25. Its slow disk is gathering entries, while its followers save them."""
+    run_schedule(3, seed, workload)
