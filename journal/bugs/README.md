@@ -119,6 +119,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [L127](L127-an-old-sole-voter-served-beside-distant-nodes.md): an old sole voter served beside distant nodes
 - [L128](L128-a-snapshot-from-before-finalize-served-alone.md): a snapshot from before `finalize` served alone
 - [L126](L126-a-disk-known-to-be-old-was-still-trusted.md): a disk that one partition knew to be old was still trusted by another
+- [L133](L133-an-idle-witness-forgot-a-later-disk.md): an idle node forgot in a crash that it had seen a peer's later disk
 
 ## Wrong answers
 

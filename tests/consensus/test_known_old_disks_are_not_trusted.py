@@ -128,6 +128,30 @@ def test_so_too_with_no_pause_if_the_later_writes_were_in_one_partition(tmp_path
     unmounted_beside_old(tmp_path, is_paused=False, seen=1)
 
 
+def test_so_too_if_the_witness_was_idle_from_the_one_later_write_until_it_crashed(tmp_path):
+    with machines_in(tmp_path, 3, cluster=Cluster(workers=1, partitions=1)) as m:
+        (early,) = m.completed("n1", 1, "early").values()
+        time.sleep(8)
+        unmounted = m.leader()
+        witness, old = (node for node in m.founders if node != unmounted)
+        snapshot(m, old)
+        assert m.call(unmounted, f"/v1/jobs/{early['id']}", method="DELETE")[0] == 204
+        time.sleep(2)
+        m.kill(witness)
+        jobs = m.completed(unmounted, 2)
+        m.kill(*m.founders)
+        put_back(m, old)
+        m.folder(unmounted).rename(tmp_path / "unmounted")
+        m.start(*m.founders)
+        assert not within(10, lambda: 404 in statuses(m, witness, jobs)), lost(m, jobs)
+        m.stop(unmounted)
+        shutil.rmtree(m.folder(unmounted))
+        (tmp_path / "unmounted").rename(m.folder(unmounted))
+        m.start(unmounted)
+        m.wait_ready(*m.founders)
+        assert statuses(m, witness, jobs) == {200}
+
+
 @pytest.mark.control
 def test_control_the_later_writes_were_in_both(tmp_path):
     unmounted_beside_old(tmp_path, is_paused=False, seen=12)

@@ -1,0 +1,15 @@
+# L133: an idle node forgot in a crash that it had seen a peer's later disk
+
+**Found by** a developer (a model), from one failure of [L126](L126-a-disk-known-to-be-old-was-still-trusted.md)'s test on crowded cores. Both partitions had trusted the old disk, so the one that should have noticed it had not.
+
+**How it showed.** Of three nodes, one had an old disk and one an unmounted disk. The third had seen the old disk after a later write, 2 s before it crashed. The cluster went on, and denied acknowledged jobs in 4 runs of 4. The fault is [outside the model](L11-losses-with-no-fix.md), but the guarantees say that such a witness prevents the loss.
+
+**Cause.** A node saved its peers' serials only as part of its own next write. A follower hears of another follower's write up to 0.1 s after its own, so the last writes before a lull were never saved. The Spin model takes what a node has seen to be on its disk.
+
+**Fix.** A node that has been idle for 0.25 s, and four times as long as its last write took, makes one write for serials that it has not saved. That write keeps the node's own serial, or the peers would answer it with theirs for ever. The record is the same as any other, so it needs no `finalize`.
+
+**Cost.** One more small synced write on each node after a lull. Under load there is none.
+
+**Limit.** A witness that crashes within that wait still forgets. It cannot save a serial at the moment that it hears of it, so some such gap must remain.
+
+**Tests.** In `tests/consensus`: `test_idle_witness.py`, and the test of an idle witness in `test_known_old_disks_are_not_trusted.py`.
