@@ -7,6 +7,7 @@ executor that is cut off is excepted.
 import signal
 import time
 
+from msgspec.structs import replace
 from support.job_calls import ended, job_in
 from support.machines import machines_in
 from support.model_servers import Gauge, said, taking
@@ -61,6 +62,19 @@ def test_another_partitions_background_step_gives_the_slot_up(tmp_path):
         time.sleep(1)
         job_id = job_in(machines, 1, 2, [{}], node=other)
         assert ended(machines, job_id, other, wait_s=10)["status"] == "completed"
+
+
+def test_it_does_so_for_a_partition_that_never_had_a_slot_in_its_process(tmp_path):
+    """A stop just after a start can leave that too. Here each partition has its own worker."""
+    gauge, cluster = Gauge(), Cluster(workers=2, partitions=2)
+    models = {"only": {"slots": 2, "side_requests": False}}
+    with machines_in(tmp_path, 1, answer=gauge, models=models, cluster=cluster) as machines:
+        job_in(machines, 1, 2, [{"instruction": "Take 60 s."}], priority="background")
+        assert within(10, lambda: gauge.now)
+        machines.apply_file(machines.file(["n1"], models=(replace(machines.models[0], slots=1),)))
+        time.sleep(1)
+        job_id = job_in(machines, 0, 2, [{}])
+        assert ended(machines, job_id, wait_s=10)["status"] == "completed"
 
 
 def test_control_one_partition(tmp_path):

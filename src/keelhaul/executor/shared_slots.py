@@ -44,6 +44,17 @@ class SharedSlots:
         for url in last.keys() & self._waiting.keys():
             self._start_waiting(url)
 
+    def awaits_elsewhere(self, executor: object) -> bool:
+        """Whether a normal request waits for a slot that this executor's leader says is filled.
+
+        The request's own leader may not know of the process that fills it.
+        """
+        return any(
+            not attempt.task.is_background
+            for url in self._elsewhere.get(executor, ())
+            for attempt in self._waiting.get(url, ())
+        )
+
     def filled(self, started_before: float) -> Counter[str]:
         """The requests that run, by server."""
         return Counter(

@@ -35,7 +35,8 @@ class SlotAssignment:
         self.running = Counter[str]()
         # The whole process's open requests, on slots that partitions take turns at.
         self.sharing: Callable[[], Counter[str]] = Counter
-        # See `Status` for these three.
+        # See `Status` for these four.
+        self.awaits_elsewhere: Callable[[], bool] = bool
         self.down: list[str] = []
         self.failing: list[str] = []
         self.stranded: dict[str, list[str]] = {}

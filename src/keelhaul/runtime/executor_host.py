@@ -100,6 +100,7 @@ class ExecutorHost:
         # When it last had slots, and when it last heard what other processes fill.
         self._held_at = self._told_at = -math.inf
         self.core.assignment.sharing = self._sharing
+        self.core.assignment.awaits_elsewhere = partial(shared_slots.awaits_elsewhere, self)
         self._spending = spending
         self.funds = spending.funds
         self.core.use_funds(spending.funds)
