@@ -13,7 +13,13 @@ A `format` is not read by the standard, since pydantic takes "2024-03-05 10:00" 
 
 **The cost.** Such a call waits for the checking process, as a strict tool's does.
 
-**Not read.** `propertyNames`, `patternProperties`, `uniqueItems`, `contains` and `if` rule no branch out. Libraries convert keys and drop repeats, so the first three would refuse calls that they take.
+**Third fix.** `propertyNames`, `patternProperties`, `uniqueItems`, `contains` and `if` still ruled no branch out, nor did `dependent...`, `unevaluated...`, `additionalItems` or a listed object. Each is now read with the same allowance for conversions, so the key "1" fits an enum of integers. A member that one of them requires is looked for outside a union too.
+A `then` holds only if its condition certainly does, and an `else` only if no conversion would meet the condition.
+Pydantic drops a set's repeats, so `{"tags": ["a", "a"]}` must not lose to a rival that lacks everything. A repeat decides only if the call has a member that just the lacking branch names.
+
+**What failed.** With `properties` and `patternProperties` on one member, a recursive schema took exponential time, so every verdict is now remembered. A batch of 600 items with 50 conditions each took 0.70 s of the 0.49 s that its check may have. A short cut for tags made that 0.31 s. With 150 conditions each it takes 0.82 s, where it took 0.46 s, and is refused as too slow.
+
+**Left to the caller,** like other faults: a scalar that an `enum` lists fits whatever else its schema says, a member that any branch describes counts as evaluated, and `$dynamicRef` is not followed.
 
 **Rejected,** by reasoning. A rule for each of the four reported forms would leave `dict[str, int]` and deeper tags. The full validator would refuse "5" for 5, and has no index of tags.
 

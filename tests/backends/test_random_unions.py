@@ -1,6 +1,7 @@
 """The search for required members, beside jsonschema and pydantic, on random unions."""
 
 import functools
+import math
 import operator
 import random
 from collections import Counter
@@ -11,6 +12,7 @@ import pydantic
 import pytest
 
 from keelhaul.backends.arguments import Requirements
+from keelhaul.backends.schemas import KeywordCheck
 
 LEAVES = [
     str,
@@ -86,3 +88,61 @@ def test_only_a_call_that_lacks_a_member_wherever_it_fits_is_refused(seed):
                 seen["lacking"] += 1
                 assert is_refused, (schema, value)
     assert min(seen["sound"], seen["lacking"]) > 50, seen
+
+
+def random_schema(rng, depth):
+    """With the keywords that pydantic never writes, or only in one way."""
+    if depth == 0:
+        return rng.choice([{}, False, {"minimum": 8}, {"type": "array"}, {"required": ["k"]}])
+    inner, name = functools.partial(random_schema, rng, depth - 1), rng.choice("kxy")
+    makers = [
+        lambda: {"required": [name]},
+        lambda: {"properties": {name: inner()}},
+        lambda: {"patternProperties": {rng.choice(["^k", "[xy]"]): inner()}},
+        lambda: {"propertyNames": rng.choice([{"pattern": "[kx]"}, {"enum": ["x", "y"]}])},
+        lambda: {rng.choice(["additionalProperties", "unevaluatedProperties"]): inner()},
+        lambda: {rng.choice(["items", "unevaluatedItems"]): inner()},
+        lambda: {"prefixItems": [inner()], "uniqueItems": True},
+        lambda: {
+            "contains": inner(),
+            rng.choice(["minContains", "maxContains"]): rng.randint(0, 2),
+        },
+        lambda: {"if": inner(), "then": inner(), "else": inner()},
+        lambda: {"dependentRequired": {name: ["x"]}, "dependentSchemas": {"x": inner()}},
+        lambda: {rng.choice(["anyOf", "allOf"]): [inner(), inner()]},
+    ]
+    return functools.reduce(operator.or_, [make() for make in rng.sample(makers, 2)])
+
+
+def is_refused_by_a_node(value, schema):
+    if (on_the_loop := Requirements()).are_unmet(value, schema):
+        return True
+    in_a_process = Requirements(math.inf, validator=KeywordCheck(schema))
+    return on_the_loop.has_given_up and in_a_process.are_unmet(value, schema)
+
+
+def test_a_member_with_two_recursive_schemas_takes_few_steps():
+    schema = {"properties": {"k": {"$ref": "#"}}, "patternProperties": {"^k": {"$ref": "#"}}}
+    schema["anyOf"] = [{"required": ["to"]}, {"properties": {"k": {"$ref": "#"}}}]
+    value = functools.reduce(lambda inner, _: {"k": inner}, range(40), {})
+    requirements = Requirements(20_000, 1_000, KeywordCheck(schema))
+    assert not requirements.are_unmet(value, schema) and not requirements.has_given_up
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_branch_excuses_a_call_just_if_the_call_is_valid_for_it(seed):
+    rng, seen = random.Random(seed), Counter()
+    for _ in range(150):
+        rival = {"properties": {"v": random_schema(rng, 2)}}
+        schema = {"anyOf": [{"properties": {"kind": {}}, "required": ["to"]}, rival]}
+        validator = jsonschema.Draft202012Validator(rival)
+        for _ in range(20):
+            value = {"kind": "transfer", "v": random_value(rng, 2, ["a", "b", 7])}
+            is_refused = is_refused_by_a_node(value, schema)
+            seen[is_refused] += 1
+            if validator.is_valid(value):
+                assert not is_refused, (rival, value)
+            elif "unevaluated" not in str(rival):
+                # A member that any branch describes counts as evaluated.
+                assert is_refused, (rival, value)
+    assert min(seen[True], seen[False]) > 300, seen

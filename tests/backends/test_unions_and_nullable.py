@@ -6,11 +6,10 @@ import functools
 import json
 import operator
 import uuid
-from typing import Literal
+from typing import Annotated, Literal
 
 import pydantic
 import pytest
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, answering, delta, finish, streamed
 from support.site import Site
 
@@ -203,29 +202,106 @@ def test_nor_does_one_whose_tag_such_a_keyword_rules_out(site, tag):
     assert call(site, schema, {"action": {"kind": "transfer"}})[0] == 502, "the call passed"
 
 
-@open_bug("W214", "the call passed")
 @pytest.mark.parametrize(
-    ("rule", "ruled_out"),
+    ("rule", "ruled_out", "admitted"),
     [
-        ({"propertyNames": {"enum": ["day"]}}, {"rent": 1}),
-        ({"patternProperties": {"^r": {"type": "array"}}}, {"rent": 1}),
-        ({"uniqueItems": True}, [1, 1]),
-        ({"contains": {"const": "day"}}, ["rent"]),
-        ({"if": {"type": "string"}, "then": {"const": "day"}}, "rent"),
+        ({"propertyNames": {"enum": ["day"]}}, {"rent": 1}, {"day": 1, "rent": None}),
+        ({"propertyNames": {"pattern": "^d"}}, {"rent": 1}, {"day": 1}),
+        ({"patternProperties": {"^r": {"type": "array"}}}, {"rent": 1}, {"day": 1}),
+        ({"patternProperties": {"^r": {"type": "integer"}}}, {"rent": "x"}, {"rent": "5"}),
+        ({"patternProperties": {"^d": {}}, "additionalProperties": False}, {"r": 1}, {"d": 1}),
+        ({"uniqueItems": True}, [1, 1], [1, True]),
+        ({"contains": {"const": "day"}}, ["rent"], ["rent", "day"]),
+        ({"contains": {"required": ["a"]}}, [{}], [{}, {"a": 1}]),
+        ({"contains": {"type": "integer"}, "minContains": 2}, [1, "a"], [1, "2"]),
+        ({"contains": {"type": "integer"}, "maxContains": 1}, [1, 2], [1, "2"]),
+        ({"if": {"type": "string"}, "then": {"const": "day"}}, "rent", 5),
+        ({"if": {"type": "integer"}, "else": False}, "rent", "5"),
+        ({"if": {"required": ["a"]}, "then": {"required": ["b"]}}, {"a": 1}, {"c": 1}),
+        ({"dependentRequired": {"a": ["b"]}}, {"a": 1}, {"a": None}),
+        ({"dependentSchemas": {"a": {"maxProperties": 1}}}, {"a": 1, "b": 1}, {"b": 1, "c": 1}),
+        ({"dependencies": {"a": ["b"]}}, {"a": 1}, {"a": 1, "b": 1}),
+        ({"items": [{}], "additionalItems": False}, [1, 2], [1]),
+        ({"anyOf": [{"prefixItems": [{}]}], "unevaluatedItems": False}, [1, 2], [1]),
+        ({"allOf": [tagged({})], "unevaluatedProperties": False}, {"a": 1}, {"kind": 1}),
+        ({"enum": [{"a": 1}, [1]]}, {"a": 2}, {"a": 1.0}),
     ],
     ids=str,
 )
-def test_nor_does_one_that_any_other_keyword_rules_out(site, rule, ruled_out):
+def test_nor_does_one_that_any_other_keyword_rules_out(site, rule, ruled_out, admitted):
     schema = beside_transfer({"properties": {"note": rule}})
     status, reply = call(site, schema, {"action": {"kind": "transfer", "note": ruled_out}})
     assert status != 200, "the call passed"
     assert "lacked an argument" in str(reply)
+    for action in {"note": admitted}, {"note": ruled_out, "to": "X"}:
+        assert call(site, schema, {"action": {"kind": "transfer", **action}})[0] == 200
 
 
-@pytest.mark.parametrize("rule", [{"pattern": "("}, {"not": {"$ref": "#/no"}}, {"multipleOf": 0}])
+class Level(enum.IntEnum):
+    LOW = 1
+
+
+Code = Annotated[str, pydantic.StringConstraints(pattern="^[A-Z]+$")]
+
+
+@pytest.mark.parametrize(
+    ("kind", "note"),
+    [
+        (set[str], ["a", "a"]),
+        (list[frozenset[int]], [[1, 1], [2, "2"]]),
+        (dict[Level, int], {"1": "5"}),
+        (dict[uuid.UUID, int], {"AB" * 16: 5}),
+        (dict[datetime.datetime, int], {"2024-03-05 10:00": 5}),
+        (dict[Code, int], {"EUR": "5"}),
+    ],
+    ids=str,
+)
+def test_repeats_and_keys_that_pydantic_converts_rule_no_branch_out(site, kind, note):
+    rival = pydantic.create_model("Noted", note=(kind, ...))
+    shape = pydantic.create_model("Act", action=(Transfer | rival, ...))
+    value = {"action": {"note": note}}
+    shape.model_validate(value)
+    status, reply = call(site, shape.model_json_schema(), value)
+    assert status == 200, reply
+
+
+NEEDS_B = {"required": ["b"]}
+
+
+@pytest.mark.parametrize(
+    ("schema", "lacking", "whole"),
+    [
+        ({"patternProperties": {"^a": NEEDS_B}}, {"a": {}}, {"a": {"b": 1}, "c": {}}),
+        ({"patternProperties": {"^a": {}}, "additionalProperties": NEEDS_B}, {"c": {}}, {"a": {}}),
+        ({"properties": {"a": {}}, "unevaluatedProperties": NEEDS_B}, {"c": {}}, {"a": {}}),
+        ({"if": tagged({"const": "x"}), "then": NEEDS_B}, {"kind": "x"}, {"kind": "y"}),
+        ({"if": tagged({"const": "x"}), "else": NEEDS_B}, {"kind": "y"}, {"kind": "X"}),
+        ({"dependentRequired": {"a": ["b"]}}, {"a": 1}, {"a": None}),
+        ({"dependentSchemas": {"a": NEEDS_B}}, {"a": 1}, {"c": 1}),
+    ],
+    ids=str,
+)
+def test_a_member_that_such_a_keyword_requires_is_required(site, schema, lacking, whole):
+    assert "lacked an argument" in str(call(site, schema, lacking)[1])
+    assert call(site, schema, whole)[0] == 200
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        {"pattern": "("},
+        {"not": {"$ref": "#/no"}},
+        {"multipleOf": 0},
+        {"patternProperties": {"(": False}, "additionalProperties": False},
+        {"if": {"$ref": "#/no"}, "then": False, "else": False},
+        {"$ref": "#/no", "unevaluatedProperties": False},
+        {"contains": 5, "propertyNames": [], "dependencies": {"a": "b"}},
+    ],
+)
 def test_a_malformed_keyword_rules_nothing_out(site, rule):
     schema = beside_transfer({"properties": {"note": {"items": rule}}})
-    assert call(site, schema, {"action": {"kind": "transfer", "note": ["a", 1]}})[0] == 200
+    note = ["a", 1, {"a": 1}, [1]]
+    assert call(site, schema, {"action": {"kind": "transfer", "note": note}})[0] == 200
 
 
 @pytest.mark.parametrize(

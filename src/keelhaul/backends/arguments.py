@@ -4,8 +4,8 @@ from typing import Any
 
 import msgspec
 
-from keelhaul.backends.schema_reader import TYPE_NAMES, Budget, SchemaReader
-from keelhaul.backends.unions import Breaks, Unions
+from keelhaul.backends.schema_reader import TYPE_NAMES, Budget, Schema, SchemaReader, Validator
+from keelhaul.backends.unions import Faults, Unions
 
 # The schema is a tenant's, and this runs on the event loop. Past these, another process checks it.
 _MOST_STEPS, _MOST_DEPTH = 20_000, 64
@@ -29,10 +29,10 @@ class Requirements:
         self,
         most_steps: float = _MOST_STEPS,
         most_depth: int = _MOST_DEPTH,
-        breaks: Breaks | None = None,
+        validator: Validator | None = None,
     ) -> None:
-        """Without `breaks` it gives up where a keyword that can take any time picks the branch."""
-        self._budget, self._breaks = Budget(most_steps, most_depth), breaks
+        """With no validator it gives up where a keyword that can take any time matters."""
+        self._budget, self._validator = Budget(most_steps, most_depth), validator
         # By the id of each tool's schema.
         self._searches: dict[int, _Search] = {}
 
@@ -43,7 +43,7 @@ class Requirements:
 
     def are_unmet(self, arguments: dict[str, Any], parameters: object) -> bool:
         if id(parameters) not in self._searches:
-            self._searches[id(parameters)] = _Search(parameters, self._budget, self._breaks)
+            self._searches[id(parameters)] = _Search(parameters, self._budget, self._validator)
         is_unmet = self._searches[id(parameters)].finds_gap(arguments)
         # A schema that was read only in part may seem to rule out the right branch.
         return self._budget.take_step() and is_unmet
@@ -52,11 +52,11 @@ class Requirements:
 class _Search:
     """For the calls of one tool."""
 
-    def __init__(self, parameters: object, budget: Budget, breaks: Breaks | None) -> None:
+    def __init__(self, parameters: object, budget: Budget, validator: Validator | None) -> None:
         self._parameters, self._budget = parameters, budget
-        self._reader = SchemaReader(parameters, budget)
-        self._unions = Unions(self._reader, breaks)
-        # By the ids of a union and a value. Without this a recursive union takes exponential time.
+        self._reader = SchemaReader(parameters, budget, validator)
+        self._unions = Unions(self._reader)
+        # By the ids of a schema and a value. Without this a recursive one takes exponential time.
         self._verdicts: dict[tuple[int, int], bool] = {}
 
     def finds_gap(self, arguments: dict[str, Any]) -> bool:
@@ -70,40 +70,57 @@ class _Search:
             return False
         if not self._budget.take_step(depth) or (value is None and schema.get("nullable")):
             return False
+        if (key := (id(schema), id(value))) not in self._verdicts:
+            self._verdicts[key] = False  # For a schema that comes back to itself.
+            self._verdicts[key] = self._lacks_anew(value, schema, depth + 1)
+        return self._verdicts[key]
+
+    def _lacks_anew(self, value: object, schema: Schema, depth: int) -> bool:
         reader = self._reader
         if value is None and not reader.admits(schema, "null"):
             return True
-        required = reader.required(schema) if isinstance(value, dict) else set()
+        required = reader.required_of(value, schema)
         if isinstance(value, dict) and not required <= value.keys():
             return True
         for choices in reader.unions(schema):
-            if (key := (id(choices), id(value))) not in self._verdicts:
-                self._verdicts[key] = False  # For a schema that comes back to itself.
-                self._verdicts[key] = self._lacks_in_union(value, choices, depth + 1)
-            if self._verdicts[key]:
+            if self._lacks_in_union(value, choices, depth):
                 return True
-        parts = [(value, each) for each in (*reader.array(schema, "allOf"), reader.target(schema))]
-        parts += [
-            (inner, its_schema)
-            for name, inner, its_schema in reader.contents(value, schema)
-            if inner is not None or name in required
-        ]
-        return any(self._lacks(part, its_schema, depth + 1) for part, its_schema in parts)
+        further = self._unions.conditionals(value, schema, depth)
+        for each in (*reader.array(schema, "allOf"), reader.target(schema), *further):
+            if self._lacks(value, each, depth):
+                return True
+        for name, inner, its_schema in reader.contents(value, schema, skips_scalars=True):
+            if (inner is not None or name in required) and self._lacks(inner, its_schema, depth):
+                return True
+        return False
 
     def _lacks_in_union(self, value: object, choices: list[object], depth: int) -> bool:
         """Whether it lacks something in each of the branches that rule out least of it."""
         meant = self._unions.meant(choices, value)
         lacking: list[object] = []
-        misfits_where_whole: list[int] = []
+        whole: list[tuple[Faults, object]] = []
         for choice in {id(branch.choice): branch.choice for branch in meant}.values():
             if self._lacks(value, choice, depth):
                 lacking.append(choice)
-            elif len(meant) > 1 and (misfits := self._unions.misfits(value, choice, depth)):
-                misfits_where_whole.append(misfits)
+            elif len(meant) > 1 and any(faults := self._unions.faults(value, choice, depth)):
+                whole.append((faults, choice))
             else:
                 return False
-        if not misfits_where_whole:
+        if not whole:
             # A value of the wrong type is the caller's to judge, unless it is null.
             return bool(lacking) or value is None
-        fewest = min(misfits_where_whole)
-        return any(self._unions.misfits(value, choice, depth) < fewest for choice in lacking)
+        return any(self._fits_best(value, choice, whole, depth) for choice in lacking)
+
+    def _fits_best(
+        self, value: object, choice: object, rivals: list[tuple[Faults, object]], depth: int
+    ) -> bool:
+        own, named = self._unions.faults(value, choice, depth), self._unions.named_members
+        for faults, rival in rivals:
+            if own.misfits < faults.misfits:
+                continue
+            if own.misfits > faults.misfits or own.repeats >= faults.repeats:
+                return False
+            # A caller's library may drop repeats, so the call must also show what it was meant for.
+            if named(value, choice) <= named(value, rival):
+                return False
+        return True

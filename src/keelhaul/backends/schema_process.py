@@ -96,7 +96,7 @@ def _cause(text: str, schema: str, rigour: limits.Rigour) -> str | None:
             return None if all(map(schemas.is_checkable, value)) else limits.UNREADABLE
         if rigour == "required":
             parameters = schemas.parse(schema)
-            requirements = Requirements(math.inf, _MOST_DEPTH, schemas.keyword_check(parameters))
+            requirements = Requirements(math.inf, _MOST_DEPTH, schemas.KeywordCheck(parameters))
             is_unmet = requirements.are_unmet(value, parameters)
             return "lacked an argument that its tool requires" if is_unmet else None
         breach = schemas.first_breach(value, schemas.parse(schema), is_strict=rigour == "strict")

@@ -1,16 +1,21 @@
 """Read a loose tool's schema, which may be malformed, within a budget of steps."""
 
 from collections.abc import Iterator
-from itertools import chain, repeat
-from typing import Any
+from typing import Any, Protocol
 
 from keelhaul.backends.references import References
 
 Schema = dict[str, Any]
+# By their names or indexes, some of an object's members or of an array's items.
+Members = dict[Any, object]
 
 UNIONS = ("anyOf", "oneOf")
 # The types of the values that can lack something.
 TYPE_NAMES: dict[type, str] = {dict: "object", list: "array", type(None): "null"}
+_ADMITS_NOTHING: Schema = {"type": []}
+_DEPENDENTS = ("dependentRequired", "dependentSchemas", "dependencies")
+_UNEVALUATED: dict[type, str] = {dict: "unevaluatedProperties", list: "unevaluatedItems"}
+_MAY_EVALUATE_ANY = ("contains", "$dynamicRef", "$recursiveRef")
 
 
 def key_of(value: object) -> object:
@@ -20,6 +25,22 @@ def key_of(value: object) -> object:
 
 def mapping(schema: Schema, keyword: str) -> Schema:
     return found if isinstance(found := schema.get(keyword), dict) else {}
+
+
+def members_of(value: object) -> Members:
+    if isinstance(value, list):
+        return dict(enumerate(value))
+    return value if isinstance(value, dict) else {}
+
+
+class Validator(Protocol):
+    """Reads the keywords that can take any time."""
+
+    def breaks(self, value: object, keywords: Schema) -> bool:
+        """Whether it certainly does."""
+
+    def matches(self, pattern: str, text: str) -> bool | None:
+        """None if that is in doubt."""
 
 
 class Budget:
@@ -34,16 +55,23 @@ class Budget:
         self.has_given_up |= not is_within
         return is_within
 
+    def covers(self, steps: int) -> bool:
+        """Takes them, and says whether there were so many."""
+        self.steps_left -= steps
+        return self.steps_left >= 0
+
 
 class SchemaReader:
     """What it says is of no use once the budget's steps have run out."""
 
-    def __init__(self, root: object, budget: Budget) -> None:
-        self.budget, self._root = budget, root
+    def __init__(self, root: object, budget: Budget, validator: Validator | None) -> None:
+        self.budget, self._root, self._validator = budget, root, validator
         self._references: References | None = None
         # By the id of each schema.
         self._parts: dict[int, list[Schema]] = {}
         self._listed: dict[int, set[object] | None] = {}
+        # By the id of each `patternProperties`, and a member's name.
+        self._matched: dict[tuple[int, str], list[object]] = {}
 
     def array(self, schema: Schema, keyword: str) -> list[object]:
         members = found if isinstance(found := schema.get(keyword), list) else []
@@ -57,21 +85,93 @@ class SchemaReader:
     def required(self, schema: Schema) -> set[str]:
         return {name for name in self.array(schema, "required") if isinstance(name, str)}
 
-    def contents(self, value: object, schema: Schema) -> Iterator[tuple[object, object, object]]:
-        """The name or index of each member or item, its value and its schema."""
-        if isinstance(value, list):
-            self.budget.steps_left -= len(value) // 8
+    def required_of(self, value: object, schema: Schema) -> set[str]:
+        """With the members that its other members ask for."""
+        if not isinstance(value, dict):
+            return set()
+        required = self.required(schema)
+        for names in self.dependents(value, schema):
+            if isinstance(names, list):
+                required |= self.required({"required": names})
+        return required
+
+    def dependents(self, value: object, schema: Schema) -> Iterator[object]:
+        """The schemas and lists of names that hold because it has some member."""
+        for keyword in _DEPENDENTS if isinstance(value, dict) else ():
+            if by_name := mapping(schema, keyword):
+                self.budget.steps_left -= len(by_name) // 8
+                members = members_of(value)
+                yield from (each for name, each in by_name.items() if members.get(name) is not None)
+
+    def breaks(self, value: object, keywords: Schema) -> bool:
+        """Whether it certainly does. With no validator, the budget notes that this was left."""
+        self.budget.has_given_up |= self._validator is None
+        return self._validator is not None and self._validator.breaks(value, keywords)
+
+    def contents(
+        self, value: object, schema: Schema, *, skips_scalars: bool = False
+    ) -> Iterator[tuple[object, object, object]]:
+        """The name or index of a member or item, its value and a schema, for each that it has."""
+        if not isinstance(value, dict | list) or not self.budget.covers(len(value) // 8):
+            return
+        members = members_of(value)
+        if skips_scalars:
+            members = {key: each for key, each in members.items() if type(each) in TYPE_NAMES}
+        yield from self._described(type(value), members, schema)
+        if members and (keyword := _UNEVALUATED[type(value)]) in schema:
+            for key, member in self._unevaluated(type(value), members, schema).items():
+                yield key, member, schema[keyword]
+
+    def _described(
+        self, kind: type, members: Members, schema: Schema
+    ) -> Iterator[tuple[object, object, object]]:
+        if kind is list:
             # Older drafts give a tuple's schemas as `items`.
             leading = self.array(schema, "prefixItems") or self.array(schema, "items")
-            schemas = chain(leading, repeat(schema.get("items")))
-            return zip(range(len(value)), value, schemas, strict=False)
-        if not isinstance(value, dict):
-            return iter(())
-        self.budget.steps_left -= len(value) // 8
-        properties = mapping(schema, "properties")
-        # Which members a pattern covers is too costly to find out here.
-        others = None if "patternProperties" in schema else schema.get("additionalProperties")
-        return ((name, member, properties.get(name, others)) for name, member in value.items())
+            if isinstance(rest := schema.get("items"), list):
+                rest = schema.get("additionalItems")
+            for index, item in members.items():
+                yield index, item, leading[index] if index < len(leading) else rest
+            return
+        properties, patterns = mapping(schema, "properties"), mapping(schema, "patternProperties")
+        for name, member in members.items():
+            found = self._matching(name, patterns) if patterns else []
+            if name in properties:
+                found.append(properties[name])
+            for each in found or [schema.get("additionalProperties")]:
+                yield name, member, each
+
+    def _matching(self, name: str, patterns: Schema) -> list[object]:
+        """The schemas of the patterns that it matches. One that it only may match admits all."""
+        if self._validator is None:
+            self.budget.has_given_up = True
+            return [True]
+        if (key := (id(patterns), name)) not in self._matched:
+            matches = ((self._validator.matches(p, name), each) for p, each in patterns.items())
+            self._matched[key] = [each if m else True for m, each in matches if m is not False]
+        return list(self._matched[key])
+
+    def _unevaluated(self, kind: type, members: Members, schema: Schema) -> Members:
+        """Those that no part describes, whichever of its branches and conditions hold."""
+        left, waiting, seen = dict(members), list[object]([schema]), set[int]()
+        while waiting and left and self.budget.take_step():
+            if not isinstance(part := waiting.pop(), dict) or id(part) in seen:
+                continue
+            seen.add(id(part))
+            self.budget.steps_left -= len(left) // 2
+            is_unknown = "$ref" in part and self.target(part) is None
+            is_closed = part is not schema and _UNEVALUATED[kind] in part
+            if is_unknown or is_closed or any(keyword in part for keyword in _MAY_EVALUATE_ANY):
+                return {}
+            for key, _, its_schema in list(self._described(kind, left, part)):
+                if its_schema is not None:
+                    left.pop(key, None)
+            waiting += [self.target(part), *map(part.get, ("if", "then", "else"))]
+            waiting += [each for key in ("allOf", *UNIONS) for each in self.array(part, key)]
+            dependents = [each for key in _DEPENDENTS for each in mapping(part, key).values()]
+            self.budget.steps_left -= len(dependents)
+            waiting += dependents
+        return left
 
     def admits(self, schema: Schema, type_name: str) -> bool:
         if "type" not in schema or schema["type"] == type_name:
@@ -83,7 +183,8 @@ class SchemaReader:
         if id(schema) not in self._parts:
             waiting, found = [schema], dict[int, Schema]()
             while waiting:
-                part = waiting.pop()
+                if (part := waiting.pop()) is False:
+                    part = _ADMITS_NOTHING
                 if isinstance(part, dict) and id(part) not in found and self.budget.take_step():
                     found[id(part)] = part
                     waiting += [*self.array(part, "allOf"), self.target(part)]

@@ -13,7 +13,7 @@ import json
 from collections.abc import Callable, Iterable
 from decimal import Decimal
 from fractions import Fraction
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import jsonschema
 import jsonschema_rs
@@ -27,6 +27,7 @@ from keelhaul.backends.string_formats import is_python_pattern, spellings
 
 Errors = Iterable[ValidationError] | None
 Keyword = Callable[[Any, Any, Any, Any], Errors]
+_Found = TypeVar("_Found")
 
 # The members of these are named by the schema's author, and are no keywords.
 _NAMED_SCHEMAS = ("properties", "$defs", "definitions", "dependentSchemas")
@@ -83,25 +84,33 @@ def first_breach(value: object, schema: dict[str, Any], *, is_strict: bool = Fal
     return breach and f"`{breach.validator or 'false'}` at {_place(breach)}"
 
 
-def keyword_check(schema: dict[str, Any]) -> Callable[[object, dict[str, Any]], bool]:
-    """Tells whether a value certainly breaks some keywords from within this loose schema."""
+class KeywordCheck:
+    """Reads single keywords from within a loose schema. A malformed one says nothing."""
 
-    @functools.cache
-    def validator() -> Any:
-        check, validator_class = _check_for(_draft_of(schema), is_strict=False)
-        check.begin(schema)
-        return validator_class(schema, registry=referencing.Registry())
+    def __init__(self, schema: dict[str, Any]) -> None:
+        self._schema = schema
 
-    def breaks(value: object, keywords: dict[str, Any]) -> bool:
-        try:
-            return next(validator().descend(value, keywords), None) is not None
-        except (RecursionError, MemoryError):
-            raise
-        except Exception:
-            # As in `first_breach`.
-            return False
+    @functools.cached_property
+    def _readers(self) -> tuple["_Check", Any]:
+        check, validator_class = _check_for(_draft_of(self._schema), is_strict=False)
+        check.begin(self._schema)
+        return check, validator_class(self._schema, registry=referencing.Registry())
 
-    return breaks
+    def breaks(self, value: object, keywords: dict[str, Any]) -> bool:
+        return bool(_unless_malformed(lambda: list(self._readers[1].descend(value, keywords))))
+
+    def matches(self, pattern: str, text: str) -> bool | None:
+        return _unless_malformed(lambda: self._readers[0].matches(pattern, text))
+
+
+def _unless_malformed(read: Callable[[], _Found]) -> _Found | None:
+    try:
+        return read()
+    except (RecursionError, MemoryError):
+        raise
+    except Exception:
+        # As in `first_breach`.
+        return None
 
 
 def is_checkable(schema: dict[str, Any]) -> bool:
@@ -289,7 +298,7 @@ class _Check:
             return None
         return _breach(not any(map(_standard_check("format", name), spellings(name, value))))
 
-    def _matches(self, pattern: str, text: str) -> bool | None:
+    def matches(self, pattern: str, text: str) -> bool | None:
         """None if that is in doubt."""
         if (rewritten := with_plain_classes(pattern)) == pattern:
             return self._matches_as_written(pattern, text)
@@ -312,14 +321,14 @@ class _Check:
         return any(verdicts) if verdicts else _standard_check("pattern", pattern)(text)
 
     def _pattern(self, validator: Any, pattern: str, value: object, schema: object) -> Errors:
-        is_match = self._matches(pattern, value) if isinstance(value, str) else True
+        is_match = self.matches(pattern, value) if isinstance(value, str) else True
         self._doubts += is_match is None
         return _breach(is_match is False)
 
     def _pattern_properties(self, validator: Any, wanted: Any, value: Any, schema: Any) -> Errors:
         for pattern, subschema in wanted.items() if isinstance(value, dict) else ():
             for name, member in value.items():
-                self._doubts += (is_match := self._matches(pattern, name)) is None
+                self._doubts += (is_match := self.matches(pattern, name)) is None
                 if is_match:
                     yield from validator.descend(member, subschema, path=name, schema_path=pattern)
         return None
@@ -335,7 +344,7 @@ class _Check:
         self, validator: Any, wanted: Any, value: Any, schema: Any
     ) -> Errors:
         if (patterns := schema.get("patternProperties")) and isinstance(value, dict):
-            found = {name: {self._matches(each, name) for each in patterns} for name in value}
+            found = {name: {self.matches(each, name) for each in patterns} for name in value}
             self._doubts += any(None in each for each in found.values())
             value = {name: member for name, member in value.items() if found[name] == {False}}
             schema = {"properties": schema.get("properties", {})}

@@ -9,9 +9,6 @@ from typing import Any, NamedTuple
 from keelhaul.backends.schema_reader import TYPE_NAMES, Schema, SchemaReader, key_of, mapping
 from keelhaul.backends.string_formats import may_be_taken_for
 
-# Whether a value certainly breaks these keywords of the tool's schema.
-Breaks = Callable[[object, Schema], bool]
-
 _BOUNDS: dict[str, Callable[[Any, Any], bool]] = {
     "minimum": operator.ge,
     "maximum": operator.le,
@@ -23,12 +20,28 @@ _COSTLY: dict[str, tuple[type, ...]] = {
     "pattern": (str,),
     "multipleOf": (int, float),
     "not": (object,),
+    "const": (dict, list),
+    "enum": (dict, list),
 }
 _SIZES: dict[type, str] = {str: "Length", list: "Items", dict: "Properties"}
 _TYPES = (*TYPE_NAMES.values(), "string", "number", "integer", "boolean")
 _TRUTH_WORDS = frozenset(("0", "1", "t", "f", "y", "n", "true", "false", "yes", "no", "on", "off"))
 # No longer text is taken for a number, or for another spelling of a listed value.
 _MOST_WORD_CHARS = 100
+
+
+class Faults(NamedTuple):
+    """What a schema has against a value. The worse kinds come first."""
+
+    # The parts of the value that it rules out.
+    misfits: int = 0
+    # The objects that lack a required member.
+    gaps: int = 0
+    # The arrays with a forbidden repeat, which a caller's library may drop.
+    repeats: int = 0
+
+
+_NO_FAULTS, _MISFIT, _GAP, _REPEAT = Faults(), Faults(misfits=1), Faults(gaps=1), Faults(repeats=1)
 
 
 class Branch(NamedTuple):
@@ -54,17 +67,18 @@ class _Index:
 
 
 class Unions:
-    def __init__(self, reader: SchemaReader, breaks: Breaks | None) -> None:
-        self._reader, self._budget, self._breaks = reader, reader.budget, breaks
+    def __init__(self, reader: SchemaReader) -> None:
+        self._reader, self._budget = reader, reader.budget
         # By the id of each union, and the type of value.
         self._indexes: dict[tuple[int, type], _Index] = {}
         # By the id of each schema that lists its values.
         self._spellings: dict[int, set[object]] = {}
-        # By the ids of a union and a value. Without this a recursive union takes exponential time.
-        self._fewest: dict[tuple[int, int], int] = {}
+        # By the ids of a schema or union, and of a value. Without this a recursive one takes
+        # exponential time.
+        self._known: dict[tuple[int, int], Faults] = {}
 
     def forget_values(self) -> None:
-        self._fewest = {}
+        self._known = {}
 
     def meant(self, choices: list[object], value: object) -> list[Branch]:
         """Those that its type and tags leave. The ones that have its members' names come first."""
@@ -87,47 +101,122 @@ class Unions:
             return []
         return sorted(branches, key=lambda branch: not branch.has_names_of(value))
 
-    def misfits(self, value: object, schema: object, depth: int) -> int:
-        """How many parts of the value the schema rules out. A null stands for what is left out."""
+    def faults(self, value: object, schema: object, depth: int) -> Faults:
+        """A valid value has none. A null stands for what is left out."""
         if value is None or not self._budget.take_step(depth):
-            return 0
+            return _NO_FAULTS
         if not isinstance(schema, dict):
-            return int(schema is False)
-        if (listed := self._reader.listed(schema)) is not None:
+            return _MISFIT if schema is False else _NO_FAULTS
+        if (key := (id(schema), id(value))) not in self._known:
+            self._known[key] = _NO_FAULTS  # For a schema that comes back to itself.
+            self._known[key] = self._faults_anew(value, schema, depth)
+        return self._known[key]
+
+    def _faults_anew(self, value: object, schema: Schema, depth: int) -> Faults:
+        reader = self._reader
+        if (listed := reader.listed(schema)) is not None:
             if not self._is_listed(value, schema, listed):
-                return 1
+                return _MISFIT
             if type(value) not in TYPE_NAMES:
-                return 0
-        count = 0
-        for part in self._reader.parts(schema):
+                return _NO_FAULTS
+        found: list[Faults] = []
+        for part in reader.parts(schema):
             if not self._is_of_type(value, part) or not _is_in_bounds(value, part):
-                return 1
+                return _MISFIT
             if not may_be_taken_for(part.get("format"), value) or self._breaks_costly(value, part):
-                return 1
-            count += sum(self._fewest_in(each, value, depth) for each in self._reader.unions(part))
-            for _, inner, its_schema in self._reader.contents(value, part):
-                count += self.misfits(inner, its_schema, depth + 1)
+                return _MISFIT
+            for choices in reader.unions(part):
+                found.append(self._fewest_in(choices, value, depth))
+            for each in self.conditionals(value, part, depth):
+                found.append(self.faults(value, each, depth + 1))
+            if isinstance(value, dict):
+                found += self._object_faults(value, part, depth)
+            elif isinstance(value, list):
+                found += self._array_faults(value, part, depth)
+            for _, inner, its_schema in reader.contents(value, part):
+                if (faults := self.faults(inner, its_schema, depth + 1)) is not _NO_FAULTS:
+                    found.append(faults)
             if not self._budget.take_step():
                 break
-        return count
+        return Faults(*map(sum, zip(*found, strict=True))) if found else _NO_FAULTS
+
+    def conditionals(self, value: object, part: Schema, depth: int) -> Iterator[object]:
+        """The further schemas that hold for this value, such as a `then`."""
+        yield from self._reader.dependents(value, part)
+        if "if" not in part or value is None:
+            return
+        # A value that meets the condition only once it is converted is held to neither.
+        if self._has_other_tag(value, part["if"]) or any(self.faults(value, part["if"], depth + 1)):
+            yield part.get("else")
+        elif "then" in part and self._reader.breaks(value, {"if": part["if"], "then": False}):
+            yield part["then"]
+
+    def named_members(self, value: object, schema: object) -> set[tuple[int, object]]:
+        """Those that it names at any depth, each as the id of its object and its name."""
+        waiting, seen, named = [(value, schema)], set[tuple[int, int]](), set[tuple[int, object]]()
+        while waiting and self._budget.take_step():
+            value, schema = waiting.pop()
+            for part in self._reader.parts(schema):
+                if (key := (id(part), id(value))) in seen:
+                    continue
+                seen.add(key)
+                for choices in self._reader.unions(part):
+                    waiting += [(value, branch.choice) for branch in self.meant(choices, value)]
+                waiting += [(value, each) for each in self.conditionals(value, part, 0)]
+                for name, inner, its_schema in self._reader.contents(value, part):
+                    if name in mapping(part, "properties"):
+                        named.add((id(value), name))
+                    waiting.append((inner, its_schema))
+        return named
+
+    def _object_faults(self, value: Schema, part: Schema, depth: int) -> Iterator[Faults]:
+        if not self._reader.required_of(value, part) <= value.keys():
+            yield _GAP
+        if "propertyNames" in part and self._budget.covers(len(value) // 8):
+            names = (name for name, member in value.items() if member is not None)
+            yield from (self.faults(name, part["propertyNames"], depth + 1) for name in names)
+
+    def _array_faults(self, items: list[object], part: Schema, depth: int) -> Iterator[Faults]:
+        may_repeat = part.get("uniqueItems") is True and len(items) > 1
+        if may_repeat and self._reader.breaks(items, {"uniqueItems": True}):
+            yield _REPEAT
+        if "contains" not in part or not self._budget.covers(len(items)):
+            return
+        wanted, least = part["contains"], _bound(part, "minContains")
+        fitting = sum(not any(self.faults(item, wanted, depth + 1)) for item in items)
+        if fitting < (1 if least is None else least):
+            yield _MISFIT
+        elif (most := _bound(part, "maxContains")) is not None and fitting > most:
+            # Some may fit only once they are converted.
+            limit = {"contains": wanted, "minContains": 0, "maxContains": most}
+            yield _MISFIT if self._reader.breaks(items, limit) else _NO_FAULTS
 
     def _breaks_costly(self, value: object, part: Schema) -> bool:
         costly = {k: part[k] for k in _COSTLY if k in part and isinstance(value, _COSTLY[k])}
-        if costly and self._breaks is not None:
-            return self._breaks(value, costly)
-        self._budget.has_given_up |= bool(costly)
+        return bool(costly) and self._reader.breaks(value, costly)
+
+    def _has_other_tag(self, value: object, condition: object) -> bool:
+        """A short cut, since a schema may have a condition for each of many tags."""
+        if not (isinstance(value, dict) and isinstance(condition, dict)):
+            return False
+        for name, schema in mapping(condition, "properties").items():
+            if not self._budget.take_step():
+                break
+            listed, member = self._reader.listed(schema), value.get(name)
+            if listed and member is not None and not self._is_listed(member, schema, listed):
+                return True
         return False
 
-    def _fewest_in(self, choices: list[object], value: object, depth: int) -> int:
-        if (key := (id(choices), id(value))) not in self._fewest:
-            self._fewest[key] = 0  # For a schema that comes back to itself.
-            counts = []
+    def _fewest_in(self, choices: list[object], value: object, depth: int) -> Faults:
+        if (key := (id(choices), id(value))) not in self._known:
+            self._known[key] = _NO_FAULTS  # For a schema that comes back to itself.
+            found = []
             for branch in self.meant(choices, value):
-                counts.append(self.misfits(value, branch.choice, depth + 1))
-                if not counts[-1]:
+                found.append(self.faults(value, branch.choice, depth + 1))
+                if not any(found[-1]):
                     break
-            self._fewest[key] = min(counts, default=1)
-        return self._fewest[key]
+            self._known[key] = min(found, default=_MISFIT)
+        return self._known[key]
 
     def _is_listed(self, value: object, schema: Schema, listed: set[object]) -> bool:
         if key_of(value) in listed:
