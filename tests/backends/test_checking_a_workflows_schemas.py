@@ -1,4 +1,6 @@
-"""J172: `keelhaul check` passes no workflow whose chats would all get 422."""
+"""J172, B173: `keelhaul check` passes no workflow whose chats would all get 422."""
+
+import os
 
 import pytest
 from support.machines import Machines
@@ -35,3 +37,27 @@ def test_check_names_a_workflow_whose_strict_schema_cannot_be_checked(tmp_path, 
             ended = checked(member)
             assert ended.returncode == 1 and "is valid" not in ended.stdout
             assert "workflow review: A `strict` schema" in ended.stderr
+
+
+# Python runs this as it starts, and so it can hold up or end the checking process alone.
+HINDRANCE = """
+import os, sys, time
+if "keelhaul.backends.schema_process" in sys.orig_argv:
+    %s
+"""
+
+
+@pytest.mark.parametrize(
+    ("hindrance", "error"),
+    [("time.sleep(4.2)", "a malformed keyword"), ("os._exit(1)", "the checker failed")],
+    ids=["slow", "failing"],
+)
+def test_check_passes_no_workflow_without_a_verdict(tmp_path, monkeypatch, hindrance, error):
+    (tmp_path / "sitecustomize.py").write_text(HINDRANCE % hindrance)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with Machines(tmp_path) as m:
+        file = m.file(["n1"])
+        file.write_text(file.read_text() + WORKFLOW + FORMAT % '{ type = "str" }')
+        ended = m.run("check", "--offline", "--config", file)
+    assert ended.returncode == 1 and "is valid" not in ended.stdout
+    assert "workflow review" in ended.stderr and error in ended.stderr

@@ -8,8 +8,9 @@ import click
 import msgspec
 import uvloop
 
-from keelhaul.api.strict_schemas import StrictSchemas
+from keelhaul.api.strict_schemas import MALFORMED, StrictSchemas
 from keelhaul.backends.inspection import Finding, inspect_servers
+from keelhaul.backends.schema_limits import CHECKER_FAILED, UNREADABLE
 from keelhaul.config.addresses import without_queries
 from keelhaul.config.discovery import Discovery
 from keelhaul.config.load import ConfigError, load_config
@@ -62,7 +63,7 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
         discovery = Discovery()
         discovery.refresh(config, _OFFLINE_S if offline else None)
         config, unreadable = discovery.apply(config), discovery.errors(config).values()
-        report.errors = uvloop.run(_refused_workflows(config))
+        report.errors = uvloop.run(_workflow_errors(config))
         if not report.errors:
             report.summary = f"{path} is valid: {_contents(config)}"
         report.warnings = _warnings(config)
@@ -82,13 +83,21 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
     raise SystemExit(0 if report.ok else 1)
 
 
-async def _refused_workflows(config: Config) -> list[str]:
+async def _workflow_errors(config: Config) -> list[str]:
+    """Unlike the API, this waits for each verdict, and passes no schema that has none."""
     async with aclosing(StrictSchemas()) as schemas:
         return [
-            f"workflow {workflow.name}: {refusal}"
+            f"workflow {workflow.name}: {_explained(cause)}"
             for workflow in config.workflows
-            if (refusal := await schemas.refusal(workflow.steps, None))
+            if (cause := await schemas.obstacle(workflow.steps, None))
         ]
+
+
+def _explained(cause: str) -> str:
+    if cause == UNREADABLE:
+        return MALFORMED
+    reason = "the checker failed" if cause == CHECKER_FAILED else "they are too large or too deep"
+    return f"its `strict` schemas could not be checked, since {reason}"
 
 
 def _try_bucket(config: Config, report: Report) -> None:
