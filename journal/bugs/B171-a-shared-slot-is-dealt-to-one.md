@@ -6,4 +6,4 @@
 
 **Fix.** A slot that was shared counts as gained, and so as occupied until the others have said what they fill. The tester's 16 runs then passed.
 
-**Test.** `test_a_slot_that_all_took_turns_at_is_not_overfilled_when_one_gets_it`.
+**Tests.** Without the fix, `test_a_slot_that_all_took_turns_at_is_not_overfilled_when_one_gets_it` failed in 2 of 6 runs on real processes. `test_a_slot_that_all_took_turns_at_is_used_once_its_last_request_has_ended` fixes the order of events, and always fails without it.

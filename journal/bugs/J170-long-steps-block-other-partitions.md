@@ -18,3 +18,4 @@ That came with the fix of B154. On 0.6.0 a wide job, a recalled loan or a planne
   We kept the wait, since without the parent's whole count no heir can know that a slot is free.
 
 **Tests.** `tests/executor/test_long_steps_of_another_partition.py`. The growth is an expected failure.
+Without the fix the other four fail, but that of the recalled loan did so in only 2 of 5 runs. `test_requests_on_recalled_slots_do_not_count_against_a_partition_that_lent_none` always does.

@@ -287,6 +287,26 @@ def test_no_slot_is_used_twice_when_servers_come_or_go(servers, slots, count, ch
     assert not any(leader.pleas() for leader in partitions.leaders)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_slot_that_all_took_turns_at_is_used_once_its_last_request_has_ended(seed):
+    """B171. The partition that fills the slot is the first to hear of a second server."""
+    partitions = Partitions(1, 1, 2, seed=seed)
+    (url,) = partitions.model.servers
+    (partitions.model,) = pool((2, 1))
+    loser, keeper = sorted(range(2), key=lambda number: url in partitions.own(number))
+    (busy,), (waiting,) = partitions.runners[loser], partitions.runners[keeper]
+    busy.running[url], busy.work = 1, lambda *_: None
+    for number in loser, keeper:
+        partitions.run(2)
+        partitions.leaders[number].configure([partitions.model])
+    waiting.jobs = 1
+    partitions.run(3)
+    assert not waiting.running
+    busy.running.clear()
+    partitions.run(2)
+    assert waiting.running == {url: 1}
+
+
 def test_partitions_take_turns_at_the_last_slot():
     partitions = starved(8, 1, 4)
     partitions.dead = set(partitions.model.servers[1:])
@@ -307,6 +327,24 @@ def test_a_wide_job_gets_the_slots_that_stand_idle_elsewhere(count, runners, lea
     other.jobs = 32
     partitions.run(4)
     assert other.running.total() >= 32 // (count * runners) - 1
+
+
+def test_requests_on_recalled_slots_do_not_count_against_a_partition_that_lent_none():
+    """J170."""
+    partitions = Partitions(1, 16, 4)
+    wide, *lenders, bystander = (runner for (runner,) in partitions.runners)
+    bystander.jobs = 2
+    partitions.run(2)
+    wide.jobs, wide.width = 1, 39
+    partitions.run(3)
+    assert wide.running.total() == 10
+    wide.work = lambda *_: None
+    for lender in lenders:
+        lender.jobs = 2
+    partitions.run(3)
+    bystander.jobs = 4
+    partitions.run(3)
+    assert partitions.running() == [10, 1, 1, 4]
 
 
 def test_a_borrowers_next_leader_gives_the_slots_back_without_overfilling_them():
