@@ -23,6 +23,16 @@ def moved(folder, pause, grow, workers=2):
                 at, "/v1/jobs", job(), key=f"{number}-{deadline_s}", headers=headers, timeout_s=60
             )
 
+        def second_call(number):
+            """A node that wakes refuses calls until it has reached a majority."""
+            until = time.monotonic() + 30
+            while (answer := call(sleeper, number, 900))[0] in (503, 504):
+                # C177: the node repeats a call with its new home by itself.
+                assert "partitions" not in answer[1]["detail"] and time.monotonic() < until, answer
+                time.sleep(0.02)
+            assert answer[0] in (200, 202), answer
+            return answer[1]["deadline_s"]
+
         leader, sleeper = m.leader(), m.follower()
         m.completed(sleeper, 2)
         if grow:
@@ -34,18 +44,10 @@ def moved(folder, pause, grow, workers=2):
             m.pause(sleeper)
         growth.result() if grow else time.sleep(10)
         assert [call(leader, number, 100)[0] for number in range(SESSIONS)] == [202] * SESSIONS
-        seconds = [pool.submit(call, sleeper, number, 900) for number in range(SESSIONS)]
+        seconds = [pool.submit(second_call, number) for number in range(SESSIONS)]
         time.sleep(0.5)
         m.resume(sleeper)
-        replies = [each.result() for each in seconds]
-        # C177: the node repeats a call with its new home by itself.
-        assert not [reply for _, reply in replies if "partitions" in reply.get("detail", "")]
-        assert 202 in [status for status, _ in replies]
-        return [
-            reply["deadline_s"]
-            for status, reply in replies
-            if status == 202 and reply["deadline_s"] > 100
-        ]
+        return [each.result() for each in seconds if each.result() > 100]
 
 
 @pytest.mark.parametrize("workers", [1, 2])

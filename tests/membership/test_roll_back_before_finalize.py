@@ -75,14 +75,20 @@ def saved(m, node):
     return read_identity(m.folder(node)).current
 
 
+def lag_fully(*ways):
+    """A way's delay takes as long to build up as it is, and a `finalize` needs far less."""
+    for way in ways:
+        way.lag(0.3)
+    time.sleep(1)
+
+
 def announced(m, *, cuts_all=False):
     """Cuts the leader off once the others have its announcement, and before it knows that."""
     upgraded(m)
     time.sleep(5)
     lead = m.leader()
     others = [node for node in NODES if node != lead]
-    for node in others:
-        m.way(node, lead).lag(0.3)
+    lag_fully(*[m.way(node, lead) for node in others])
     assert m.call(lead, "/v1/cluster/finalize", method="POST")[0] == 200
     for node in others:
         m.way(node, lead).hold()
@@ -140,8 +146,7 @@ def test_the_leader_rolls_back_after_all_nodes_died_in_a_finalize(tmp_path):
         upgraded(m)
         time.sleep(5)
         lead = m.leader()
-        for node in set(NODES) - {lead}:
-            m.way(lead, node).lag(0.3)
+        lag_fully(*[m.way(lead, node) for node in NODES if node != lead])
         m.call(lead, "/v1/cluster/finalize", method="POST")
         assert within(10, lambda: saved(m, lead).version)
         # Otherwise the others may elect a leader and finalize, which rightly bars a roll-back.
@@ -149,6 +154,8 @@ def test_the_leader_rolls_back_after_all_nodes_died_in_a_finalize(tmp_path):
         m.isolate(lead)
         time.sleep(0.5)
         m.kill(*NODES)
+        if any(saved(m, node).protocol == NEWEST for node in NODES):
+            pytest.skip("The cut came too late, so the cluster was finalized.")
         m.mend()
         m.start(*NODES, command=release("0.6.0"))
         require_ready(m, lead)

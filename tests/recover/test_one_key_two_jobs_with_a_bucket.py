@@ -76,11 +76,14 @@ def later_uploads(bucket, ending):
     return found
 
 
+# A slow run uploads the first job before the backup, and its erasure would then hide an open bug.
 @pytest.mark.parametrize(
-    "ending", ["/index", pytest.param("", marks=open_bug("W216", "two jobs"))], ids=["index", "all"]
+    ("ending", "is_first_unerased"),
+    [("/index", False), pytest.param("", True, marks=open_bug("W216", "two jobs"))],
+    ids=["index", "all"],
 )
-def test_objects_that_are_put_back_give_no_key_two_jobs(tmp_path, ending):
-    with reused_key(tmp_path) as (m, archive, check):
+def test_objects_that_are_put_back_give_no_key_two_jobs(tmp_path, ending, is_first_unerased):
+    with reused_key(tmp_path, is_first_unerased=is_first_unerased) as (m, archive, check):
         saved = later_uploads(bucket := Bucket.of(archive), ending)
         bucket.delete(list(saved))
         recover(m, "n1", tmp_path / "backup-n1")
@@ -92,7 +95,7 @@ def test_objects_that_are_put_back_give_no_key_two_jobs(tmp_path, ending):
 
 @open_bug("W216", "two jobs")
 def test_a_lost_index_beside_a_damaged_part_gives_no_key_two_jobs(tmp_path):
-    with reused_key(tmp_path) as (m, archive, check):
+    with reused_key(tmp_path, is_first_unerased=True) as (m, archive, check):
         saved = later_uploads(bucket := Bucket.of(archive), "")
         for name, content in saved.items():
             if name.endswith("/index"):
