@@ -8,8 +8,10 @@
 
 **Fix.** If no executor has said anything of the job, the leader prices its first unfinished step, by the rule that refuses new jobs.
 
+**That was too narrow.** Its test failed once in ten runs on crowded cores. An executor had taken the jobs, and reported them as queued for 1.5 s before it named the budget. The leader now also prices a job that was last heard to be queued with no obstacle.
+
 **Not chosen.** Waiting for an executor's word would let it start a step, and spend money, after the time-out. Storing obstacles needs a new record.
 
 **Limit.** Other obstacles, such as a server's last error, are known only to an executor, and no promise names them. A background job that no executor ever took is still failed without being unpacked.
 
-**Tests.** `tests/money/test_time_out_in_a_fail_over.py`, and `test_only_the_next_step_of_an_accepted_job_waits_for_money`.
+**Tests.** `tests/money/test_time_out_in_a_fail_over.py`, `test_only_the_next_step_of_an_accepted_job_waits_for_money` and `test_a_time_out_names_the_leaders_obstacle_only_for_a_job_that_never_got_a_slot`.

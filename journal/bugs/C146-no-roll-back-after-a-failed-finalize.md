@@ -12,4 +12,4 @@ We rejected hiding the protocol in a field that 0.6.0 ignores. That release woul
 
 **Still open.** If the other nodes all restart too, between the announcement's commit and the order's, nobody carries it on. The leader then has to be ready on the new release once before it can roll back. A later tester (a model) showed the same with two nodes of which only the leader dies, since the survivor is no majority.
 
-**Tests.** `tests/membership/test_roll_back_before_finalize.py`. The expected failure had a race of its own: in one run the other two finalized before they were killed. They are now cut off from each other ([T19](T19-review-of-changed-tests-and-promises.md) mended the cut).
+**Tests.** `tests/membership/test_roll_back_before_finalize.py`. The expected failure had a race of its own: in one run the other two finalized before they were killed. They are now cut off from each other ([T19](T19-review-of-changed-tests-and-promises.md) mended the cut, and [T26](T26-races-in-tests.md) the lag).

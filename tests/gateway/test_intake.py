@@ -136,6 +136,19 @@ async def test_begun_sessions_hold_up_only_their_own_tenants_new_work_and_not_fo
     assert (await leader.serve([leader.submit("a")]))[0] == ["job"]
 
 
+@pytest.mark.parametrize(
+    ("round_s", "left_s", "is_large", "refused"),
+    [(2, 6.5, True, 49), (4, 9, True, 49), (2, 9, True, 0), (4, 9, False, 0), (0.5, 5, True, 0)],
+)
+async def test_a_large_job_is_not_sent_into_a_long_queue_with_too_little_time(
+    round_s, left_s, is_large, refused
+):
+    leader, options = Leader(turn_s=round_s), {"left_s": left_s, "is_large": lambda: is_large}
+    jobs = [leader.submit(repeat=number == 100, **options) for number in range(101)]
+    outcomes, _ = await leader.serve(jobs)
+    assert outcomes == ["job"] * (100 - refused) + ["busy"] * refused + ["job"]
+
+
 async def test_a_distant_leader_gets_as_many_jobs_a_second_as_a_near_one():
     leader = Leader(turn_s=0.28)
     outcomes, _ = await leader.serve(leader.submit() for _ in range(3000))

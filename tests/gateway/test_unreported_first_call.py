@@ -25,6 +25,7 @@ def story(folder, repeats_after_s, command=KEELHAUL):
         door = next(node for node in NODES if node != leader)
         # This only widens the moment between the job's commit and its report.
         m.way(door, leader).lag(0.3)
+        time.sleep(0.5)  # The lag grows meanwhile.
         first = threads.submit(send, m, STEPS, node=door, **FIRST)
         assert within(10, lambda: m.call(leader, "/v1/jobs")[1]["jobs"])
         m.way(door, leader).hold()

@@ -3,9 +3,12 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.admission.load import LoadSignal
+from keelhaul.jobs.packing import pack_request
+from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.leader.job import JobStage
 from keelhaul.leader.protocol import Offer
 from keelhaul.routing.interface import Failure, Fault, Refusal
@@ -20,6 +23,26 @@ def partition():
 
 def outputs(partition, job):
     return [result.output for result in partition.state(job).progress.results]
+
+
+def test_a_time_out_names_the_leaders_obstacle_only_for_a_job_that_never_got_a_slot():
+    """B161."""
+    partition = ScriptedPartition(pool((1, 1)))
+    partition.leader.find_obstacle = lambda history: "No money."
+    partition.add_executor()
+    jobs = []
+    for timeout_s in 6, 4:
+        body = pack_request(JobRequest("Why?", (StepRequest(),), timeout_s=timeout_s))
+        record = replace(partition.record(), body=body, timeout_s=timeout_s)
+        jobs.append(partition.leader.offer(partition.now, 0, record))
+        partition.run(0.2)
+    for _ in range(8):
+        partition.sent[0].first_heard_at = partition.sent[0].last_heard_at = partition.now
+        partition.run(1)
+    assert [partition.state(job).error.message for job in jobs] == [
+        "The job did not end within 6 s.",
+        "The job did not end within 4 s. No money.",
+    ]
 
 
 @pytest.mark.parametrize("ends", ["before", "between", "after"])

@@ -40,6 +40,9 @@ _PACE_S = 2.0
 _SLOW_COMMIT_S = 1.0
 # This allows for turns that go on growing.
 _TURNS_A_COMMIT = 15
+# A round this slow shows that text may be queueing on the leader's links. A large job then needs
+# this long for its answer, and one that was sent with less would leave its caller in doubt.
+_SLOW_ROUND_S, _LARGE_COMMIT_S = 0.75, 6.0
 _RETRY_S = 2.0
 _BEGUN = "\0begun"
 _BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
@@ -81,6 +84,7 @@ class Intake:
         likeness: Hashable = None,
         left_s: float = math.inf,
         refusal: Refusal | None = None,
+        is_large: Callable[[], bool] = bool,
     ) -> _T:
         """`is_taken` says, after a read index, whether a job already has the submission's key."""
         refusal = refusal or self._refusal(tenant, likeness)
@@ -88,7 +92,7 @@ class Intake:
             return await self._send(partition, tenant, likeness, send)
         if refusal is not None and not keyed:
             raise _busy(refusal)
-        await self._wait(partition, tenant, likeness, refusal, is_taken, left_s)
+        await self._wait(partition, tenant, likeness, refusal, is_taken, left_s, is_large)
         return await self._send(partition, tenant, likeness, send)
 
     def _may_send(self, partition: int, sender: str, left_s: float) -> bool:
@@ -124,12 +128,13 @@ class Intake:
         refusal: Refusal | None,
         is_taken: Callable[[], Awaitable[bool]],
         left_s: float,
+        is_large: Callable[[], bool],
     ) -> None:
         """Return when the submission may go on. A repeat always may, since it must get its job."""
         began_at, rounds, window = self._now(), 0, self._windows[partition]
         asked_at = began_at
         while not await is_taken():
-            width = self._width_after(partition, self._now() - asked_at)
+            width = self._width_after(partition, round_s := self._now() - asked_at)
             asked_at = self._now()
             if self._windows[partition] is window:
                 self._windows[partition] = FairShare(width)
@@ -140,6 +145,8 @@ class Intake:
             if refusal is not None:
                 raise _busy(refusal)
             waited_s = self._now() - began_at
+            if round_s > _SLOW_ROUND_S and left_s - waited_s < _LARGE_COMMIT_S and is_large():
+                raise _busy(Refusal(_BACKED_UP, _RETRY_S))
             if self._may_send(partition, tenant, left_s - waited_s):
                 return
             if waited_s > _MOST_WAIT_S and (rounds >= _MOST_ROUNDS or self._is_starved()):

@@ -46,10 +46,12 @@ from keelhaul.gateway.secret_check import SecretCheck
 from keelhaul.gateway.session_calls import submit_call
 from keelhaul.gateway.session_recall import SessionRecall
 from keelhaul.gateway.summing import add_up, report_rows
+from keelhaul.gateway.text_window import TextWindow
 from keelhaul.gateway.traffic import Traced, TrafficSampler, pool_of
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
 from keelhaul.jobs.full_disks import stops_only_new_jobs
+from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.problem import OUTGROWN, Problem, in_doubt, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
@@ -216,6 +218,7 @@ class NodeService(Generic[_Worker]):
                     likeness=likeness(request),
                     left_s=context.left_s,
                     refusal=refusal,
+                    is_large=lambda: len(pack_request(request)) >= TextWindow.SMALL_BYTES,
                 )
         except Problem as problem:
             if problem.code == "busy" and not request.is_background:
