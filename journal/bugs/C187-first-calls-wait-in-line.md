@@ -6,6 +6,10 @@
 
 **Cause.** A call waits while another that offers a different deadline is undecided, so such calls are decided one after another. Each refusal took 1.5 to 4 s, and a call waits only 6 s in all.
 
-**Why it is open.** No fix was tried. The call did nothing and may be repeated, and calls that all offer the same deadline do not wait for each other.
+**An attempt, undone.** The home waited only 3 s, and then said `busy`. That passed the test, and broke two sound cases, which now have tests too.
+A call behind a first one that took 5 s to be accepted was refused. And a repeat got `busy`, which says that no job has its key.
+
+**Why it is open.** A call's deadline depends on the verdicts before it, so it must either wait for them or be refused unjudged. Even the second in line runs out of time once a refusal takes over 3 s.
+A whole fix would have admission judge a call before it joins, though only the join says whether its session has begun. The call did nothing and may be repeated, and calls that all offer the same deadline do not wait for each other.
 
 **Test.** `test_each_overlapping_first_call_gets_its_own_verdict_in_an_overload` is an expected failure, on a virtual clock.

@@ -17,6 +17,6 @@
 
 **Cost.** One read for each unreported key over 1 s old, in sessions with no reported call. The call gets 503 if that key's partition cannot answer. A saved offer is 18 bytes larger.
 
-**Limits.** Release 0.6.0 cannot say when a job ended, so this begins at `finalize`. Joins within 1 s count as one beginning.
+**Limits.** Release 0.6.0 cannot say when a job ended, so this begins at `finalize`. `test_nor_does_it_before_finalize` is the expected failure. Joins within 1 s count as one beginning.
 
 **Tests.** `test_session_after_a_lost_reply.py` and `test_session_calls.py` in `tests/gateway`.

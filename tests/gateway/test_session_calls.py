@@ -205,6 +205,16 @@ def test_a_refusal_that_the_home_never_heard_of_starts_no_clock(calls, offer_s, 
     assert calls.call() == 580
 
 
+@open_bug("W141", "the clock had started")
+@pytest.mark.parametrize("after_s", [3, 11])
+def test_nor_does_it_before_finalize(calls, after_s):
+    """What is left of W228."""
+    calls.shards[0].committed_protocol -= 1
+    calls.finds_jobs = True
+    refused_unheard(calls, 600, after_s)
+    assert calls.call(600) == 600, "the clock had started"
+
+
 def test_nor_does_it_in_a_session_that_follows_another_of_its_name(calls):
     calls.call(1)
     calls.loop.now += 100
@@ -362,6 +372,42 @@ def test_a_call_need_not_wait_for_a_refusal_to_commit(calls, second_s):
     calls.commit_s = 0.07
     refused = {"deadline_s": 1000, "is_refused": True}
     assert overlapping(calls, refused, {"deadline_s": second_s}) == [second_s]
+
+
+@pytest.mark.parametrize(
+    "offers_s",
+    [
+        pytest.param([60] * 5, id="one deadline"),
+        pytest.param([5, 20, 60, 90, 120], id="five", marks=open_bug("C187", "ran out of time")),
+    ],
+)
+def test_each_overlapping_first_call_gets_its_own_verdict_in_an_overload(calls, offers_s):
+    """Each refusal takes 2 s."""
+
+    async def run():
+        sends = [
+            calls.send(offer_s, f"at {number}", after_s=2, is_refused=True)
+            for number, offer_s in enumerate(offers_s)
+        ]
+        return await asyncio.gather(*sends, return_exceptions=True)
+
+    codes = {refusal.code for refusal in calls.loop.run_until_complete(run())}
+    assert codes - {"unavailable"} == {"busy"}
+    assert "unavailable" not in codes, "a call ran out of time while it waited for others"
+
+
+def test_a_call_waits_for_a_first_call_that_is_slow_to_be_accepted(calls):
+    assert overlapping(calls, {"deadline_s": 1000, "after_s": 5}, {"deadline_s": 20}) == [1000] * 2
+
+
+def test_a_repeat_that_waits_for_other_calls_is_never_told_busy(calls):
+    """`busy` would say that no job has its key."""
+    calls.call(key="accepted")
+    first = calls.loop.create_task(calls.send(1000, "slow", after_s=9, is_refused=True))
+    calls.loop.run_until_complete(asyncio.sleep(0.1))
+    outcomes = asyncio.gather(first, calls.send(20, "accepted"), return_exceptions=True)
+    _, repeat = calls.loop.run_until_complete(outcomes)
+    assert not isinstance(repeat, Exception) or repeat.code == "unavailable"
 
 
 def test_refused_calls_that_overlap_do_not_start_the_deadline(calls):
