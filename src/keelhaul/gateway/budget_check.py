@@ -28,17 +28,20 @@ def budget_obstacle(history: History, config: Config, funds: Funds) -> str:
     return "" if refusal is None else refusal.cause
 
 
-def budget_refusal(
-    request: JobRequest, config: Config, funds: Funds, *, only_step: int | None = None
-) -> Refusal | None:
+def needs_money(request: JobRequest, config: Config) -> bool:
+    has_paid_models = any(model.cost is not None for model in config.models)
+    return has_paid_models and bool(_dearest_paid_steps(request, config))
+
+
+def _dearest_paid_steps(
+    request: JobRequest, config: Config, only_step: int | None = None
+) -> list[tuple[int, list[Model]]]:
+    """A prompt takes time to build, so only the dearest step of each set of models is priced."""
     permits = Permits()
     permits.configure(config.models)
     permits.tenants = config.tenant_models
-    # A prompt takes time to build, so only the dearest step of each set of models is priced.
     dearest: dict[tuple[str, ...], tuple[int, int, list[Model]]] = {}
-    graph = Graph()
     for index, step in enumerate(request.steps):
-        graph.add(step)
         if only_step not in (None, index):
             continue
         chars = PromptSize.of(request, step).own_chars
@@ -53,8 +56,16 @@ def budget_refusal(
             cost = cost_of(costs[0], tokens, step.max_tokens or LEAST_OUTPUT_TOKENS)
             names, own = tuple(model.name for model in models), (cost, index, models)
             dearest[names] = max(dearest.get(names, own), own)
-    tenant = request.tenant or DEFAULT_TENANT
-    for _, index, models in dearest.values():
+    return [(index, models) for _, index, models in dearest.values()]
+
+
+def budget_refusal(
+    request: JobRequest, config: Config, funds: Funds, *, only_step: int | None = None
+) -> Refusal | None:
+    tenant, graph = request.tenant or DEFAULT_TENANT, Graph()
+    for step in request.steps:
+        graph.add(step)
+    for index, models in _dearest_paid_steps(request, config, only_step):
         if any((model.base or model.name) not in funds.balances for model in models):
             continue
         needs = [(_price(request, index, graph, model, funds), funds.of(model)) for model in models]

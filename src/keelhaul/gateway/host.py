@@ -30,5 +30,8 @@ class Host(Partitions, Protocol):
     ) -> Awaitable[_T]:
         """Have a partition serve a request, in whichever process keeps it."""
 
+    async def wait_for_balances(self, within_s: float) -> None:
+        """Returns once `funds` has any, or after this long."""
+
     def stir(self, now: float) -> None:
         """Call whenever there was work to do."""

@@ -31,7 +31,7 @@ from keelhaul.config.schema import Config
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import submission
-from keelhaul.gateway.budget_check import budget_refusal
+from keelhaul.gateway.budget_check import budget_refusal, needs_money
 from keelhaul.gateway.caller import RETRY_S
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.gateway.draft_feed import Watcher
@@ -77,6 +77,7 @@ _SLOW_FEED = "The feed could not be read in time."
 # News of more partitions reaches every sound process well within this time.
 _NEWS_S = 2.0
 _READS_FIRST = Refusal("This node needs its CPU for reads of the jobs that it has accepted.", 2.0)
+_BUDGET_UNKNOWN = Refusal("This node has yet to hear what is left of the `budget_per_day`.", 2.0)
 _PAGE_WITH_ANY_TIMES: Any = TimedPage | list[JobSummary]
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
@@ -197,8 +198,13 @@ class NodeService(Generic[_Worker]):
             stamped_in=stamped_in,
         )
         is_taken = partial(submission.is_taken, worker, context, key_hash)
-        funds = worker.funds
-        refusal = budget_refusal(request, self.config, funds) if funds.balances else None
+        funds, refusal = worker.funds, None
+        if not funds.balances and needs_money(request, self.config):
+            # The other half of the time is for the submit, or for the search for a repeat's job.
+            await worker.wait_for_balances(context.left_s / 2)
+            refusal = _BUDGET_UNKNOWN
+        if funds.balances:
+            refusal = budget_refusal(request, self.config, funds)
         if self._secrets.is_needed(self.config):
             refusal = await self._secrets.refusal(request) or refusal
         if (

@@ -52,6 +52,12 @@ class Spending:
         if self._purse.has_news:
             self._is_due.set()
 
+    async def wait_for_balances(self, within_s: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(within_s):
+                while not self.funds.balances:
+                    await self._is_answered.wait()
+
     async def catch_up(self, within_s: float) -> None:
         """Waits until the balances hold every request that has ended here."""
         is_new = self._has_paid_models and not self.funds.balances

@@ -127,6 +127,9 @@ class Worker:
         for partition in self.partitions.values():
             partition.configure()
 
+    async def wait_for_balances(self, within_s: float) -> None:
+        await self._spending.wait_for_balances(within_s)
+
     def stir(self, now: float) -> None:
         """Call whenever there was work to do. In a flood, no timer may run for a long while."""
         for partition in self.partitions.values():
