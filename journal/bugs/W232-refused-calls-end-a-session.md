@@ -11,3 +11,23 @@
 **Cost.** At most 256 calls of a session are on their way to acceptance at once. A further one gets 503 after 6 s.
 
 **Tests.** `test_only_an_accepted_call_is_a_sessions_last` and the next in `tests/gateway/test_session_calls.py`.
+
+## Verdicts that never come
+
+**Found by** the independent tester of clients (a model), on real nodes.
+
+**How it showed.** Fifty calls got 503 at a runner that was cut off one way. Accepted call 207 then got a new deadline.
+
+**Cause.** A call that the home has not heard of again in 10 s counted as accepted for good.
+
+**Fix.** The home counts such calls apart, and that count is saved and handed to a new home. If the session is over only by them, the next call lists its jobs, and the home keeps the larger of that number and its reported calls.
+
+| option | why not, or why |
+| --- | --- |
+| Never count them | An accepted call whose node died would let its session go on too long. |
+| Ask by key hash, as for W228 | A client repeats a 503 under the same key, so one job would speak for several calls. |
+| **List the jobs at the limit** | Chosen. No other call pays for it. |
+
+**Limits.** An unreported call whose job is deleted does not count. If the list takes over 3 s, as with a bucket that is down, they all count. So they do for a call that comes through 0.6.0.
+
+**Tests.** `test_refusals_that_the_home_never_heard_of_do_not_count` and the next three.

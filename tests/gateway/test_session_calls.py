@@ -452,6 +452,62 @@ def test_a_crowd_of_refused_calls_does_not_end_a_session(calls):
     assert calls.jobs["next"][0].session.deadline_s == 1000
 
 
+def calls_before_the_next_session(calls):
+    """Those that are still given the first deadline, which was 1000 s."""
+    return next(n for n in range(2 * MAX_CALLS) if calls.call(9000) > 1000)
+
+
+def after_unheard_calls(calls, then):
+    calls.loop.now += 11
+    calls.call()
+    calls.shards[0].term += then == "a fail-over"
+    if then == "a repartition":
+        calls.repartition()
+
+
+@pytest.mark.parametrize("then", ["nothing", "a fail-over", "a repartition"])
+@pytest.mark.parametrize("finds_jobs", [True, False])
+@pytest.mark.parametrize("refusals", [1, 50])
+def test_refusals_that_the_home_never_heard_of_do_not_count(calls, refusals, finds_jobs, then):
+    """W232. No job is found if all are deleted."""
+    calls.call(1000)
+    for _ in range(refusals):
+        refused_unheard(calls, 1000, 0)
+    after_unheard_calls(calls, then)
+    calls.finds_jobs = finds_jobs
+    assert calls_before_the_next_session(calls) == MAX_CALLS - 2
+
+
+@pytest.mark.parametrize("then", ["nothing", "a fail-over", "a repartition"])
+@pytest.mark.parametrize("repeats", [0, 2])
+def test_an_accepted_call_that_the_home_never_heard_of_counts_once(calls, repeats, then):
+    calls.call(1000)
+    calls.loses_reports = True
+    for _ in range(1 + repeats):
+        calls.call(key="unheard")
+    calls.loses_reports = False
+    after_unheard_calls(calls, then)
+    calls.finds_jobs = True
+    assert calls_before_the_next_session(calls) == MAX_CALLS - 3
+
+
+def test_a_call_is_served_though_its_sessions_jobs_cannot_be_counted(calls):
+    for _ in range(MAX_CALLS - 1):
+        calls.call(1000)
+    refused_unheard(calls, None, 11)
+    calls.search_s = 60
+    assert calls.call(1000) == 1000
+
+
+def test_a_node_that_cannot_count_jobs_is_not_asked_to(calls):
+    """Release 0.6.0 would take that for a question about idleness, and ask again for ever."""
+    for _ in range(MAX_CALLS - 1):
+        calls.call(1000)
+    refused_unheard(calls, None, 11)
+    serial, *_ = calls.loop.run_until_complete(calls.homes[0](JoinSession("default", "s", 9, None)))
+    assert serial
+
+
 def test_a_later_call_reports_the_deadline_that_it_was_given(calls):
     calls.call(1000)
     calls.shards[0].ledger.sessions = SavedSessions({})

@@ -44,12 +44,14 @@ async def submit_call(
 
     async def join(home: Home, offer_s: float | None) -> Standing:
         # A closure that called itself would be a cycle, and keep each call's state in memory.
-        idle_s = None
+        idle_s, jobs = None, None
         while True:
-            answer = await home(JoinSession(tenant, name, offer_s, idle_s, key_hash=key_hash))
-            if (found := msgspec.convert(answer, Standing)).serial:
+            question = JoinSession(tenant, name, offer_s, idle_s, key_hash=key_hash, jobs=jobs)
+            if (found := msgspec.convert(await home(question), Standing)).serial:
                 return found
-            if found.outage_s is not None:
+            if found.unheard_calls:
+                jobs = await recall.count_jobs(tenant, name, found, asked_at)
+            elif found.outage_s is not None:
                 idle_s = await recall.idle_s(tenant, name, found)
             else:
                 # Release 0.6.0 cannot say when a job ended, so one that is gone may just have.
@@ -103,7 +105,10 @@ async def submit_call(
         news = replace(news, corrects_start=at_home is not joined)
         if is_inherited:
             news = replace(
-                news, inherited_calls=standing.accepted_calls, inherited_unread=standing.unread
+                news,
+                inherited_calls=standing.accepted_calls,
+                inherited_unread=standing.unread,
+                inherited_unheard=standing.unheard_calls,
             )
         # An accepted call waits until the home has saved it, through a fail-over if need be.
         patience_s = max(context.left_s, _REPORT_S) if news.counts else _REPORT_S

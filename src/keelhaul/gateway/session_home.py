@@ -54,6 +54,7 @@ class SessionHome:
             request.idle_s,
             may_be_dropped=dropped_until_s > shard.clock(now),
             key_hash=request.key_hash,
+            jobs=request.jobs,
         )
         try:
             if self._can_save and book.has_offer(*session, standing.serial):

@@ -20,6 +20,8 @@ from keelhaul.jobs.sessions import MAX_CALLS
 from keelhaul.leader.sessions import AFTER_DEADLINE_S, IDLE_S, KEPT_S, Standing
 
 _PATIENCE_S = 1.0
+# Half of a request's time.
+_COUNTING_S = 3.0
 _CALLS_RECALLED = 4
 # Calls that join within this time begin their session together.
 _TOGETHER_S = 1.0
@@ -111,6 +113,14 @@ class SessionRecall:
         age_s = standing.elapsed_s + KEPT_S
         listed = await self._latest_ids(tenant, name, MAX_CALLS, age_s, IDLE_S)
         return min(idle_s, await least_idle_s({*listed} - unread))
+
+    async def count_jobs(self, tenant: str, name: str, standing: Standing, asked_at: float) -> int:
+        """If they cannot be listed, as when a bucket is down, each call is taken to have one."""
+        age_s = standing.elapsed_s + asyncio.get_running_loop().time() - asked_at
+        with suppress(Problem, TimeoutError):
+            async with asyncio.timeout(_COUNTING_S):
+                return len(await self._latest_ids(tenant, name, MAX_CALLS, age_s, math.inf))
+        return MAX_CALLS
 
     async def restore_from(
         self, job_id: str, tenant: str, name: str, standing: Standing, within_s: float

@@ -218,6 +218,8 @@ class SessionSaved(_Record, frozen=True, tag=9):
     is_successor: bool = False
     # Since its last call that counted. An offer or its withdrawal is saved too, and is no call.
     quiet_s: float = 0.0
+    # Those of `calls` that were never reported, and may have made no job.
+    unheard_calls: int = 0
 
 
 class Expired(_Record, frozen=True, tag=6):

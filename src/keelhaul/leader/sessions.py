@@ -64,7 +64,7 @@ class Ended(msgspec.Struct, frozen=True, array_like=True):
 
 class Standing(msgspec.Struct, frozen=True, array_like=True):
     # Names the call in its report. If it is 0 the call has not joined, because the session has
-    # been quiet for so long that it may be over.
+    # been quiet for so long that it may be over, or is over only if its `unheard_calls` count.
     serial: int
     unread: tuple[Unread, ...]
     deadline_s: float | None = None
@@ -90,6 +90,8 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     outage_s: float | None = None
     # While no call has been reported: the earlier ones, from which `elapsed_s` then counts.
     unreported: tuple[Unreported, ...] = ()
+    # Those of `accepted_calls` that were never reported, and may have made no job.
+    unheard_calls: int = 0
 
     @property
     def latest(self) -> tuple[Unread, ...]:
@@ -152,6 +154,8 @@ class CallReport(msgspec.Struct, frozen=True, array_like=True):
     inherited_unread: tuple[Unread, ...] = ()
     # Whether `elapsed_s` leaves out unreported calls that proved to have made no job.
     corrects_start: bool = False
+    # Those of `inherited_calls` that were never reported.
+    inherited_unheard: int = 0
 
     @classmethod
     def of(
@@ -185,6 +189,8 @@ class _Session:
     calls: int = 0
     # Those of them that are yet to be reported.
     pending: int = 0
+    # Those of them that were not reported in time. They count unless the session's jobs are fewer.
+    unheard: int = 0
     # By serial: the calls that were not reported, however long ago they joined.
     joins: dict[int, _Join] = field(default_factory=dict)
     # By serial: the deadlines of the calls that were not reported, however long ago they came.
@@ -235,6 +241,19 @@ class _Session:
         """Whether it has made all its calls only if those that may yet be reported count."""
         is_in_doubt = self.calls - self.pending < MAX_CALLS <= self.calls
         return is_in_doubt and not self.has_lapsed(now) and now - self.joined_at <= _REPORT_S
+
+    def give_up_on_reports(self, now: float) -> None:
+        if now - self.joined_at > _REPORT_S:
+            self.unheard, self.pending = self.unheard + self.pending, 0
+
+    def is_over_by_unheard_calls(self, now: float) -> bool:
+        is_in_doubt = self.calls - self.unheard < MAX_CALLS <= self.calls
+        return is_in_doubt and self.has_reported_call and not self.has_lapsed(now)
+
+    def recount(self, jobs: int) -> None:
+        """A list lacks deleted jobs, so the reported calls count whatever it says."""
+        self.calls = min(max(jobs, self.calls - self.unheard), self.calls)
+        self.unheard = 0
 
     def has_unreported_offer(self, now: float) -> bool:
         return self.is_owed_deadline and len(self.offers) > len(self.awaited_deadlines_s(now))
@@ -311,6 +330,7 @@ class SessionBook:
             offers=session.saved_offers(now),
             is_successor=session.is_successor,
             quiet_s=now - session.counted_at,
+            unheard_calls=session.unheard if session.has_reported_call else 0,
         )
 
     def restore(self, now: float, name: str, saved: SessionSaved, age_s: float) -> None:
@@ -320,7 +340,7 @@ class SessionBook:
             began_at, counted_at = then - saved.elapsed_s, then - saved.quiet_s
             session = _Session(next(self._serials), began_at, counted_at, saved.deadline_s)
             session.calls, session.has_reported_call = saved.calls, saved.calls > 0
-            session.is_successor = saved.is_successor
+            session.is_successor, session.unheard = saved.is_successor, saved.unheard_calls
             for offer in saved.offers:
                 if offer.serial not in self._withdrawn:
                     session.offers[offer.serial] = _Offer(offer.deadline_s, then - offer.age_s)
@@ -348,9 +368,16 @@ class SessionBook:
         *,
         may_be_dropped: bool = False,
         key_hash: bytes = b"",
+        jobs: int | None = MAX_CALLS,
     ) -> Standing:
-        """`idle_s` is for a second try, after a standing with no serial."""
-        session = self._find(tenant, name)
+        """`idle_s` and a count of `jobs` are for later tries, after a standing with no serial."""
+        if (session := self._find(tenant, name)) is not None:
+            session.give_up_on_reports(now)
+            if session.is_over_by_unheard_calls(now):
+                if jobs is None:
+                    elapsed_s = now - session.began_at
+                    return Standing(0, (), elapsed_s=elapsed_s, unheard_calls=session.unheard)
+                session.recount(jobs)
         is_known, offers = session is not None, {}
         if session is not None and (not (session.calls or session.offers) or session.is_over(now)):
             session = None
@@ -366,8 +393,6 @@ class SessionBook:
         if session is None:
             session = _Session(next(self._serials), now, now, offers=offers, is_successor=is_known)
         self._remove(tenant, name)
-        if now - session.joined_at > _REPORT_S:
-            session.pending = 0
         awaited_s = session.awaited_deadlines_s(now)
         if not (session.calls or awaited_s):
             session.began_at = now
@@ -394,6 +419,7 @@ class SessionBook:
             is_presumed=has_begun and not session.has_reported_call,
             needs_search=needs_search,
             unreported=session.unreported_at(now),
+            unheard_calls=session.unheard,
         )
         if deadline_s is not None and session.deadline_s is None:
             session.offers[standing.serial] = _Offer(deadline_s, now)
@@ -433,12 +459,16 @@ class SessionBook:
             session.began_at = min(session.began_at, now - report.elapsed_s)
             session.deadline_s = session.deadline_s or deadline_s
             session.calls = max(session.calls, report.inherited_calls + session.pending)
+            session.unheard = max(session.unheard, report.inherited_unheard)
             session.inherit(now, report.inherited_unread)
         else:
             if session.calls == session.pending:
                 session.began_at = now
             session.calls -= 1
-        session.pending = max(session.pending - 1, 0)
+        if session.pending:
+            session.pending -= 1
+        elif session.unheard:
+            session.unheard -= 1
         if report.job_id:
             heard = [each.job_id for each in session.unread if each.job_id in report.ended]
             steps = [step for job_id in heard for step in report.ended[job_id].steps]
