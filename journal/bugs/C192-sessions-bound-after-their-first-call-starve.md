@@ -22,6 +22,20 @@ On a real node, the tester's case now has 152 on time, 364 refused and 4 unfinis
 
 A first call cannot show whether its session is one of a workflow's few free ones, so in an overload those are refused with the rest. In a scripted pool with 12 bound sessions to each free one, the free ones on time fell from 20 to 6, and the bound ones rose from 0 to 76.
 
+**A regression, fixed.** The independent tester of clients (a model) sent sessions whose last call took `large` 10 s. While a batch filled that model, 29 of 45 were refused, though all would have been on time.
+As soon as a later step had any queue, its run time on the slow model was charged as queueing too. Bounds were also learned from calls with a deadline of their own, and from background ones.
+Those now teach none, and a slow run only shrinks the patience for queueing in proportion, to no less than a third. On a real node, both of the tester's cases then had 45 on time.
+
+Each figure is one run of the test's `Reviewers` on the virtual clock. The overloads offer 180 sessions, at two and a half times the room.
+
+| what is charged | refused beside a batch, of 45 with deadlines of 14, 20 and 30 s | on time and late in an overload, 14 s | the same, 20 s |
+| --- | --- | --- | --- |
+| Nothing, as in 0.6.0 | 0, 0, 0 | 0, 180 | 0, 180 |
+| Queueing and run time | 30, 30, 32 | 65, 4 | 69, 0 |
+| Queueing alone | 0, 0, 0 | 18, 57 | 46, 31 |
+| Queueing, with patience shrunk to at least a tenth | 23, 0, 2 | 65, 7 | 74, 0 |
+| **To at least a third** | 0, 0, 2 | 44, 29 | 74, 0 |
+
 **Still open.** If under three quarters of a workflow's sessions are bound, they are admitted and starve as before: with 5 bound to 3 free, 6 of 100 are on time. The first attempt did count the bound at 8 to 3. Bound sessions on time rose from 0 to 42, but free ones fell from 50 to 20, though there was room for them. So a lower share only moves the harm, and the first call would have to say what follows.
 By reading, a bound is also not learned if a router sees under about one such session in 10 s, or if it comes only from the length of later prompts.
 

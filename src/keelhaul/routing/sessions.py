@@ -60,13 +60,15 @@ class Sessions:
         """The job has been accepted."""
         if (request := job.task.request).session is None:
             return
+        # A call with a limit of its own, or in the background, cannot make its session late.
+        is_awaited = _is_due_with_session(request) and not job.task.is_background
         bounds = [
             tuple([model.name for model in permitted])
             for index, step in enumerate(request.steps)
             if len(permitted := fitting.permitted_models(job, index, models)) < len(models)
             and not step.may_be_local
         ]
-        self.calls_left.observe(now, request, bounds)
+        self.calls_left.observe(now, request, bounds if is_awaited else ())
 
     def later_tokens(self, task: Task, forecast: Forecast) -> list[float]:
         own = len(task.request.steps)

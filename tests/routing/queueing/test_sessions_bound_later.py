@@ -29,6 +29,8 @@ class Agent:
 
 
 class Agents:
+    calls, deadline_s = CALLS, DEADLINE_S
+
     def __init__(self, pool=POOL):
         self.pool = ScriptedPool(pool)
         self.pool.length = lambda attempt: 50
@@ -36,14 +38,16 @@ class Agents:
         # How many plain jobs for `small` tenant "a" offers in each turn.
         self.jam = 0
 
+    def fields(self, agent):
+        bound = "small" if agent.depth and agent.is_bound else None
+        return {"step": StepRequest(kind="solve" if agent.depth else "plan", max_model=bound)}
+
     def call(self, agent):
-        depth, elapsed_s = agent.depth, self.pool.now - agent.began_at
-        follows = ["", "plan", "solve"][min(depth, 2)]
-        session = SessionCall("s", DEADLINE_S, elapsed_s, True, depth > 0, depth, follows)
-        bound = "small" if depth and agent.is_bound else None
-        step = StepRequest(kind="solve" if depth else "plan", max_model=bound)
-        left_s = DEADLINE_S - elapsed_s
-        task = self.pool.submit(step=step, tenant=agent.tenant, session=session, deadline_s=left_s)
+        depth, elapsed_s, fields = agent.depth, self.pool.now - agent.began_at, self.fields(agent)
+        follows, shares = ["", "plan", "solve"][min(depth, 2)], "deadline_s" not in fields
+        session = SessionCall("s", self.deadline_s, elapsed_s, shares, depth > 0, depth, follows)
+        fields = {"deadline_s": self.deadline_s - elapsed_s} | fields
+        task = self.pool.submit(tenant=agent.tenant, session=session, **fields)
         if task is None:
             assert not depth
             self.ends.append((agent, "refused"))
@@ -64,10 +68,10 @@ class Agents:
             for task in [task for task in self.calling if task in self.pool.ended_at]:
                 agent = self.calling.pop(task)
                 agent.depth += 1
-                if agent.depth < CALLS:
+                if agent.depth < self.calls:
                     self.call(agent)
                 else:
-                    is_late = self.pool.now - agent.began_at > DEADLINE_S
+                    is_late = self.pool.now - task.accepted_at > task.request.time_limits_s[1]
                     self.ends.append((agent, "late" if is_late else "on time"))
 
     def measure(self, *flows):
@@ -80,6 +84,27 @@ class Agents:
                 found[agent.tenant, agent.is_bound][end] += 1
         print(found)
         return list(found.values())
+
+
+class Reviewers(Agents):
+    """Two calls on any model, and then a review that takes `large` 10 s."""
+
+    calls = 3
+
+    def __init__(self, session_s, **review):
+        super().__init__([Model("small", ("small-0",), slots=32), POOL[1]])
+        self.pool.servers["large-0"].tokens_per_s = 5
+        self.deadline_s, self.review = session_s, review
+
+    def fields(self, agent):
+        if agent.depth < 2:
+            return {"step": StepRequest(kind=["plan", "solve"][agent.depth])}
+        return {"step": StepRequest(kind="review", min_model="large"), **self.review}
+
+    def add_batch(self, jobs):
+        for _ in range(jobs):
+            step = StepRequest(min_model="large")
+            assert self.pool.submit(step=step, tenant="a", workflow="batch", deadline_s=600)
 
 
 def test_an_overload_of_them_is_refused_and_the_rest_are_on_time():
@@ -121,6 +146,30 @@ def test_bounds_that_a_workflow_has_dropped_lapse_though_its_sessions_are_refuse
     agents.run(40, ("a", False, 2))
     (free,) = agents.measure(("a", False, 2))
     assert set(free) == {"on time"}
+
+
+@pytest.mark.parametrize(
+    ("session_s", "review"),
+    [
+        pytest.param(8, {"deadline_s": 600}, id="its own deadline"),
+        pytest.param(8, {"priority": "background", "deadline_s": 600}, id="in the background"),
+        pytest.param(14, {}, id="little to spare"),
+        pytest.param(20, {}, id="the session's deadline"),
+    ],
+)
+def test_sessions_whose_slow_review_goes_ahead_of_a_batch_are_not_refused(session_s, review):
+    agents = Reviewers(session_s, **review)
+    agents.run(25, ("a", True, 1))
+    agents.add_batch(48)
+    since = agents.pool.now
+    agents.run(45, ("a", True, 1))
+    agents.run(60)
+    assert Counter(end for agent, end in agents.ends if agent.began_at >= since) == {"on time": 45}
+
+
+def test_an_overload_of_slow_reviews_is_refused_and_the_rest_are_on_time():
+    (ends,) = Reviewers(20).measure(("a", True, 4))
+    assert ends["on time"] > 25 and not ends["late"], ends
 
 
 @open_bug("C192", "they starve")
