@@ -22,6 +22,8 @@ An executor that loses its slots, or is paused for its stop, now keeps one of th
 It reports that slot as an overstay, which leaders of 0.6.0 know too. So the next holder leaves it alone, and no server gets more than its `slots`.
 That holder has one slot fewer until the last such step ends, and the last grades are made one at a time.
 
+**The third fix.** A tester (a model) found 8 of 8 outputs ungraded in a stop, beside an idle kept slot. A router with no open slot expected to wait one of the judge's whole steps, and so gave the grade up if the job had less than twice that to spare. It now counts the grades ahead, and a step only if one still fills the kept slot.
+
 **What remains.** An executor with only one of the judge's slots keeps none. That slot may be the only one, and the next holder's outputs would then go ungraded instead, while its steps for that model waited.
 To grade without a slot would overfill the server, and to redo the step would break the promise that a stop redoes none.
 

@@ -48,6 +48,20 @@ def test_outputs_are_graded_within_the_slots_that_are_reported(stop, count):
     assert all(task.results[0].routing[0].quality_score for task in pool.completed)
 
 
+@pytest.mark.parametrize("stop", [lose_slots, pause])
+@pytest.mark.parametrize("count", [1, 4])
+def test_a_grade_is_not_given_up_for_the_length_of_the_judges_own_steps(stop, count):
+    # A short prompt would suggest that the judge takes seconds to read an output.
+    pool = running([replace(LARGE, instruction="Do it. " * 300)] * 4, tokens=3000)
+    pool.run(40)
+    pool.length = lambda attempt: 300 if attempt.graded is None else 1
+    tasks = [pool.submit(step=LARGE, prefer="speed", deadline_s=15) for _ in range(count)]
+    pool.run(0.5)
+    stop(pool)
+    pool.run(10)
+    assert all(task.results[0].routing[0].quality_score for task in tasks)
+
+
 def test_nothing_is_kept_without_an_output_to_grade():
     pool = running([])
     lose_slots(pool)

@@ -95,7 +95,7 @@ class Grading:
         delay_s = (
             seconds if decoy is None else 2 * min(seconds, PATIENCE * judge.speed.seconds(chars, 1))
         )
-        delay_s += 0.0 if judge.open else judge.speed.step_s / max(judge.slots, 1)
+        delay_s += self._slot_wait_s(judge, seconds)
         later_s = (job.path_tokens - step.tokens) * self._state.backlog.token_s
         if (spare_s := (job.due_at - now - later_s) / 2) < delay_s:
             return False
@@ -159,6 +159,14 @@ class Grading:
         if held.request is not None and held.request.live:
             self._sides.close(now, held.request)
         return held
+
+    def _slot_wait_s(self, judge: ModelState, grade_s: float) -> float:
+        if (kept := self._kept.get(judge)) is None:
+            return 0.0 if judge.open else judge.speed.step_s / max(judge.slots, 1)
+        # The kept slot makes one grade at a time, once a step has left it.
+        ahead = len(self._waiting.get(judge, ())) + (not kept.is_free)
+        step_s = judge.speed.step_s / kept.former_slots if kept.awaits_a_step else 0.0
+        return step_s + ahead * grade_s
 
     def _return_unneeded_slots(self) -> None:
         if not self._kept:

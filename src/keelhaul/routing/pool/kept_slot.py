@@ -33,5 +33,12 @@ class KeptSlot(NamedTuple):
     @property
     def slots_in_use(self) -> int:
         """With those of the server's other requests. It never grows, so others may use the rest."""
-        others = sum(run.reason != JUDGE for run in self.server.runs)
-        return min(others + 1, self.former_slots)
+        return min(self._other_requests + 1, self.former_slots)
+
+    @property
+    def awaits_a_step(self) -> bool:
+        return self._other_requests >= self.former_slots
+
+    @property
+    def _other_requests(self) -> int:
+        return sum(run.reason != JUDGE for run in self.server.runs)
