@@ -5,6 +5,7 @@ import enum
 import functools
 import json
 import operator
+import re
 import uuid
 from typing import Annotated, Literal
 
@@ -241,7 +242,8 @@ class Level(enum.IntEnum):
     LOW = 1
 
 
-Code = Annotated[str, pydantic.StringConstraints(pattern="^[A-Z]+$")]
+def text(pattern, **options):
+    return Annotated[str, pydantic.StringConstraints(pattern=pattern, **options)]
 
 
 @pytest.mark.parametrize(
@@ -252,7 +254,7 @@ Code = Annotated[str, pydantic.StringConstraints(pattern="^[A-Z]+$")]
         (dict[Level, int], {"1": "5"}),
         (dict[uuid.UUID, int], {"AB" * 16: 5}),
         (dict[datetime.datetime, int], {"2024-03-05 10:00": 5}),
-        (dict[Code, int], {"EUR": "5"}),
+        (dict[text("^[A-Z]+$"), int], {"EUR": "5"}),
     ],
     ids=str,
 )
@@ -263,6 +265,53 @@ def test_repeats_and_keys_that_pydantic_converts_rule_no_branch_out(site, kind, 
     shape.model_validate(value)
     status, reply = call(site, shape.model_json_schema(), value)
     assert status == 200, reply
+
+
+def either(first, second):
+    shapes = pydantic.create_model("First", **first), pydantic.create_model("Second", **second)
+    return pydantic.create_model("Act", action=(operator.or_(*shapes), ...))
+
+
+WORDS, SLUG = r"^(\w+\s?)+$", r"^([a-z0-9]+-?)+$"
+
+
+@pytest.mark.parametrize(
+    ("kind", "note"),
+    [
+        (text(r"^[\w ]+$"), "हिन्दी"),
+        (text(r"^[\w ]+$"), "สวัสดี"),
+        (text(r"^\d+$"), "\u0661\u0662"),
+        (text(re.compile("^#[0-9a-f]{6}$", re.IGNORECASE)), "#FF0000"),
+        (text(re.compile("^.+$", re.DOTALL)), "two\nlines"),
+        (text("^[^]]+$"), "note"),
+        (text("^[A-Z]{3}$", strip_whitespace=True), "EUR "),
+        (Annotated[float, pydantic.Field(multiple_of=0.1)], 0.1 + 0.2),
+        # An engine that backtracks would take hours.
+        (text(WORDS), "Maria Fernanda Rodriguez de la Cruz Peña"),
+        (text(SLUG + r"|^.+\.md$"), "how-to-configure-the-distributed-scheduler.md"),
+        (text(SLUG) | text("[.]"), "how-to-configure-the-distributed-scheduler.md"),
+    ],
+    ids=lambda each: "" if hasattr(each, "__origin__") else ascii(each),
+)
+def test_a_pattern_or_multiple_rules_out_nothing_that_pydantic_takes(site, kind, note):
+    shape = either({"note": (kind, ...)}, {"note": (str | float, ...), "to": (str, ...)})
+    shape.model_validate(value := {"action": {"note": note}})
+    status, reply = call(site, shape.model_json_schema(), value)
+    assert status == 200, reply
+
+
+def test_a_pattern_that_invites_backtracking_still_rules_its_branch_out(site):
+    shape = either({"note": (text(WORDS), ...)}, {"note": (str, ...), "to": (str, ...)})
+    value = {"action": {"note": "Maria Fernanda Rodriguez de la Cruz, Lima"}}
+    assert "lacked an argument" in str(call(site, shape.model_json_schema(), value)[1])
+
+
+def test_a_text_that_the_caller_tidies_loses_to_no_branch_that_names_none_of_the_call(site):
+    phone = Annotated[text(r"^\d+$"), pydantic.BeforeValidator(lambda raw: raw.replace("-", ""))]
+    shape = either({"phone": (phone, ...)}, {"id": (int, ...)})
+    shape.model_validate(value := {"action": {"phone": "555-0100"}})
+    assert "pattern" in str(schema := shape.model_json_schema())
+    assert call(site, schema, value)[0] == 200
 
 
 NEEDS_B = {"required": ["b"]}

@@ -116,11 +116,15 @@ class _Search:
     ) -> bool:
         own, named = self._unions.faults(value, choice, depth), self._unions.named_members
         for faults, rival in rivals:
-            if own.misfits < faults.misfits:
+            if own.misfits < faults.misfits - faults.mismatches:
                 continue
-            if own.misfits > faults.misfits or own.repeats >= faults.repeats:
-                return False
-            # A caller's library may drop repeats, so the call must also show what it was meant for.
-            if named(value, choice) <= named(value, rival):
+            # The caller may mend what is left, so the call must also show what it was meant for.
+            if own.misfits < faults.misfits:
+                is_better = bool(named(value, choice))
+            elif own.misfits == faults.misfits and own.repeats < faults.repeats:
+                is_better = bool(named(value, choice) - named(value, rival))
+            else:
+                is_better = False
+            if not is_better:
                 return False
         return True

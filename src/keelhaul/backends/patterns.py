@@ -1,10 +1,15 @@
-"""Match a schema's pattern, which is in ECMAScript's dialect, with Python's engine."""
+"""Match a schema's pattern, which is in ECMAScript's dialect, with the engines at hand."""
 
 import contextlib
 import functools
 import re
 import unicodedata
 import warnings
+from collections.abc import Callable
+
+import jsonschema_rs
+
+from keelhaul.backends.character_classes import with_plain_classes
 
 _ESCAPE = r"\\[pP]\{[A-Z][a-z]?\}|\\."
 _PART = re.compile(rf"{_ESCAPE}|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTALL)
@@ -12,6 +17,30 @@ _PART = re.compile(rf"{_ESCAPE}|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTAL
 _IN_A_CLASS = re.compile(r"(\\[wdsWDS])-|\\.", re.DOTALL)
 # Python's `$` also matches before a last line break.
 _IN_PYTHON = {"$": r"\Z", r"\z": r"\Z", "(?<": "(?P<", "[^]": r"[\s\S]"}
+# Rust's engine reads these in its own way, or is slow to compile them.
+_UNFIT_FOR_RUST = re.compile(r"\\[<>pP]")
+# Engines differ on what these cover beyond ASCII.
+_CLASS_ESCAPE = re.compile(r"\\[wdsbWDSB]")
+
+
+def depends_on_engine(pattern: str, text: str) -> bool:
+    # To ECMAScript this bracket ends the class, and to others it is its first member.
+    if "[]" in pattern or "[^]" in pattern:
+        return True
+    return not text.isascii() and _CLASS_ESCAPE.search(pattern) is not None
+
+
+@functools.lru_cache(maxsize=256)
+def linear_reading(pattern: str) -> Callable[[str], bool] | None:
+    """As in pydantic, it never backtracks. None if Rust's engine cannot be trusted with it."""
+    if _UNFIT_FOR_RUST.search(pattern) or with_plain_classes(pattern) != pattern:
+        return None
+    try:
+        return jsonschema_rs.Draft202012Validator(
+            {"pattern": pattern}, pattern_options=jsonschema_rs.RegexOptions()
+        ).is_valid
+    except jsonschema_rs.ValidationError:
+        return None
 
 
 def readings_of(pattern: str, text: str) -> list[bool]:

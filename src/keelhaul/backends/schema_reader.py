@@ -108,6 +108,11 @@ class SchemaReader:
         self.budget.has_given_up |= self._validator is None
         return self._validator is not None and self._validator.breaks(value, keywords)
 
+    def matches(self, pattern: str, text: str) -> bool | None:
+        """None if that is in doubt, or left for want of a validator."""
+        self.budget.has_given_up |= self._validator is None
+        return None if self._validator is None else self._validator.matches(pattern, text)
+
     def contents(
         self, value: object, schema: Schema, *, skips_scalars: bool = False
     ) -> Iterator[tuple[object, object, object]]:

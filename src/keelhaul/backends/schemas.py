@@ -21,7 +21,7 @@ import referencing
 from jsonschema import ValidationError
 
 from keelhaul.backends.character_classes import with_plain_classes
-from keelhaul.backends.patterns import readings_of
+from keelhaul.backends.patterns import depends_on_engine, linear_reading, readings_of
 from keelhaul.backends.schema_parts import reachable_parts
 from keelhaul.backends.string_formats import is_python_pattern, spellings
 
@@ -100,7 +100,22 @@ class KeywordCheck:
         return bool(_unless_malformed(lambda: list(self._readers[1].descend(value, keywords))))
 
     def matches(self, pattern: str, text: str) -> bool | None:
-        return _unless_malformed(lambda: self._readers[0].matches(pattern, text))
+        """False only if no caller's library would take the text."""
+        return _unless_malformed(lambda: self._matches(pattern, text))
+
+    def _matches(self, pattern: str, text: str) -> bool | None:
+        if depends_on_engine(pattern, text):
+            return None
+        if (is_match := self._matches_as_written(pattern, text)) is not False:
+            return is_match
+        # A schema shows neither a pattern's flags, nor that its text is stripped first.
+        return (
+            False if self._matches_as_written(f"(?mis){pattern}", text.strip()) is False else None
+        )
+
+    def _matches_as_written(self, pattern: str, text: str) -> bool | None:
+        reading = linear_reading(pattern)
+        return reading(text) if reading else self._readers[0].matches(pattern, text)
 
 
 def _unless_malformed(read: Callable[[], _Found]) -> _Found | None:

@@ -15,10 +15,8 @@ _BOUNDS: dict[str, Callable[[Any, Any], bool]] = {
     "exclusiveMinimum": operator.gt,
     "exclusiveMaximum": operator.lt,
 }
-# The keywords that can take any time, by the types of value that they are about.
+# Keywords that are left to the validator, by the types of value that they are about.
 _COSTLY: dict[str, tuple[type, ...]] = {
-    "pattern": (str,),
-    "multipleOf": (int, float),
     "not": (object,),
     "const": (dict, list),
     "enum": (dict, list),
@@ -39,9 +37,12 @@ class Faults(NamedTuple):
     gaps: int = 0
     # The arrays with a forbidden repeat, which a caller's library may drop.
     repeats: int = 0
+    # Those of the misfits that only miss a pattern. A caller's code may tidy a text first.
+    mismatches: int = 0
 
 
 _NO_FAULTS, _MISFIT, _GAP, _REPEAT = Faults(), Faults(misfits=1), Faults(gaps=1), Faults(repeats=1)
+_MISMATCH = Faults(misfits=1, mismatches=1)
 
 
 class Branch(NamedTuple):
@@ -125,6 +126,8 @@ class Unions:
                 return _MISFIT
             if not may_be_taken_for(part.get("format"), value) or self._breaks_costly(value, part):
                 return _MISFIT
+            if self._misses_pattern(value, part.get("pattern")):
+                return _MISMATCH
             for choices in reader.unions(part):
                 found.append(self._fewest_in(choices, value, depth))
             for each in self.conditionals(value, part, depth):
@@ -194,6 +197,11 @@ class Unions:
     def _breaks_costly(self, value: object, part: Schema) -> bool:
         costly = {k: part[k] for k in _COSTLY if k in part and isinstance(value, _COSTLY[k])}
         return bool(costly) and self._reader.breaks(value, costly)
+
+    def _misses_pattern(self, value: object, pattern: object) -> bool:
+        if not (isinstance(value, str) and isinstance(pattern, str)):
+            return False
+        return self._reader.matches(pattern, value) is False
 
     def _has_other_tag(self, value: object, condition: object) -> bool:
         """A short cut, since a schema may have a condition for each of many tags."""
@@ -314,11 +322,20 @@ def _types_taken_for(value: object, schema: Schema) -> Iterator[str]:
 def _is_in_bounds(value: Any, schema: Schema) -> bool:
     if type(value) in (int, float):
         bounds = ((holds, _bound(schema, keyword)) for keyword, holds in _BOUNDS.items())
-        return all(bound is None or holds(value, bound) for holds, bound in bounds)
+        is_within = all(bound is None or holds(value, bound) for holds, bound in bounds)
+        return is_within and _is_near_multiple(value, _bound(schema, "multipleOf"))
     if (unit := _SIZES.get(type(value))) is None:
         return True
     least, most = _bound(schema, f"min{unit}"), _bound(schema, f"max{unit}")
     return (least or 0) <= len(value) <= (math.inf if most is None else most)
+
+
+def _is_near_multiple(value: float, unit: float | None) -> bool:
+    """Libraries allow for rounding, as in 0.1 + 0.2."""
+    try:
+        return not unit or math.isclose(value - math.remainder(value, unit), value, abs_tol=1e-9)
+    except (OverflowError, ValueError):
+        return True
 
 
 def _bound(schema: Schema, keyword: str) -> float | None:
