@@ -17,7 +17,7 @@ A `format` is not read by the standard, since pydantic takes "2024-03-05 10:00" 
 A `then` holds only if its condition certainly does, and an `else` only if no conversion would meet the condition.
 Pydantic drops a set's repeats, so `{"tags": ["a", "a"]}` must not lose to a rival that lacks everything. A repeat decides only if the call has a member that just the lacking branch names.
 
-**What failed.** With `properties` and `patternProperties` on one member, a recursive schema took exponential time, so every verdict is now remembered. A batch of 600 items with 50 conditions each took 0.70 s of the 0.49 s that its check may have. A short cut for tags made that 0.31 s. With 150 conditions each it takes 0.82 s, where it took 0.46 s, and is refused as too slow.
+**What failed.** With `properties` and `patternProperties` on one member, a recursive schema took exponential time, so every verdict is now remembered. A batch of 600 items with 50 conditions each took 0.70 s of the 0.49 s that its check may have. A short cut for tags made that 0.31 s. With 150 conditions each it takes 0.6 to 0.8 s, where it took 0.46 s, and is refused as too slow.
 
 **The second fix refused sound calls,** as a tester (a model) found: 14 of 26 that pydantic takes, and that 0.6.0 passed. Python's `\w` lacks Hindi's marks, a schema shows no flags or stripping, 0.1 + 0.2 is no exact multiple, and Python's engine backtracked on `^(\w+\s?)+$` until the check's time was up.
 Now a pattern is missed only if the stripped text misses it under the flags `i`, `m` and `s` too, and `\w` and its kin say nothing beyond ASCII. Rust's linear engine reads what it can. A missed pattern favours only a branch that names one of the call's members, and a multiple may be off by a billionth.

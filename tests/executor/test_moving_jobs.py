@@ -46,6 +46,26 @@ def test_a_planned_stop_does_not_shorten_the_pause_that_an_only_slot_is_allowed(
     assert attempt in node.attempts
 
 
+@pytest.mark.parametrize(
+    "slots",
+    [
+        pytest.param(1, marks=open_bug("B174", "was closed before 120 s")),
+        pytest.param(2, marks=pytest.mark.control),
+    ],
+)
+def test_a_paused_request_stays_open_for_120_s_if_no_second_can_start(slots):
+    partition = ScriptedPartition(pool((1, slots)))
+    node = partition.add_executor(is_runner=False)
+    for _ in range(slots):
+        partition.submit(deadline_s=600)
+    attempts = list(partition.sent)
+    assert len(attempts) == slots
+    for attempt in attempts:
+        attempt.first_heard_at = attempt.last_heard_at = partition.now
+    partition.run(119)
+    assert all(each in node.attempts for each in attempts), "it was closed before 120 s"
+
+
 @pytest.mark.parametrize("is_dead", [False, True])
 def test_a_runner_that_is_cut_off_from_one_model_leaves_its_slots_to_a_node(is_dead):
     partition = ScriptedPartition(pool((3, 4), (3, 4)))
