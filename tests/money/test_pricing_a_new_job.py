@@ -1,9 +1,15 @@
 """What a new job is taken to cost, before any of it runs."""
 
+import pytest
+
 from keelhaul.backends.billing import most_prompt_tokens
 from keelhaul.config.schema import Config, Cost, Model
-from keelhaul.gateway.budget_check import budget_refusal
+from keelhaul.gateway.budget_check import budget_obstacle, budget_refusal
+from keelhaul.jobs.ledger import History
+from keelhaul.jobs.packing import pack_request, pack_result
+from keelhaul.jobs.records import Accepted, Entry, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.result import StepResult
 from keelhaul.money.amounts import UNITS, Balance
 from keelhaul.money.funds import Funds
 
@@ -50,4 +56,19 @@ def test_only_the_next_step_of_an_accepted_job_waits_for_money():
     request = JobRequest(input="Why?", steps=steps)
     for spent, step, waits in (1, 0, False), (1, 1, True), (1, 2, False), (0, 1, False):
         funds.balances = {"paid": Balance(UNITS, spent * UNITS)}
-        assert (budget_refusal(request, config, funds, only_step=step) is not None) == waits
+        assert (budget_refusal(request, config, funds, only_steps={step}) is not None) == waits
+
+
+@pytest.mark.parametrize(("done", "waits"), [((), False), ((1,), True), ((1, 2), False)])
+def test_any_step_of_a_graph_that_could_start_waits_for_money(done, waits):
+    """B176. The first step is free and never ends. The paid one needs the second."""
+    paid = Model("paid", cost=Cost(3.0, 15.0), budget_per_day=1.0)
+    config, funds = Config((), (Model("free"), paid)), Funds(most_prompt_tokens)
+    funds.balances = {"paid": Balance(UNITS, UNITS)}
+    steps = [StepRequest(name=name, models=("free",), needs=()) for name in "ab"]
+    request = JobRequest("Why?", (*steps, StepRequest(models=("paid",), needs=("b",))))
+    output = pack_result(StepResult("So.", "free", None, 1, "stop", 1, ()))
+    records = [Accepted(bytes(16), "job", "t", 0, pack_request(request))]
+    records += [StepDone(bytes(16), step, False, output, finished=0) for step in done]
+    history = History.of([Entry(1, 0, record) for record in records])
+    assert ("budget" in budget_obstacle(history, config, funds)) == waits

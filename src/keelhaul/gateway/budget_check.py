@@ -1,17 +1,17 @@
 """Finds a job's steps that only paid models may run, once their money is gone."""
 
-from functools import reduce
+from collections.abc import Container
 
 from keelhaul.admission.refusal import Refusal
 from keelhaul.config.schema import Config, Model
 from keelhaul.jobs.graph import Graph
-from keelhaul.jobs.history import with_append
+from keelhaul.jobs.history import JobState
 from keelhaul.jobs.inputs import Inputs
-from keelhaul.jobs.ledger import History, acceptance, appends, finished_steps
+from keelhaul.jobs.ledger import History
 from keelhaul.jobs.messages import CHARS_PER_TOKEN
-from keelhaul.jobs.packing import unpack_request
 from keelhaul.jobs.prompt_size import PromptSize, estimate_tokens
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+from keelhaul.jobs.step_ids import index_of
 from keelhaul.money.amounts import UNITS, cost_of
 from keelhaul.money.funds import LEAST_OUTPUT_TOKENS, Funds, lack_of_money
 from keelhaul.routing.pool.permits import Permits
@@ -20,11 +20,12 @@ _RETRY_S = 30.0
 
 
 def budget_obstacle(history: History, config: Config, funds: Funds) -> str:
-    """Names the budget if too little is left for an accepted job's first unfinished step."""
+    """Names the budget if too little is left for a step of an accepted job that could start."""
     if not funds.balances:
         return ""
-    request = reduce(with_append, appends(history), unpack_request(acceptance(history).body))
-    refusal = budget_refusal(request, config, funds, only_step=finished_steps(history))
+    job = JobState.from_history(history, with_input=True)
+    ready = {index_of(step) for step in job.progress.ready()}
+    refusal = budget_refusal(job.request, config, funds, only_steps=ready)
     return "" if refusal is None else refusal.cause
 
 
@@ -34,7 +35,7 @@ def needs_money(request: JobRequest, config: Config) -> bool:
 
 
 def _dearest_paid_steps(
-    request: JobRequest, config: Config, only_step: int | None = None
+    request: JobRequest, config: Config, only_steps: Container[int] | None = None
 ) -> list[tuple[int, list[Model]]]:
     """A prompt takes time to build, so only the dearest step of each set of models is priced."""
     permits = Permits()
@@ -42,7 +43,7 @@ def _dearest_paid_steps(
     permits.tenants = config.tenant_models
     dearest: dict[tuple[str, ...], tuple[int, int, list[Model]]] = {}
     for index, step in enumerate(request.steps):
-        if only_step not in (None, index):
+        if only_steps is not None and index not in only_steps:
             continue
         chars = PromptSize.of(request, step).own_chars
         # Only a server can say that images or indentation do not fit.
@@ -60,12 +61,12 @@ def _dearest_paid_steps(
 
 
 def budget_refusal(
-    request: JobRequest, config: Config, funds: Funds, *, only_step: int | None = None
+    request: JobRequest, config: Config, funds: Funds, *, only_steps: Container[int] | None = None
 ) -> Refusal | None:
     tenant, graph = request.tenant or DEFAULT_TENANT, Graph()
     for step in request.steps:
         graph.add(step)
-    for index, models in _dearest_paid_steps(request, config, only_step):
+    for index, models in _dearest_paid_steps(request, config, only_steps):
         if any((model.base or model.name) not in funds.balances for model in models):
             continue
         needs = [(_price(request, index, graph, model, funds), funds.of(model)) for model in models]
