@@ -7,7 +7,8 @@ from support.job_calls import accept, ended
 from support.machines import Machines
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
-PATIENT = {"deadline_s": 36000, "timeout_s": 36000}
+# The batch is 76,800 s of work, and a job that cannot meet its deadline is rightly refused.
+PATIENT = {"deadline_s": 360_000, "timeout_s": 360_000}
 
 
 def items(count, seconds, **limits):
