@@ -10,4 +10,4 @@
 
 **Test.** `tests/backends/test_odd_replies.py`.
 
-**Cost.** A very large call waits for that process. Members under `patternProperties` are checked only for a strict tool.
+**Cost.** A very large call waits for that process.

@@ -17,11 +17,13 @@ A `format` is not read by the standard, since pydantic takes "2024-03-05 10:00" 
 A `then` holds only if its condition certainly does, and an `else` only if no conversion would meet the condition.
 Pydantic drops a set's repeats, so `{"tags": ["a", "a"]}` must not lose to a rival that lacks everything. A repeat decides only if the call has a member that just the lacking branch names.
 
-**What failed.** With `properties` and `patternProperties` on one member, a recursive schema took exponential time, so every verdict is now remembered. A batch of 600 items with 50 conditions each took 0.70 s of the 0.49 s that its check may have. A short cut for tags made that 0.31 s. With 150 conditions each it takes 0.6 to 0.8 s, where it took 0.46 s, and is refused as too slow.
+**What failed.** With `properties` and `patternProperties` on one member, a recursive schema took exponential time, so every verdict is now remembered. A batch of 600 items with 50 conditions each took 0.70 s of the 0.49 s that its check may have. A short cut for tags made that 0.31 s. With 150 conditions each it takes 0.6 to 0.8 s, where it took 0.46 s, of 0.51 s.
 
 **The second fix refused sound calls,** as a tester (a model) found: 14 of 26 that pydantic takes, and that 0.6.0 passed. Python's `\w` lacks Hindi's marks, a schema shows no flags or stripping, 0.1 + 0.2 is no exact multiple, and Python's engine backtracked on `^(\w+\s?)+$` until the check's time was up.
 Now a pattern is missed only if the stripped text misses it under the flags `i`, `m` and `s` too, and `\w` and its kin say nothing beyond ASCII. Rust's linear engine reads what it can. A missed pattern favours only a branch that names one of the call's members, and a multiple may be off by a billionth.
-The tester also proposed to pass a call whose check runs out of time. That would pass wrong calls with the same patterns.
+A check that still runs out of time is made again without patterns and conditions. To pass the call at once, as the tester proposed, would have undone [W145](W145-required-member-unchecked.md).
+
+**What remains.** A wrong call passes if only such a slow check would catch it, as with a lookahead in a pattern that backtracks. So does one whose rival's `format` it resembles, such as "INV-2024-17" for a date: libraries take too many forms of a date to rule that out. Each has an expected failure.
 
 **Left to the caller,** like other faults: a scalar that an `enum` lists fits whatever else its schema says, a member that any branch describes counts as evaluated, and `$dynamicRef` is not followed.
 

@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 
 import pydantic
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_server import DONE, answering, delta, finish, streamed
 from support.site import Site
 
@@ -314,6 +315,30 @@ def test_a_text_that_the_caller_tidies_loses_to_no_branch_that_names_none_of_the
     assert call(site, schema, value)[0] == 200
 
 
+# Only an engine that backtracks can read this pattern, and it would take hours over the text.
+ENDLESS, ENDLESS_TEXT = r"^(?!-)([a-z]+-?)+$", "a" * 40 + "."
+
+
+def test_a_check_that_runs_out_of_time_fails_only_a_call_that_lacks_a_member(site):
+    note = {"anyOf": [{"properties": {"a": {"pattern": ENDLESS}}}, {"type": "object"}]}
+    schema = {"properties": {"note": note, "next": {"$ref": "#"}}, "required": ["to"]}
+
+    def ending_in(last):
+        # So deep that the event loop leaves the last one to the checking process.
+        chain = functools.reduce(lambda rest, _: {"to": 1, "next": rest}, range(40), last)
+        return {"note": {"a": ENDLESS_TEXT}, **chain}
+
+    assert call(site, schema, ending_in({"to": 1}))[0] == 200
+    assert "lacked an argument" in str(call(site, schema, ending_in({}))[1])
+
+
+@open_bug("W214", "the call passed")
+def test_a_pattern_that_takes_too_long_excuses_nothing(site):
+    schema = beside_transfer({"properties": {"note": {"pattern": ENDLESS}}})
+    status, _ = call(site, schema, {"action": {"kind": "transfer", "note": ENDLESS_TEXT}})
+    assert status != 200, "the call passed"
+
+
 NEEDS_B = {"required": ["b"]}
 
 
@@ -361,6 +386,7 @@ def test_a_malformed_keyword_rules_nothing_out(site, rule):
         (datetime.time, ["10:00"]),
         (datetime.timedelta, ["-P1D", "PT5S", "1 day, 10:00:00"]),
         (uuid.UUID, ["AB" * 16, f"urn:uuid:{uuid.UUID(int=1)}"]),
+        (pydantic.UUID4, ["{ab1e0c52-3f4d-4a6b-9c7d-0123456789ab}"]),
         (pydantic.AnyUrl, ["mailto:a b"]),
     ],
 )
@@ -371,6 +397,20 @@ def test_a_format_rules_out_nothing_that_pydantic_takes(kind, texts):
     for text in texts:
         adapter.validate_python(text)
         assert not lacks(other, {"kind": "transfer", "note": text}), text
+
+
+@pytest.mark.parametrize(
+    ("name", "note"),
+    [
+        ("uuid", "DE89370400440532013000"),
+        ("uri", "Mr. Smith"),
+        ("hostname", "a b"),
+        pytest.param("date", "INV-2024-17", marks=open_bug("W214", "the call passed")),
+    ],
+)
+def test_a_text_that_only_resembles_a_format_excuses_nothing(name, note):
+    other = {"properties": {"note": {"format": name}}}
+    assert lacks(other, {"kind": "transfer", "note": note}), "the call passed"
 
 
 def test_a_call_that_lacks_nothing_in_its_own_branch_passes():

@@ -2,6 +2,8 @@
 
 import random
 import re
+import time
+from contextlib import aclosing
 from datetime import timedelta
 from typing import Annotated
 
@@ -9,6 +11,8 @@ import pydantic
 import pytest
 from support.open_bugs import open_bug
 
+from keelhaul.backends.faults import DemandError
+from keelhaul.backends.formats import FormatChecker
 from keelhaul.backends.schemas import first_breach, is_checkable
 
 
@@ -34,6 +38,32 @@ def test_any_character_in_a_url(start):
 @pytest.mark.parametrize("pattern", [r"(?P<n>a)(?P=n)", r"a\Z", r"(?#note)a", r"(?a)\w{,3}"])
 def test_a_pattern_in_pythons_syntax(pattern):
     assert passes(pydantic.TypeAdapter(re.Pattern), pattern)
+
+
+@pytest.mark.parametrize("is_strict", [False, True])
+@pytest.mark.parametrize("text", ["हिन्दी", "สวัสดี", "Jose\u0301", "می\u200cروم"], ids=ascii)
+def test_a_word_may_have_marks(text, is_strict):
+    adapter = pydantic.TypeAdapter(Annotated[str, pydantic.Field(pattern=r"^[\w ]+$")])
+    adapter.validate_python(text)
+    assert first_breach(text, adapter.json_schema(), is_strict=is_strict) is None
+    assert first_breach(f"{text}!", adapter.json_schema(), is_strict=is_strict)
+
+
+def test_a_strict_check_tries_no_further_reading_once_one_has_matched():
+    adapter = pydantic.TypeAdapter(Annotated[str, pydantic.Field(pattern=r"^(\w+\s?)+$")])
+    began = time.thread_time()
+    assert passes(adapter, "a" * 25 + "ñ")
+    assert time.thread_time() - began < 1
+
+
+@open_bug("J144", "too long to check")
+async def test_a_loose_format_takes_such_a_value_too():
+    wanted = {"type": "json_schema", "json_schema": {"schema": {"pattern": r"^(\w+\s?)+$"}}}
+    async with aclosing(FormatChecker()) as checker:
+        try:
+            await checker.require(f'"{"a" * 40}ñ"', wanted, None)
+        except DemandError as error:
+            pytest.fail(str(error))
 
 
 @open_bug("J144", "was refused")

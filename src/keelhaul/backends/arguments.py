@@ -9,6 +9,7 @@ from keelhaul.backends.unions import Faults, Unions
 
 # The schema is a tenant's, and this runs on the event loop. Past these, another process checks it.
 _MOST_STEPS, _MOST_DEPTH = 20_000, 64
+_CONDITION = frozenset(("if", "then", "else"))
 
 
 def parse(arguments: str) -> dict[str, Any] | None:
@@ -69,6 +70,9 @@ class _Search:
         if not isinstance(schema, dict) or type(value) not in TYPE_NAMES:
             return False
         if not self._budget.take_step(depth) or (value is None and schema.get("nullable")):
+            return False
+        # A short cut, since a schema may have hundreds of these for each item.
+        if "if" in schema and schema.keys() <= _CONDITION and self._reader.validator() is None:
             return False
         if (key := (id(schema), id(value))) not in self._verdicts:
             self._verdicts[key] = False  # For a schema that comes back to itself.

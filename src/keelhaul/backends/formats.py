@@ -108,7 +108,11 @@ class FormatChecker:
         schemas = loose_schemas(tools)
         for call in calls:
             schema, text = schemas.get(call.function.name), call.function.arguments
-            if schema and (cause := await self._check(text, schema, tenant, "required")):
+            cause = await self._check(text, schema, tenant, "required") if schema else None
+            if cause == TOO_SLOW:
+                # Or a sound call could never pass, though its tool did not ask to be strict.
+                cause = await self._check(text, schema, tenant, "always required")
+            if cause:
                 raise DemandError(f"a tool call {cause}", is_blameless=cause in UNCHECKED)
 
     async def try_schemas(self, schemas_json: str, tenant: str | None) -> str | None:

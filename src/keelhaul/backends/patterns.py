@@ -5,7 +5,7 @@ import functools
 import re
 import unicodedata
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import jsonschema_rs
 
@@ -17,8 +17,9 @@ _PART = re.compile(rf"{_ESCAPE}|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTAL
 _IN_A_CLASS = re.compile(r"(\\[wdsWDS])-|\\.", re.DOTALL)
 # Python's `$` also matches before a last line break.
 _IN_PYTHON = {"$": r"\Z", r"\z": r"\Z", "(?<": "(?P<", "[^]": r"[\s\S]"}
-# Rust's engine reads these in its own way, or is slow to compile them.
-_UNFIT_FOR_RUST = re.compile(r"\\[<>pP]")
+# Rust's engine reads these in its own way.
+_UNFIT_FOR_RUST = re.compile(r"\\[<>]")
+_JOINERS, _RARE_LETTER = "\u200c\u200d", "\N{LISU LETTER BA}"
 # Engines differ on what these cover beyond ASCII.
 _CLASS_ESCAPE = re.compile(r"\\[wdsbWDSB]")
 
@@ -43,14 +44,20 @@ def linear_reading(pattern: str) -> Callable[[str], bool] | None:
         return None
 
 
-def readings_of(pattern: str, text: str) -> list[bool]:
-    """Whether it matches if `\\w` is only ASCII, and if it is not. Empty if Python cannot read it.
+def readings_of(pattern: str, text: str) -> Iterator[bool]:
+    """Whether it matches if `\\w` goes beyond ASCII, and if not. Empty if Python cannot read it.
 
-    The standard means the first, and users of pydantic the second.
+    Users of pydantic mean the first, and the standard the second.
     """
     # A category is spelled out as those of this text's characters that are in it.
     alphabet = "".join(sorted(set(text))) if "\\p{" in pattern or "\\P{" in pattern else ""
-    return [reading.search(text) is not None for reading in _readings(pattern, alphabet)]
+    readings = _readings(pattern, alphabet)
+    if readings and "\\w" in pattern and not text.isascii():
+        # Pydantic's `\w` has the marks that Hindi or Thai is written with, and Python's has not.
+        marks = (c for c in set(text) if unicodedata.category(c)[0] == "M" or c in _JOINERS)
+        if as_letters := dict.fromkeys(map(ord, marks), _RARE_LETTER):
+            yield readings[0].search(text.translate(as_letters)) is not None
+    yield from (reading.search(text) is not None for reading in readings)
 
 
 @functools.lru_cache(maxsize=256)
@@ -80,5 +87,5 @@ def _readings(pattern: str, alphabet: str) -> list[re.Pattern[str]]:
         warnings.catch_warnings(action="error"),
         contextlib.suppress(re.error, Warning, ValueError),
     ):
-        return [re.compile(translated, flags) for flags in (re.ASCII, re.UNICODE)]
+        return [re.compile(translated, flags) for flags in (re.UNICODE, re.ASCII)]
     return []

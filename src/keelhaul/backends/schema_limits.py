@@ -2,9 +2,10 @@
 
 from typing import Literal
 
-# "required" looks only for the members that a tool needs. With "schemas" the text is no output,
-# but a list of strict schemas, each of which must be checkable.
-Rigour = Literal["usual", "strict", "required", "schemas"]
+# "required" looks only for the members that a tool needs, and "always required" for those that no
+# pattern or condition has a say in. With "schemas" the text is no output, but a list of strict
+# schemas, each of which must be checkable.
+Rigour = Literal["usual", "strict", "required", "always required", "schemas"]
 
 
 # A check gets several times the CPU that an ordinary schema needs for an output of that length,

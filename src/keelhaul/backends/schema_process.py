@@ -94,10 +94,10 @@ def _cause(text: str, schema: str, rigour: limits.Rigour) -> str | None:
             return "is not JSON"
         if rigour == "schemas":
             return None if all(map(schemas.is_checkable, value)) else limits.UNREADABLE
-        if rigour == "required":
+        if rigour in ("required", "always required"):
             parameters = schemas.parse(schema)
-            requirements = Requirements(math.inf, _MOST_DEPTH, schemas.KeywordCheck(parameters))
-            is_unmet = requirements.are_unmet(value, parameters)
+            validator = schemas.KeywordCheck(parameters) if rigour == "required" else None
+            is_unmet = Requirements(math.inf, _MOST_DEPTH, validator).are_unmet(value, parameters)
             return "lacked an argument that its tool requires" if is_unmet else None
         breach = schemas.first_breach(value, schemas.parse(schema), is_strict=rigour == "strict")
     except schemas.UncheckableError:

@@ -103,15 +103,14 @@ class SchemaReader:
                 members = members_of(value)
                 yield from (each for name, each in by_name.items() if members.get(name) is not None)
 
-    def breaks(self, value: object, keywords: Schema) -> bool:
-        """Whether it certainly does. With no validator, the budget notes that this was left."""
+    def validator(self) -> Validator | None:
+        """If there is none, the budget notes that something was left unchecked."""
         self.budget.has_given_up |= self._validator is None
-        return self._validator is not None and self._validator.breaks(value, keywords)
+        return self._validator
 
-    def matches(self, pattern: str, text: str) -> bool | None:
-        """None if that is in doubt, or left for want of a validator."""
-        self.budget.has_given_up |= self._validator is None
-        return None if self._validator is None else self._validator.matches(pattern, text)
+    def breaks(self, value: object, keywords: Schema) -> bool:
+        """Whether it certainly does."""
+        return (validator := self.validator()) is not None and validator.breaks(value, keywords)
 
     def contents(
         self, value: object, schema: Schema, *, skips_scalars: bool = False
@@ -148,11 +147,10 @@ class SchemaReader:
 
     def _matching(self, name: str, patterns: Schema) -> list[object]:
         """The schemas of the patterns that it matches. One that it only may match admits all."""
-        if self._validator is None:
-            self.budget.has_given_up = True
+        if (validator := self.validator()) is None:
             return [True]
         if (key := (id(patterns), name)) not in self._matched:
-            matches = ((self._validator.matches(p, name), each) for p, each in patterns.items())
+            matches = ((validator.matches(p, name), each) for p, each in patterns.items())
             self._matched[key] = [each if m else True for m, each in matches if m is not False]
         return list(self._matched[key])
 

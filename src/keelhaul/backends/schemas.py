@@ -328,12 +328,12 @@ class _Check:
 
     def _matches_as_written(self, pattern: str, text: str) -> bool | None:
         verdicts = readings_of(pattern, text)
-        if len(set(verdicts)) == 1:
-            return verdicts[0]
-        if not self._is_strict:
-            return None
-        # The schema's author may have meant either reading.
-        return any(verdicts) if verdicts else _standard_check("pattern", pattern)(text)
+        if (first := next(verdicts, None)) is None:
+            return _standard_check("pattern", pattern)(text) if self._is_strict else None
+        if self._is_strict:
+            # The schema's author may have meant any reading. One that fails can take far longer.
+            return first or any(verdicts)
+        return first if all(each == first for each in verdicts) else None
 
     def _pattern(self, validator: Any, pattern: str, value: object, schema: object) -> Errors:
         is_match = self.matches(pattern, value) if isinstance(value, str) else True

@@ -17,8 +17,9 @@ _MARKS = {
     "email": re.compile("@"),
     "ipv4": re.compile(r"\d\.\d"),
     "ipv6": re.compile(":"),
-    "uri": re.compile("[:/.]"),
-    "uuid": re.compile("[0-9A-Fa-f]{8}"),
+    "hostname": re.compile(r"\A\s*\S+\s*\Z"),
+    "uri": re.compile(r"[:/]|\.\w"),
+    **dict.fromkeys(("uuid", *(f"uuid{n}" for n in "1345678")), re.compile("([0-9A-Fa-f]-?){32}")),
 }
 # A longer text would hold up the event loop, and is given the benefit of the doubt.
 _MOST_SEARCHED_CHARS = 200

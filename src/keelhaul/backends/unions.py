@@ -146,7 +146,7 @@ class Unions:
     def conditionals(self, value: object, part: Schema, depth: int) -> Iterator[object]:
         """The further schemas that hold for this value, such as a `then`."""
         yield from self._reader.dependents(value, part)
-        if "if" not in part or value is None:
+        if "if" not in part or value is None or self._reader.validator() is None:
             return
         # A value that meets the condition only once it is converted is held to neither.
         if self._has_other_tag(value, part["if"]) or any(self.faults(value, part["if"], depth + 1)):
@@ -201,7 +201,8 @@ class Unions:
     def _misses_pattern(self, value: object, pattern: object) -> bool:
         if not (isinstance(value, str) and isinstance(pattern, str)):
             return False
-        return self._reader.matches(pattern, value) is False
+        validator = self._reader.validator()
+        return validator is not None and validator.matches(pattern, value) is False
 
     def _has_other_tag(self, value: object, condition: object) -> bool:
         """A short cut, since a schema may have a condition for each of many tags."""
