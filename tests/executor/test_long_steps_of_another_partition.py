@@ -156,8 +156,8 @@ def test_a_silent_request_gets_a_rival_though_its_partition_has_one_slot(tmp_pat
         assert status == "completed"
 
 
-@open_bug("B170", "over their slots")
 def test_added_servers_overfill_none_beside_a_scarce_model(tmp_path):
+    """B170."""
     with site(tmp_path, 4) as (m, gauges):
         # The new servers come first in the order of dealing, whatever the port.
         names = sorted("abcdefghi", key=lambda name: -zlib.crc32(m.url_of(name).encode()))
