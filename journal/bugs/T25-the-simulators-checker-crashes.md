@@ -10,4 +10,4 @@ We suspected consensus, and looked at all four. In each, the term's owner was th
 
 **Fix.** The simulator looks after every call. The checker also requires, in every workload, that each committed entry is of a term whose leader it saw. Before, most workloads skipped the check of the clock for such a term. All 7,650 schedules pass.
 
-**Test.** `test_a_leader_is_checked_though_it_commits_before_its_first_write`.
+**Test.** `test_a_leader_is_checked_before_its_first_write`. At first it replayed two of the four schedules. The next change to the replica shifted them, and the test then passed without the fix. It now kills leaders on slow disks itself, and requires that a successor was gathering.

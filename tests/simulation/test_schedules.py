@@ -16,7 +16,7 @@ from simulation.cluster import Cluster
 from simulation.planted import BUGS, hunt, planted
 from simulation.records import RecordWorkload
 from simulation.schedule import run_schedule
-from simulation.tuning import draw_setup
+from simulation.tuning import Setup, draw_setup
 
 
 @pytest.mark.parametrize(
@@ -129,7 +129,18 @@ def test_a_planned_restart_needs_no_operator_though_its_witness_seemed_dead():
     run_schedule(3, 2804, "records")
 
 
-@pytest.mark.parametrize(("seed", "workload"), [(173, "jobs"), (114, "sessions")])
-def test_a_leader_is_checked_though_it_commits_before_its_first_write(seed, workload):
-    """T25. Its slow disk is gathering entries, while its followers save them."""
-    run_schedule(3, seed, workload)
+def test_a_leader_is_checked_before_its_first_write():
+    """T25. Its slow disk gathers entries, while its followers may save and commit them."""
+    cluster = Cluster(Setup(3, shards=1, partitions=1, fsync_s=0.6), Random(0), RecordWorkload)
+    gathering = 0
+    with closing(cluster):
+        for _ in range(10):
+            cluster.timeline.run(15)
+            (old,), elections = cluster.leaders(0), cluster.counters["election"]
+            cluster.kill(old.node)
+            assert cluster.timeline.run_until(lambda: cluster.leaders(0), 30, step_s=0.005)
+            assert cluster.counters["election"] > elections
+            (new,) = cluster.leaders(0)
+            gathering += new.replica._writes._is_gathering
+            cluster.start(old.node)
+    assert gathering
