@@ -65,6 +65,20 @@ async def test_the_bucket_ends_up_with_just_the_kept_jobs(tmp_path, seed):
         assert not any("/uploads/" in name for name in store.contents())
 
 
+async def test_a_look_finds_the_home_missing_only_once_there_is_one(tmp_path):
+    """B175. It is all that a follower does in the bucket for up to `local_s`."""
+    store, other = FaultyStore(random.Random(0)), FaultyStore(random.Random(0))
+    async with leading(tmp_path, store, b"a") as leader:
+        await leader.run(leader.uploader.look)
+        assert not store.contents()
+        await leader.run(leader.uploader.patrol)
+        await leader.run(leader.uploader.look)
+        leader.archiver.bucket._bucket = Bucket(lambda: other)
+        with pytest.raises(BucketError, match="home is missing"):
+            await leader.run(leader.uploader.look)
+        assert not other.contents()
+
+
 async def test_nothing_goes_to_another_bucket(tmp_path):
     store, other = FaultyStore(random.Random(0)), FaultyStore(random.Random(0))
     async with leading(tmp_path, store, b"a") as leader:

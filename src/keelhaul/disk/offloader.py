@@ -30,7 +30,7 @@ _UPLOADS_A_RETENTION = 8640
 _LASTING_S, _RECENT_S = 3.0, 30.0
 # An adoption's outcome is kept for this long, since the command asks until every partition has one.
 _OUTCOME_S = 10.0
-_LIST = "list"
+_TRIAL = "use"
 
 
 class Offloader:
@@ -72,12 +72,12 @@ class Offloader:
                 drop = partial(self._drop_copies, shard, uploader)
                 tasks.create_task(self._repeat(shard, "free its copies of what is in", drop))
                 if not (self._replica.partition or shard.number):
-                    tasks.create_task(self._repeat(shard, _LIST, partial(self._look, uploader)))
+                    tasks.create_task(self._repeat(shard, _TRIAL, partial(self._look, uploader)))
 
     async def _look(self, uploader: Uploader) -> None:
-        """A follower may have no work in the bucket for an hour, which hides a wrong key."""
+        """A follower may have no work in the bucket for an hour, which hides a wrong key or url."""
         if not self._replica.serves(0):
-            await uploader.claim.look()
+            await uploader.look()
 
     async def adopt(self) -> None:
         """That takes longer than a request may, so it is refused with 503 while it goes on."""
@@ -146,8 +146,8 @@ class Offloader:
             (k[1], c) for k, (c, since) in self._failures.items() if now - since > _LASTING_S
         ]
         troubles += [("read", cause)] * (now - at < _RECENT_S)
-        # Work that has failed says more than the trial list.
-        troubles.sort(key=lambda trouble: trouble[0] == _LIST)
+        # Work that has failed says more than the trial.
+        troubles.sort(key=lambda trouble: trouble[0] == _TRIAL)
         if self._has_bucket and self._link.settings is None:
             troubles = [("use", "its file has no [archive]")]
         for work, cause in troubles[:1]:

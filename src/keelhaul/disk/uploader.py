@@ -212,6 +212,12 @@ class Uploader:
                 "back, or run `keelhaul mend-bucket` with that name"
             )
 
+    async def look(self) -> None:
+        """Changes nothing, and raises if this node's file does not lead to the cluster's place."""
+        await self.claim.look()
+        if self._has_home:
+            await self._require_home()
+
     async def mend(self, name: str, progress: Mending, *, gives_up: bool) -> None:
         """One that is named in full is remade even if it looks whole, as it may be damaged."""
         for each in list(self._shard.ledger.uploads.kept):
@@ -285,7 +291,7 @@ class Uploader:
         So only the first shard may begin at an empty place, and only once in the cluster's life.
         """
         ledger, own = self._shard.ledger, (self._replica.partition, self._shard.number)
-        if own == (0, 0) and not ledger.uploads.through and _HAS_HOME not in ledger.documents:
+        if own == (0, 0) and not self._has_home:
             await self._create(f"{self._folder(self._layout.id)}/{_HOME}", b"")
             await self._commit(Document(_HAS_HOME, revision=1, nonce=0, body=b""))
         if ledger.uploads.kept:
@@ -343,6 +349,11 @@ class Uploader:
 
     async def _create(self, name: str, content: bytes) -> None:
         await self._link.call(methodcaller("create", name, content))
+
+    @property
+    def _has_home(self) -> bool:
+        ledger = self._shard.ledger
+        return bool(ledger.uploads.through) or _HAS_HOME in ledger.documents
 
     @property
     def _clusters(self) -> tuple[bytes, ...]:
