@@ -13,6 +13,7 @@ from keelhaul.consensus.replay import founding_batch
 from keelhaul.consensus.replica import Replica
 from keelhaul.disk.checkpoints import Checkpoints
 from keelhaul.disk.group_commit import GroupCommit
+from keelhaul.jobs.full_disks import NEARLY_FULL
 from keelhaul.jobs.records import Accepted
 from keelhaul.storage import log as log_module
 from keelhaul.storage.log import WriteAheadLog
@@ -24,14 +25,20 @@ def replica_of(log):
     return replica
 
 
-async def test_commits_go_on_beside_a_checkpoint_that_hangs_and_then_fails(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("code", "failure"),
+    [(errno.ENOSPC, NEARLY_FULL), (errno.EIO, "The log cannot be written: It failed.")],
+)
+async def test_commits_go_on_beside_a_checkpoint_that_hangs_and_then_fails(
+    tmp_path, monkeypatch, code, failure
+):
     replica, now = replica_of(log := WriteAheadLog(tmp_path)), asyncio.get_running_loop().time
     is_writing, may_fail = threading.Event(), threading.Event()
 
     def hang_and_fail(*_):
         is_writing.set()
         assert may_fail.wait(30)
-        raise OSError(errno.ENOSPC, "No space")
+        raise OSError(code, "It failed")
 
     def pump():
         commits.advance(now())
@@ -60,7 +67,7 @@ async def test_commits_go_on_beside_a_checkpoint_that_hangs_and_then_fails(tmp_p
         await until(is_writing.is_set)
     await commit(b"beside")
     may_fail.set()
-    await until(lambda: "No space" in commits.failure)
+    await until(lambda: commits.failure == failure)
     await commit(b"after")
     await until(lambda: not commits.failure)
     await commits.close()

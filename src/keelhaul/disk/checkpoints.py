@@ -10,6 +10,8 @@ from keelhaul.consensus.encoding import pieces_of
 from keelhaul.consensus.messages import Batch
 from keelhaul.consensus.replica import Replica
 from keelhaul.disk.thread import DiskThread
+from keelhaul.jobs.full_disks import NEARLY_FULL
+from keelhaul.storage.errors import is_lack_of_room
 from keelhaul.storage.log import WriteAheadLog
 
 _log = logging.getLogger(__name__)
@@ -107,7 +109,8 @@ class Checkpoints:
         elif isinstance(error, OSError):
             if not self.failure:
                 _log.error("cannot write a checkpoint; retrying", extra={"cause": str(error)})
-            self.failure = f"The log cannot be written: {error.strerror}."
+            cause = f"The log cannot be written: {error.strerror}."
+            self.failure = NEARLY_FULL if is_lack_of_room(error) else cause
             self._not_before = self._loop.time() + self._retry_s
             self._retry_s = min(2 * self._retry_s, _LAST_RETRY_S)
         elif not isinstance(error, _Closed):

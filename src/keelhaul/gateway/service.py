@@ -50,7 +50,7 @@ from keelhaul.gateway.text_window import TextWindow
 from keelhaul.gateway.traffic import Traced, TrafficSampler, pool_of
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
-from keelhaul.jobs.full_disks import stops_only_new_jobs
+from keelhaul.jobs.full_disks import gravest, stops_only_new_jobs
 from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.problem import OUTGROWN, Problem, in_doubt, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
@@ -501,8 +501,7 @@ class NodeService(Generic[_Worker]):
         # Disks fill together, so a full one is left to the alerts.
         own = [state for view in views for state in view if state.name == self.name]
         causes += [s.detail for s in own if not (s.saves or stops_only_new_jobs(s.detail))]
-        cause = min(filter(None, causes), key=stops_only_new_jobs, default=None)
-        return ClusterHealth(cause, nodes, sorted(runners))
+        return ClusterHealth(gravest(*causes) or None, nodes, sorted(runners))
 
     def _before_start(self, name: str) -> NodeState:
         if name == self.name:
