@@ -213,3 +213,24 @@ def test_saved_sessions_know_what_they_take_in_a_checkpoint():
         assert size <= saved.size == SavedSessions(saved.image()).size < 1.2 * size
     saved.expire(10)
     assert saved.size == 0
+
+
+@pytest.mark.parametrize("job_id", ["job", "", None], ids=["accepted", "in doubt", "refused"])
+def test_a_report_that_is_sent_again_changes_nothing(job_id):
+    """Its reply may be lost, and other calls may come before its second try."""
+
+    def standing_after(tries):
+        book = SessionBook()
+        call(book, 0, deadline_s=100)
+        standing = book.join(2, "t", "s", None, None)
+        request = JobRequest("", (StepRequest(),), session=SessionCall("s", None))
+        report = CallReport.of(standing.serial, standing.stamp(request, {}), {}, job_id)
+        book.report(2, "t", "s", report)
+        call(book, 4)
+        book.join(5, "t", "s", None, None)
+        for _ in range(tries - 1):
+            book.report(5, "t", "s", report)
+        found = book.join(6, "t", "s", None, None)
+        return msgspec.structs.replace(found, unread=len(found.unread))
+
+    assert standing_after(tries=2) == standing_after(tries=1)

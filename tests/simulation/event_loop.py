@@ -8,6 +8,14 @@ from itertools import count
 
 from keelhaul.jobs.problem import Problem
 
+# These are run side by side for a request, which is then refused if one of them is.
+_GATHERED = {
+    "ReadBarrier.catch_up",
+    "LocalJobs.correct",
+    "SessionWorkload._offer.<locals>.ending",
+    "SessionWorkload._offer.<locals>.endings",
+}
+
 
 class _Future(asyncio.Future):
     """Hashes by age and not by address, so that a set of them is walked in one order."""
@@ -85,8 +93,7 @@ class EventLoop(asyncio.AbstractEventLoop):
 
     def _ended(self, task):
         del self._tasks[task]
-        # These are run side by side for a request, which is then refused if one of them is.
-        is_gathered = task.get_coro().__qualname__ in ("ReadBarrier.catch_up", "LocalJobs.correct")
+        is_gathered = task.get_coro().__qualname__ in _GATHERED
         if task.cancelled() or (is_gathered and isinstance(task.exception(), Problem)):
             return
         if self._process.alive:

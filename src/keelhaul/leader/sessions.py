@@ -449,6 +449,9 @@ class SessionBook:
             if session is None or session.is_over(now):
                 session = _Session(next(self._serials), now, now)
             session.calls, session.pending = session.calls + 1, session.pending + 1
+        elif join is None:
+            # It has been heard, and was sent again because the reply was lost.
+            return
         self._remove(tenant, name)
         offer_s = offer.deadline_s if offer else None
         deadline_s = offer_s if report.deadline_s == _AS_OFFERED else report.deadline_s
