@@ -3,6 +3,9 @@
 import asyncio
 import random
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 
 import pytest
 from support.machines import Machines, job, machines_in
@@ -91,6 +94,28 @@ def test_a_quota_outlasts_a_restart_of_every_node(tmp_path, nodes, ending):
         machines.wait_ready(*machines.founders)
         assert within(5, lambda: is_refused(machines, "n1")), "the count began again"
         assert within(5, lambda: all(is_refused(machines, n) for n in machines.founders * 4))
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_spent_quota_holds_at_every_worker_from_the_first_moment_of_a_restart(tmp_path, nodes):
+    def knock(_):
+        statuses, until = [], time.monotonic() + 30
+        while statuses.count(429) < 30 and time.monotonic() < until:
+            statuses.append(machines.post("n1", tenant="acme")[0])
+            time.sleep(0.05)
+        return statuses
+
+    with machines_in(tmp_path, nodes, answer=answer, **SETTINGS) as machines:
+        machines.completed("n1", 8, tenant="acme")
+        assert within(8, lambda: is_refused(machines, "n1"))
+        time.sleep(5)
+        machines.stop(*machines.founders)
+        machines.start(*machines.founders)
+        with ThreadPoolExecutor(4) as pool:
+            replies = Counter(chain.from_iterable(pool.map(knock, range(4))))
+        assert (replies[202], replies[429]) == (0, 120), replies
 
 
 # Not strict, since a reading may be saved between the job's end and the kill.

@@ -57,13 +57,18 @@ class Metering:
         count: Callable[[Collection[str]], Counter[str]],
         ask_leader: Callable[[ReportUsage], Awaitable[UsageNews]],
         file: Path | None,
+        *,
+        saves: bool,
     ) -> None:
         """`count` gives all that these tenants have used here, with what is still streaming."""
         async with asyncio.TaskGroup() as tasks:
             if file is not None:
-                self._saved = SavedTokens(file, self._meter.copy)
-                await self._saved.load()
-                tasks.create_task(self._saved.keep_saved())
+                # Every process reads it, since any of them may admit jobs before it has had news.
+                saved = SavedTokens(file, self._meter.copy)
+                await saved.load()
+                if saves:
+                    self._saved = saved
+                    tasks.create_task(saved.keep_saved())
             tasks.create_task(self._report(ask_leader))
             while True:
                 due_at = time.monotonic() + _REPORT_S

@@ -147,7 +147,10 @@ class Worker:
             tasks.create_task(self._server_ids.run())
             tasks.create_task(self._record_vitals())
             ask_leader = partial(self._ask_any_node, 0, result=UsageNews)
-            tasks.create_task(self._metering.run(self._tokens_used, ask_leader, tokens_file))
+            saves = self.profile.worker == 0
+            tasks.create_task(
+                self._metering.run(self._tokens_used, ask_leader, tokens_file, saves=saves)
+            )
             tasks.create_task(self._spending.run(partial(self._ask_any_node, 0, result=Receipt)))
             if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
