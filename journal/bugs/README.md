@@ -319,6 +319,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W227](W227-woken-node-restarts-a-deadline.md): a node that slept through a `repartition` gave a begun session a new deadline
 - [W228](W228-refused-call-starts-the-clock.md): a first call that got 503 started its session's clock
 - [W232](W232-refused-calls-end-a-session.md): calls that were then refused ended their session
+- [W239](W239-a-report-counted-twice.md): a session's home counted a call's report twice
 
 ## Leaks
 
@@ -630,6 +631,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C193](C193-failed-disk-calls-leak.md): lists that reached the bucket leaked memory, and kept removed files open
 - [C192](C192-sessions-bound-after-their-first-call-starve.md): sessions that were bound to one model after their first call starved (partly open)
 - [C187](C187-first-calls-wait-in-line.md): in an overload, a session's overlapping first calls can get 503 (open)
+- [C194](C194-a-full-archive-emptied-the-service.md): on full disks every node failed `/readyz?ignore=room`
+- [C198](C198-large-jobs-were-sent-too-late.md): a flood of large jobs on narrow links left callers in doubt
 
 ## Jobs and routing
 
@@ -787,6 +790,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J172](J172-check-passed-a-dead-workflow.md): `keelhaul check` passed a workflow that the upgrade stopped
 - [J170](J170-long-steps-block-other-partitions.md): one partition's long steps blocked every other partition's slots (partly open)
 - [J171](J171-no-rival-with-one-slot.md): a silent request gets no rival if its partition has only one slot (open)
+- [J176](J176-spent-budget-after-a-restart.md): a machine that had just started accepted jobs for a spent budget
+- [J180](J180-background-step-kept-a-shared-slot.md): a background step in another process kept a shared slot from a normal job
 
 ## Other faults
 
@@ -954,8 +959,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B166](B166-pool-counts-unsent-requests.md): `/v1/pool` counted requests that no server had
 - [B167](B167-slow-repeat-loses-its-chat.md): in an overload, a chat can be cancelled although its proxy repeated it at once (open)
 - [B172](B172-follower-without-the-bucket.md): the status did not name a follower that could not use the bucket
-- [B170](B170-added-servers-beside-a-scarce-model.md): beside a scarce model, adding servers to another overfills one (open)
+- [B170](B170-added-servers-beside-a-scarce-model.md): beside a scarce model, adding servers to another overfilled one
 - [B171](B171-a-shared-slot-is-dealt-to-one.md): a scarce model got a second server, and the first ran two requests on one slot
+- [B173](B173-check-passed-a-schema-without-a-verdict.md): `keelhaul check` called a file valid without a verdict on its schemas
+- [B174](B174-a-pause-in-an-only-slot.md): a request that pauses in an only slot is closed after 30 s (open)
+- [B175](B175-follower-with-a-wrong-prefix.md): the status did not name a follower with a mistyped prefix in `archive.url`
+- [B176](B176-more-time-outs-name-no-budget.md): a batch's and a graph's time-outs named no budget (partly open)
+- [B177](B177-a-spent-quota-was-open-after-a-restart.md): a spent quota admitted jobs just after a restart
 
 ## Tests
 
@@ -983,5 +993,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T20](T20-stories-expect-the-old-bound-on-a-stop.md): `keelhaul chaos stories` expected every stop to end within 30 s
 - [T23](T23-a-pause-as-long-as-the-limit.md): a test paused its stream for just as long as a router waits
 - [T24](T24-planted-false-refusal-went-unseen.md): the planted false refusal was no longer caught by its own check
-- [T25](T25-the-simulators-checker-crashes.md): the simulator's checker crashes on four schedules (open)
+- [T25](T25-the-simulators-checker-crashes.md): the simulator's checker missed a leader that had yet to write
 - [T21](T21-a-stale-request-seemed-a-move.md): the stories' checker took a woken executor's stale request for a moved step
+- [T26](T26-races-in-tests.md): tests that failed now and then by races of their own
+- [T30](T30-a-batch-with-a-deadline-it-cannot-meet.md): a test's batch had a deadline that it could not meet
