@@ -8,6 +8,8 @@
 
 **Fix.** A node that has been idle for 0.25 s, and four times as long as its last write took, makes one write for serials that it has not saved. That write keeps the node's own serial, or the peers would answer it with theirs for ever. The record is the same as any other, so it needs no `finalize`.
 
+**What failed.** At first the wait was always the same. A follower with no room for entries then wrote several times a second beside busy peers, and used up 300 to 550 KB of its last 600 in 35 s. Another developer found that, and made the wait double with each write of nothing but serials.
+
 **Cost.** One more small synced write on each node after a lull. Under load there is none.
 
 **Limit.** A witness that crashes within that wait still forgets. It cannot save a serial at the moment that it hears of it, so some such gap must remain.

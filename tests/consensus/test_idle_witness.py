@@ -36,3 +36,13 @@ def test_an_idle_cluster_then_stops_writing(size):
     before = [cluster.replica(number)._saved for number in range(size)]
     cluster.wait(10)
     assert all(cluster.replica(number)._saved is saved for number, saved in enumerate(before))
+
+
+def test_a_node_with_no_room_for_entries_seldom_writes_its_busy_peers_serials(monkeypatch):
+    cluster = Script(3, shards=1, requests_per_s=20)
+    monkeypatch.setattr(cluster.replica(2), "_take_appends", lambda *_: None)
+    cluster.wait(1)
+    segments = cluster.nodes[2].disk.segments
+    before = sum(map(len, segments))
+    cluster.wait(30)
+    assert 0 < sum(map(len, segments)) - before < 10
