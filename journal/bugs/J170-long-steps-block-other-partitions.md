@@ -11,11 +11,12 @@ That came with the fix of B154. On 0.6.0 a wide job, a recalled loan or a planne
 
 **Cost.** After `slots` is lowered, a server can stay over the new number until the steps that were running end, as on 0.6.0.
 
-**Still open.** Both last only until the long steps end.
+**Still open.** All last only until the long steps end.
 
 - A lender that is newly elected, as in a planned stop, cannot tell whose slots a borrower fills. One of the tester's three jobs still timed out there. A plea would have to name the lender of each slot.
 - After a `repartition` that leaves a model fewer slots than partitions, each new partition counts its parent's step against its one slot. 0.6.0 ran those jobs, and overfilled the server (B113).
   We kept the wait, since without the parent's whole count no heir can know that a slot is free.
+- After an `apply` that ends such a scarcity, a step that stays behind in another process counts against every partition ([J181](J181-raised-slots-stayed-idle.md)).
 
 **Tests.** `tests/executor/test_long_steps_of_another_partition.py`. The growth is an expected failure.
 Without the fix the other four fail, but that of the recalled loan did so in only 2 of 5 runs. `test_requests_on_recalled_slots_do_not_count_against_a_partition_that_lent_none` always does.

@@ -113,6 +113,21 @@ def test_so_do_steps_from_before_a_growth_that_makes_slots_scarce(tmp_path):
         assert_short_jobs_complete(m)
 
 
+@pytest.mark.parametrize(
+    "workers", [1, pytest.param(3, marks=open_bug("J170", "slots stay idle", always=False))]
+)
+def test_slots_that_a_scarce_model_gains_are_used_beside_a_long_step(tmp_path, workers):
+    """J181. With three workers the jobs move to another process, and the long step stays behind."""
+    with site(tmp_path, 2, workers) as (m, gauges):
+        apply(m, only=("a", 1))
+        for number in [0, 1] * 3:
+            job_in(m, number, 2, step("only", 100), **LONG)
+        assert within(10, lambda: gauges["a"].now)
+        apply(m, only=("a", 4))
+        assert within(5, lambda: gauges["a"].now == 4), "slots stay idle"
+        assert gauges["a"].most == 4
+
+
 @open_bug("C190", "were sent again", always=False)
 def test_a_wide_job_breaks_off_no_paid_step_of_a_model_that_it_does_not_use(tmp_path):
     paid = {"cost": Cost(3.0, 15.0), "budget_per_day": 50.0, "context_tokens": 128_000}

@@ -7,7 +7,7 @@ Those leaders do not tell each other of slots that move, so the other models are
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Slots
@@ -43,6 +43,12 @@ class SharedSlots:
         if not attempt.task.is_background:
             self._preempt_one(attempt.server)
         return False
+
+    def configure(self, model_of_server: Mapping[str, Model]) -> None:
+        """Requests that wait get any slots that their server has gained."""
+        for url in self._slots.keys() & model_of_server.keys():
+            self._slots[url] = model_of_server[url].slots
+            self._start_waiting(url)
 
     def note_elsewhere(self, executor: object, filled: Slots) -> None:
         last, self._elsewhere[executor] = self._elsewhere.get(executor, {}), filled

@@ -124,6 +124,7 @@ class ExecutorHost:
         elif self._early is not None:
             models = tuple(replace(model, servers=()) for model in models)
         self._model_of_server = {url: model for model in models for url in model.servers}
+        self._shared_slots.configure(self._model_of_server)
         self.core.confine(self._now(), config.tenant_models)
         self.core.configure(self._now(), models)
         self.core.weigh(config.weights)
