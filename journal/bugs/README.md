@@ -792,6 +792,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J171](J171-no-rival-with-one-slot.md): a silent request gets no rival if its partition has only one slot (open)
 - [J176](J176-spent-budget-after-a-restart.md): a machine that had just started accepted jobs for a spent budget
 - [J180](J180-background-step-kept-a-shared-slot.md): a background step in another process kept a shared slot from a normal job
+- [J181](J181-raised-slots-stayed-idle.md): after `apply` raised a scarce model's slots, some stayed idle
 
 ## Other faults
 
