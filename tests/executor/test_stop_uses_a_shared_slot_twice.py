@@ -6,11 +6,12 @@ executor that is cut off is excepted.
 
 import signal
 import time
+from itertools import count
 
 from msgspec.structs import replace
-from support.job_calls import ended, job_in
+from support.job_calls import accept, ended, job_in, partition
 from support.machines import machines_in
-from support.model_servers import Gauge, said, taking
+from support.model_servers import Gauge, chats, said, taking
 from support.monitoring import busiest
 from support.waiting import within
 
@@ -75,6 +76,25 @@ def test_it_does_so_for_a_partition_that_never_had_a_slot_in_its_process(tmp_pat
         time.sleep(1)
         job_id = job_in(machines, 0, 2, [{}])
         assert ended(machines, job_id, wait_s=10)["status"] == "completed"
+
+
+def test_a_background_step_on_another_model_keeps_its_slot(tmp_path):
+    models = {name: {"slots": 2, "side_requests": False} for name in "ab"}
+    with machines_in(tmp_path, 1, models=models, cluster=Cluster(workers=2, partitions=2)) as m:
+        # It is opened first, since any later job of the second partition might need either model.
+        opened = (accept(m, [{"output": "Begin."}], open=True)["id"] for _ in count())
+        job_id = next(each for each in opened if partition(each, 2) == 0)
+        job_in(m, 1, 2, [{"instruction": "Take 60 s.", "models": ["b"]}], priority="background")
+        ahead = job_in(m, 1, 2, [{"instruction": "Take 60 s.", "models": ["a"]}])
+        assert within(10, lambda: all(chats(server, "Take") for server in m.servers.values()))
+        m.apply_file(m.file(["n1"], models=(replace(m.models[0], slots=1), m.models[1])))
+        time.sleep(1)
+        more = {"after": 1, "steps": [{"models": ["a"]}], "close": True}
+        assert m.call("n1", f"/v1/jobs/{job_id}/steps", more)[0] == 200
+        time.sleep(2)
+        m.call("n1", f"/v1/jobs/{ahead}/cancel", method="POST")
+        assert ended(m, job_id)["status"] == "completed"
+        assert len(chats(m.servers["b"], "Take")) == 1
 
 
 def test_control_one_partition(tmp_path):

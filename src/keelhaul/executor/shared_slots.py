@@ -7,7 +7,7 @@ Those leaders do not tell each other of slots that move, so the other models are
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Slots
@@ -55,16 +55,16 @@ class SharedSlots:
         for url in last.keys() & self._waiting.keys():
             self._start_waiting(url)
 
-    def awaits_elsewhere(self, executor: object) -> bool:
-        """Whether a normal request waits for a slot that this executor's leader says is filled.
+    def awaited(self, executor: object) -> list[str]:
+        """The servers that a normal request waits for, and this executor's leader says are filled.
 
-        The request's own leader may not know of the process that fills it.
+        The request's own leader may not know of the process that fills them.
         """
-        return any(
-            not attempt.task.is_background
+        return [
+            url
             for url in self._elsewhere.get(executor, ())
-            for attempt in self._waiting.get(url, ())
-        )
+            if any(not attempt.task.is_background for attempt in self._waiting.get(url, ()))
+        ]
 
     def filled(self, started_before: float) -> Counter[str]:
         """The requests that run, by server."""
@@ -75,9 +75,9 @@ class SharedSlots:
             if attempt.started_at < started_before
         )
 
-    def vacate(self) -> None:
-        """Preempt every background request, since a normal job waits in another process."""
-        for url in self._shared():
+    def vacate(self, only: Collection[str] | None = None) -> None:
+        """Preempt the background requests, since a normal job waits in another process."""
+        for url in self._shared() if only is None else self._running.keys() & only:
             while self._preempt_one(url):
                 pass
 

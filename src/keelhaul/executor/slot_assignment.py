@@ -36,7 +36,7 @@ class SlotAssignment:
         # The whole process's open requests, on slots that partitions take turns at.
         self.sharing: Callable[[], Counter[str]] = Counter
         # See `Status` for these four.
-        self.awaits_elsewhere: Callable[[], bool] = bool
+        self.awaited: Callable[[], list[str]] = list
         self.down: list[str] = []
         self.failing: list[str] = []
         self.stranded: dict[str, list[str]] = {}

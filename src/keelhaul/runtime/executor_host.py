@@ -100,7 +100,7 @@ class ExecutorHost:
         # When it last had slots, and when it last heard what other processes fill.
         self._held_at = self._told_at = -math.inf
         self.core.assignment.sharing = self._sharing
-        self.core.assignment.awaits_elsewhere = partial(shared_slots.awaits_elsewhere, self)
+        self.core.assignment.awaited = partial(shared_slots.awaited, self)
         self._spending = spending
         self.funds = spending.funds
         self.core.use_funds(spending.funds)
@@ -146,6 +146,8 @@ class ExecutorHost:
             self._shared_slots.note_elsewhere(self, hold.elsewhere)
         if hold.give_way and not any(hold.slots.values()) and self._sharing():
             self._shared_slots.vacate()
+        if hold.awaited:
+            self._shared_slots.vacate(hold.awaited)
         self._pump()
 
     def disconnected(self, node: str) -> None:
