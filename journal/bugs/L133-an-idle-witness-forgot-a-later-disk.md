@@ -10,7 +10,8 @@
 
 **What failed.** At first the wait was always the same. A follower with no room for entries then wrote several times a second beside busy peers, and used up 300 to 550 KB of its last 600 in 35 s. Another developer found that, and made the wait double with each write of nothing but serials.
 
-**Cost.** One more small synced write on each node after a lull. Under load there is none.
+**Cost.** One more small synced write on each node after a lull. Under load there is none. A request or a fail-over that meets that write waits for it. The independent tester of this fix (a model) timed that on slow disks: with syncs of 2 s a submit took 3.9 s, not 2.1 s, and with syncs of 3 s a submit in a fail-over got 504.
+Staggering the nodes' writes would spare the plain request, but a fail-over needs both survivors, and would meet a write twice as often. Leaving the write out on slow disks would bring the loss back.
 
 **Limit.** A witness that crashes within that wait still forgets. It cannot save a serial at the moment that it hears of it, so some such gap must remain.
 
