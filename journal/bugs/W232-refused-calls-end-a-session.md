@@ -1,4 +1,4 @@
-# W232: calls that were then refused ended their session
+# W232: calls that were then refused ended their session (partly open)
 
 **Found by** reading the code, as a lead. Its fixer reproduced it on a virtual clock, and not on real nodes.
 
@@ -28,6 +28,8 @@
 | Ask by key hash, as for W228 | A client repeats a 503 under the same key, so one job would speak for several calls. |
 | **List the jobs at the limit** | Chosen. No other call pays for it. |
 
-**Limits.** An unreported call whose job is deleted does not count. If the list takes over 3 s, as with a bucket that is down, they all count. So they do for a call that comes through 0.6.0.
+**Still open.** An unreported call whose job is deleted does not count. If the list takes over 3 s, as with a bucket that is down, they all count. So they do for a call that comes through 0.6.0.
+Only its job tells an accepted call from a refused one. We did not refuse the call when the list is slow, since a bucket that is down would then stop the session.
+The expected failures are `test_an_unheard_call_counts_though_its_job_is_deleted` and the next.
 
 **Tests.** `test_refusals_that_the_home_never_heard_of_do_not_count` and the next three.

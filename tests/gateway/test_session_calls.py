@@ -38,6 +38,7 @@ class Calls:
         self.loses_reports = self.finds_jobs = False
         # For each list that was made: how long ago its jobs may have ended.
         self.lists = []
+        self.reports = []
         self.repartition()
 
     def wall_time(self):
@@ -100,6 +101,7 @@ class Calls:
 
         if isinstance(request, JoinSession):
             return msgspec.to_builtins(await home.join(request, partial(asyncio.sleep, 0), commit))
+        self.reports.append(request)
         if not self.loses_reports and (saved := home.report(request)):
             await commit(saved)
         return None
@@ -489,6 +491,77 @@ def test_an_accepted_call_that_the_home_never_heard_of_counts_once(calls, repeat
     after_unheard_calls(calls, then)
     calls.finds_jobs = True
     assert calls_before_the_next_session(calls) == MAX_CALLS - 3
+
+
+@open_bug("W232", "it went on too long")
+def test_an_unheard_call_counts_though_its_job_is_deleted(calls):
+    calls.call(1000)
+    unreported(calls, 11)
+    calls.finds_jobs, calls.gone = True, {"first"}
+    assert calls_before_the_next_session(calls) <= MAX_CALLS - 2, "it went on too long"
+
+
+@open_bug("W232", "it ended early")
+def test_an_unheard_refusal_does_not_count_though_the_list_of_jobs_is_slow(calls):
+    calls.call(1000)
+    refused_unheard(calls, None, 11)
+    calls.finds_jobs, calls.search_s = True, 4
+    assert calls_before_the_next_session(calls) >= MAX_CALLS - 1, "it ended early"
+
+
+@pytest.mark.parametrize("fail_overs", [0, pytest.param(1, marks=open_bug("W239", "twice"))])
+def test_a_report_counts_once_though_it_comes_again_after_its_job_is_heard_of(calls, fail_overs):
+    calls.call(1000, "first")
+    first = calls.reports[-1]
+    calls.gone = {"first"}
+    calls.call()
+    calls.shards[0].term += fail_overs
+    calls.loop.run_until_complete(calls.homes[0](first))
+    calls.finds_jobs = True
+    assert calls_before_the_next_session(calls) == MAX_CALLS - 2, "it counted twice"
+
+
+@open_bug("W240", "it went on")
+def test_a_refusal_that_the_home_never_heard_of_keeps_no_session_from_idling(calls):
+    calls.call(1000, "first")
+    calls.took_s = {"first": 1}
+    calls.loop.now += 200
+    refused_unheard(calls, 1000, 120)
+    assert calls.call(9000) == 9000, "it went on"
+
+
+@pytest.mark.parametrize("later_repartitions", [0, 1])
+@pytest.mark.parametrize("repeats", [1, 3])
+def test_repeats_at_a_new_home_are_no_further_calls(calls, repeats, later_repartitions):
+    """W238. They overlap."""
+    calls.call(1000, "0")
+    for _ in range(1 + later_repartitions):
+        calls.repartition()
+        sends = [calls.loop.create_task(calls.send(1000, "0", after_s=1)) for _ in range(repeats)]
+        calls.loop.run_until_complete(asyncio.gather(*sends))
+    assert calls_before_the_next_session(calls) == MAX_CALLS - 1
+
+
+@pytest.mark.parametrize("deadline_s", [None, 1000])
+def test_a_repeat_at_a_new_home_keeps_no_session_from_idling(calls, deadline_s):
+    calls.call(deadline_s, "first")
+    calls.took_s = {"first": 1}
+    calls.loop.now += 200
+    calls.repartition()
+    calls.call(deadline_s, "first")
+    calls.loop.now += 120
+    assert calls.call(9000) == 9000
+
+
+@pytest.mark.parametrize("after_s", [3, 11])
+@pytest.mark.parametrize("fail_overs", [0, 1])
+def test_a_repeat_at_a_new_home_still_gives_its_unreported_deadline(calls, after_s, fail_overs):
+    calls.call()
+    calls.repartition()
+    unreported(calls, after_s)
+    calls.shards[-1].term += fail_overs
+    calls.call(600, "first")
+    assert calls.call(9000) == 600 - after_s
 
 
 def test_a_call_is_served_though_its_sessions_jobs_cannot_be_counted(calls):

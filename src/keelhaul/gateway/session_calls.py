@@ -59,17 +59,20 @@ async def submit_call(
                 idle_s = found.idle_s({k: each for k, each in ended.items() if each is not _GONE})
 
     async def inherit() -> Standing:
+        nonlocal is_at_former_home
         found = standing
         for home in reversed(homes[:-1]):
             former = await join(home, None)
             await home(ReportCall(tenant, name, CallReport.of(former.serial, request, {}, None)))
             former = await recall.without_refused(former, asked_at)
+            is_whole = not (former.needs_search or former.is_presumed)
             if former.needs_search:
                 former = await recall.restore(tenant, name, former)
             if former.has_begun:
                 found = replace(former, serial=standing.serial, is_contended=standing.is_contended)
                 found = replace(found, deadline_s=former.deadline_s or standing.deadline_s)
                 if former.is_successor or not former.is_presumed:
+                    is_at_former_home = is_whole and not at_home.has_begun
                     return found
             elif former.is_successor:
                 if found.has_begun:
@@ -118,7 +121,7 @@ async def submit_call(
 
     async with context:
         standing = at_home = joined = await join(homes[-1], deadline_s)
-    is_inherited = False
+    is_inherited = is_at_former_home = False
     try:
         async with context:
             standing = at_home = await recall.without_refused(joined, asked_at)
@@ -133,6 +136,9 @@ async def submit_call(
     except Problem as problem:
         await report("" if problem.code == "outcome_unknown" else None)
         raise
+    if not created and is_at_former_home:
+        # To bring the session along, a repeat would have to count. The next call will bring it.
+        is_inherited = False
     if not created and not is_inherited and standing.may_lack_deadline:
         # The node that took the first try, or the home, may have died before that was saved.
         found = await recall.restore_from(job.id, tenant, name, standing, context.left_s)
