@@ -41,6 +41,7 @@ async def submit_call(
     deadline_s = request.session.deadline_s
     ended: dict[str, Ended] = {}
     asked_at = asyncio.get_running_loop().time()
+    is_at_former_home = False
 
     async def join(home: Home, offer_s: float | None) -> Standing:
         # A closure that called itself would be a cycle, and keep each call's state in memory.
@@ -121,7 +122,7 @@ async def submit_call(
 
     async with context:
         standing = at_home = joined = await join(homes[-1], deadline_s)
-    is_inherited = is_at_former_home = False
+    is_inherited = False
     try:
         async with context:
             standing = at_home = await recall.without_refused(joined, asked_at)
