@@ -13,6 +13,6 @@
 **Cost.** One more small synced write on each node after a lull. Under load there is none. A request or a fail-over that meets that write waits for it. The independent tester of this fix (a model) timed that on slow disks: with syncs of 2 s a submit took 3.9 s, not 2.1 s, and with syncs of 3 s a submit in a fail-over got 504.
 Staggering the nodes' writes would spare the plain request, but a fail-over needs both survivors, and would meet a write twice as often. Leaving the write out on slow disks would bring the loss back.
 
-**Limit.** A witness that crashes within that wait still forgets. It cannot save a serial at the moment that it hears of it, so some such gap must remain.
+**Limit.** A witness that crashes within that wait still forgets. It cannot save a serial at the moment that it hears of it, so some such gap must remain. `test_so_does_one_that_crashes_as_soon_as_it_has_seen_the_write` is the expected failure.
 
 **Tests.** In `tests/consensus`: `test_idle_witness.py`, and the test of an idle witness in `test_known_old_disks_are_not_trusted.py`.

@@ -50,6 +50,24 @@ A third reviewer (a model) read those since 1ff7e276.
 | C125's wider breach | **It could excuse refused reads,** where only lists are known to be refused. Reads now fail the test. |
 | T23's pause, T24's run, the tests of W210 and W215, and the stand-in for the kubelet | Right. |
 
+A fourth reviewer (a model) read those since 7cc08b81, and found none loosened.
+
+| change | verdict |
+| --- | --- |
+| [T20](T20-stories-expect-the-old-bound-on-a-stop.md)'s last step is now the job's, not the last that was asked for | Right. Such a step does begin the drain again, and both sides of the bound are tested. |
+| [T21](T21-a-stale-request-seemed-a-move.md)'s stale request | Right. 0.6.0's guarantees allow it, and the other runs are still compared. A record does not show who held a job, so any machine that slept as that entry says is excused for 1 s. |
+| [T25](T25-the-simulators-checker-crashes.md)'s checker | Stricter. The old one crashed on a sound commit. |
+| Two more tasks whose refusal the simulator allows | Right. Only a `Problem` is allowed, and the request that made the read still gets it. |
+| [T26](T26-races-in-tests.md): the woken node's calls are repeated | The old one was wrong, since such a node may refuse. The new one checks all 24 sessions. It failed without W227's fix in two runs of two, and without C177's in one of one. |
+| T26: C146's test may skip | Right. It skips only if a node has saved the new protocol, and the promise ends there. On crowded cores the bug showed in four runs of four, with no skip. |
+| T26: W216's set-ups, and the waits for a relay's lag | As strict. The assertions are the same, and both of W216's cases showed it. |
+| [T30](T30-a-batch-with-a-deadline-it-cannot-meet.md)'s deadline | The old one was wrong: 10,240 items of 60 s take 76,800 s on 8 slots. The new one fails without C142's fix. |
+| C193's test yields once | Stricter, since it is no longer excused on any Python. It fails without the fix. |
+| C194's exact causes | Stricter. Each test now has a full disk and an I/O error. |
+| W214's cases | None was dropped. The five that were expected to fail now pass. The two that are now marked are new, and the known issue has both. |
+| C192's measure of lateness | The same verdict for every session of the old tests, with both measures computed side by side. |
+| B172's test waits for the first claim | As strict. The mistyped prefix needs that, and the limit of 60 s stays. |
+
 ## Do the tests fail without their fixes?
 
 Each fix, or each part of one, was undone in a copy of the source.
@@ -60,6 +78,8 @@ Each fix, or each part of one, was undone in a copy of the source.
 | J160 | The case of one slot failed. That of three passed, in one run. |
 | W218 | The list's bound and the row's each failed a test. No quick test saw whether a session asks for that bound, or lists at all while an unread call keeps it alive. `test_a_session_is_found_idle_or_busy_with_no_list_of_old_jobs` fails without either. |
 | W224 | The kept slot and the router's report each failed tests. None saw whether a running background step gives way. `test_a_background_step_on_the_last_slot_gives_way_to_steps_that_have_a_choice` fails without that. |
+| L133, J180, J181, B170, W214, J144, W215, B173, B175, B177, C194, C195, C198, B161, B176, J176, W232, W238, W239, C192 | Each failed a test when it was undone. Only heavy tests guard B177, and the follower's call of B175's trial. |
+| Parts of those that no quick test saw | L133's wait begins again with each real write, J176 accepts a job once its balance comes, W232 takes a late refusal off once, C198 is told which jobs are large, and C194 hides no other cause of being unready. Each now has a test that fails without it. |
 
 ## Promises
 
@@ -71,6 +91,7 @@ Each fix, or each part of one, was undone in a copy of the source.
 | A node in reach that saw a later disk prevents the loss ([C176](C176-one-hung-worker-stopped-every-node.md)) | Narrowed again: a worker that hangs for 20 s counts as out of reach. That buys availability inside the fault model with a loss outside it, at six nodes or more. The two states look alike, so one promise had to give. Spin's `SIX` assumes a holder in reach, so only L126's expected failure shows the loss. |
 | What "in reach" means ([L128](L128-a-snapshot-from-before-finalize-served-alone.md)) | Narrowed to 2 s and a shared secret. That is no fix, so L128 stays open, and its test asserts the wider promise. |
 | A judge's grade in a planned stop ([W215](W215-a-planned-stop-committed-poor-drafts.md)) | Every step that ends during a drain goes ungraded: 8 of 8, against none without the stop. It is open. |
+| A node that saw a later disk prevents the loss ([L133](L133-an-idle-witness-forgot-a-later-disk.md)) | Not if it crashes before it has saved that. Only the journal said so. The simulator shows the loss, which now has an expected failure. |
 
 ## The files `tokens` and `hang-ups`
 

@@ -8,15 +8,15 @@ from copy import copy
 
 import pytest
 from simulation.script import Script
+from support.open_bugs import open_bug
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_witness_of_one_write_remembers_it_after_a_crash(seed):
-    cluster = Script(3, shards=1, seed=seed)
+def waits_after_a_crash(cluster, idle):
+    """`idle` runs between the write that the witness sees and its crash."""
     lost, old, witness = cluster.nodes
     snapshot = copy(old.disk)
     cluster.commit(0)
-    cluster.wait(1)
+    idle()
     cluster.kill(witness)
     cluster.commit(0)
     cluster.kill(lost), cluster.kill(old)
@@ -25,7 +25,32 @@ def test_a_witness_of_one_write_remembers_it_after_a_crash(seed):
     for node in cluster.nodes:
         cluster.start(node)
     cluster.wait(12)
-    assert not cluster.is_led()
+    return not cluster.is_led()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_witness_of_one_write_remembers_it_after_a_crash(seed):
+    cluster = Script(3, shards=1, seed=seed)
+    assert waits_after_a_crash(cluster, lambda: cluster.wait(1))
+
+
+def test_so_does_one_that_has_been_through_many_lulls():
+    cluster = Script(3, shards=1)
+    for _ in range(8):
+        cluster.commit(0)
+        cluster.wait(10)
+    assert waits_after_a_crash(cluster, lambda: cluster.wait(1))
+
+
+@open_bug("L133", "commits are on a majority")
+def test_so_does_one_that_crashes_as_soon_as_it_has_seen_the_write():
+    cluster = Script(3, shards=1)
+    seen, earlier = cluster.replica(2)._detector, cluster.replica(1)._writes.serial
+
+    def see():
+        assert cluster.within(1, lambda: seen.witnessed[1] > earlier)
+
+    assert waits_after_a_crash(cluster, see)
 
 
 @pytest.mark.parametrize("size", [1, 3, 5])

@@ -5,11 +5,15 @@ import random
 from collections import Counter
 from contextlib import suppress
 from functools import partial
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from keelhaul.admission.door import likeness
+from keelhaul.config.schema import Config
+from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import intake
+from keelhaul.gateway.service import NodeService
 from keelhaul.jobs.problem import Problem, busy
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.sessions import SessionCall
@@ -147,6 +151,16 @@ async def test_a_large_job_is_not_sent_into_a_long_queue_with_too_little_time(
     jobs = [leader.submit(repeat=number == 100, **options) for number in range(101)]
     outcomes, _ = await leader.serve(jobs)
     assert outcomes == ["job"] * (100 - refused) + ["busy"] * refused + ["job"]
+
+
+@pytest.mark.parametrize(("size", "is_large"), [(100, False), (1 << 18, True)])
+async def test_the_intake_is_told_which_jobs_are_large(size, is_large):
+    service = NodeService("r1", Config((), ()), Mock(committed=None), is_runner=True)
+    service.worker, service._intake = Mock(generations=Mock(partitions=1)), AsyncMock()
+    service.worker.load.turn_s = 0
+    request = JobRequest(random.Random(0).randbytes(size).hex(), (StepRequest(),))
+    await service.submit(request, None, 0, RequestContext(60))
+    assert service._intake.submit.call_args.kwargs["is_large"]() == is_large
 
 
 async def test_a_distant_leader_gets_as_many_jobs_a_second_as_a_near_one():

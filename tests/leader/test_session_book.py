@@ -234,3 +234,15 @@ def test_a_report_that_is_sent_again_changes_nothing(job_id):
         return msgspec.structs.replace(found, unread=len(found.unread))
 
     assert standing_after(tries=2) == standing_after(tries=1)
+
+
+def test_a_refusal_that_is_reported_late_is_not_taken_off_the_count_twice():
+    """W232. All the session's jobs are deleted, so a count of them would find none."""
+    book = SessionBook()
+    request = call(book, 0)
+    slow = book.join(1, "t", "s", None, None)
+    call(book, 20)
+    book.report(21, "t", "s", CallReport.of(slow.serial, request, {}, None))
+    for _ in range(MAX_CALLS - 2):
+        assert call(book, 22).continues_a_session
+    assert not book.join(23, "t", "s", None, None, jobs=0).has_begun

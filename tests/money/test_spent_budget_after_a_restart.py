@@ -1,5 +1,6 @@
 """J176: with the budget spent, a new job that only paid models may run gets `busy`."""
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from types import SimpleNamespace
@@ -16,7 +17,9 @@ from keelhaul.gateway import submission
 from keelhaul.gateway.service import NodeService
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.money.amounts import UNITS, Balance
 from keelhaul.runtime.spending import Spending
+from keelhaul.runtime.treasury import Receipt
 
 PAID = {"cost": Cost(input=0.0, output=1e6), "budget_per_day": 1000, "listed_only": True}
 STEP = {"instruction": "Go.", "models": ["paid"], "max_tokens": 600}
@@ -56,21 +59,36 @@ def test_a_machine_that_has_just_started_knows_that_the_budget_is_spent(tmp_path
             assert list(verdicts) == [200] + ["busy"] * 5
 
 
-async def test_only_a_job_that_needs_money_is_refused_while_the_balance_is_unknown(monkeypatch):
+@pytest.fixture
+def spending():
+    return Spending()
+
+
+@pytest.fixture
+def submit(spending, monkeypatch):
     servers = ("http://127.0.0.1:1/v1",)
     config = Config((), (Model("free", servers), Model("paid", servers, **PAID)))
     service = NodeService("r1", config, SimpleNamespace(committed=None), is_runner=True)
-    spending = Spending()
     service.worker = Mock(funds=spending.funds, wait_for_balances=spending.wait_for_balances)
     service.worker.generations.partitions, service.worker.load.turn_s = 1, 0
     service.worker.cpu.are_reads_at_risk.return_value = False
     monkeypatch.setattr(submission, "submit", AsyncMock(return_value="accepted"))
 
-    def submit(*models):
+    def submit(*models, within_s=0.2):
         request = JobRequest("Why?", (StepRequest(models=models),))
-        return service.submit(request, None, 0, RequestContext(0.2))
+        return service.submit(request, None, 0, RequestContext(within_s))
 
+    return submit
+
+
+async def test_only_a_job_that_needs_money_is_refused_while_the_balance_is_unknown(submit):
     assert [await submit("free"), await submit("free", "paid")] == ["accepted"] * 2
     with pytest.raises(Problem, match="yet to hear") as refusal:
         await submit("paid")
     assert refusal.value.code == "busy"
+
+
+async def test_it_is_accepted_if_the_balance_comes_while_it_waits(submit, spending):
+    receipt = Receipt({}, {"paid": Balance(1000 * UNITS, 0)})
+    asyncio.get_running_loop().call_later(0.01, spending._hear, receipt)
+    assert await submit("paid", within_s=60) == "accepted"
