@@ -521,13 +521,29 @@ def test_a_report_counts_once_though_it_comes_again_after_its_job_is_heard_of(ca
     assert calls_before_the_next_session(calls) == MAX_CALLS - 2, "it counted twice"
 
 
-@open_bug("W240", "it went on")
-def test_a_refusal_that_the_home_never_heard_of_keeps_no_session_from_idling(calls):
-    calls.call(1000, "first")
-    calls.took_s = {"first": 1}
+@pytest.mark.parametrize("is_final", [1, pytest.param(0, marks=open_bug("W210", "it went on"))])
+def test_a_refusal_that_the_home_never_heard_of_keeps_no_session_from_idling(calls, is_final):
+    """W240."""
+    calls.shards[0].committed_protocol -= not is_final
+    calls.call(1000, "heard")
+    calls.took_s = {"heard": 1}
     calls.loop.now += 200
     refused_unheard(calls, 1000, 120)
     assert calls.call(9000) == 9000, "it went on"
+
+
+@pytest.mark.parametrize("after_s", [3, 11, 290])
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("then", ["nothing", "a repartition"])
+def test_an_unheard_call_that_was_accepted_does(calls, then, is_deleted, after_s):
+    calls.call(1000, "heard")
+    calls.took_s = {"heard": 1}
+    calls.loop.now += 299
+    unreported(calls, after_s)
+    calls.gone = {"first"} if is_deleted else set()
+    if then == "a repartition":
+        calls.repartition()
+    assert calls.call(9000) == 701 - after_s
 
 
 @pytest.mark.parametrize("later_repartitions", [0, 1])

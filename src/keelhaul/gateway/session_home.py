@@ -55,6 +55,7 @@ class SessionHome:
             may_be_dropped=dropped_until_s > shard.clock(now),
             key_hash=request.key_hash,
             jobs=request.jobs,
+            can_ask_of_keys=self._can_save,
         )
         try:
             if self._can_save and book.has_offer(*session, standing.serial):

@@ -108,6 +108,11 @@ class SessionRecall:
         unread = {call.job_id for call in standing.unread}
         if (idle_s := await least_idle_s(unread)) <= IDLE_S:
             return idle_s
+        key_hashes = {call.key_hash for call in standing.unreported}
+        for endings in await all_of([self._endings_of_key(each) for each in key_hashes]):
+            idle_s = min(idle_s, *[each.ago_s for each in endings])
+        if idle_s <= IDLE_S:
+            return idle_s
         # The home may lack a call that got 504 or lost its node, and the list lacks deleted ones.
         # Jobs that ended earlier change nothing, and may be in a bucket that is down.
         age_s = standing.elapsed_s + KEPT_S

@@ -89,6 +89,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     # has lost.
     outage_s: float | None = None
     # While no call has been reported: the earlier ones, from which `elapsed_s` then counts.
+    # With no serial: those that keep the session from idling if they made a job.
     unreported: tuple[Unreported, ...] = ()
     # Those of `accepted_calls` that were never reported, and may have made no job.
     unheard_calls: int = 0
@@ -273,6 +274,14 @@ class _Session:
         joins = () if self.has_reported_call else self.joins.values()
         return tuple([Unreported(each.key_hash, now - each.made_at) for each in joins])
 
+    def doubtful_calls(self, now: float) -> tuple[Unreported, ...]:
+        """The unreported calls without which it may be idle, if their keys can settle that."""
+        is_quiet = now - self.counted_at > IDLE_S and now - self.joined_at > _REPORT_S
+        joins = self.joins.values() if is_quiet and self.has_reported_call else ()
+        calls = [Unreported(each.key_hash, now - each.made_at) for each in joins]
+        calls = [each for each in calls if each.age_s <= IDLE_S]
+        return tuple(calls) if all(each.key_hash for each in calls) else ()
+
     def saved_offers(self, now: float) -> tuple[SavedOffer, ...]:
         offers = self.offers.items() if self.deadline_s is None else ()
         key_hashes = {serial: each.key_hash for serial, each in self.joins.items()}
@@ -369,6 +378,7 @@ class SessionBook:
         may_be_dropped: bool = False,
         key_hash: bytes = b"",
         jobs: int | None = MAX_CALLS,
+        can_ask_of_keys: bool = False,
     ) -> Standing:
         """`idle_s` and a count of `jobs` are for later tries, after a standing with no serial."""
         if (session := self._find(tenant, name)) is not None:
@@ -381,11 +391,11 @@ class SessionBook:
         is_known, offers = session is not None, {}
         if session is not None and (not (session.calls or session.offers) or session.is_over(now)):
             session = None
-        if session is not None and now - session.called_at > IDLE_S:
+        doubtful = session.doubtful_calls(now) if session is not None and can_ask_of_keys else ()
+        if session is not None and (doubtful or now - session.called_at > IDLE_S):
             if idle_s is None:
-                return Standing(
-                    0, session.unread_at(now), session.deadline_s, now - session.began_at
-                )
+                unread, elapsed_s = session.unread_at(now), now - session.began_at
+                return Standing(0, unread, session.deadline_s, elapsed_s, unreported=doubtful)
             if idle_s > IDLE_S:
                 # A call that was never reported may still run, and only its job can tell.
                 is_known = session.is_successor or not session.is_owed_deadline
