@@ -8,4 +8,6 @@
 
 **Fix.** `check` waits for the verdict, whose CPU time is bounded, and reports the lack of one as an error. The API is unchanged.
 
-**Test.** `test_check_passes_no_workflow_without_a_verdict` in `tests/backends/test_checking_a_workflows_schemas.py`.
+**That refused a sound file,** as a tester (a model) found. Eleven patterns like `^[\p{Alphabetic} ]{1,150}$` took longer to compile than the 0.27 s that a schema of 1 KB had. The operator's own schemas now have a minute, since no tenant waits behind them.
+
+**Tests.** `test_check_passes_no_workflow_without_a_verdict` and its neighbours in `tests/backends/test_checking_a_workflows_schemas.py`.

@@ -10,6 +10,8 @@
 
 **Second fix.** A tester (a model) found that Hindi and Thai failed `^[\w ]+$` in any `response_format`, as on 0.6.0, since Python's `\w` lacks their marks. A further reading takes marks for letters. A strict check also stops at the first reading that matches, because the ASCII one backtracked on "Peña" under `^(\w+\s?)+$` until its time was up. A loose format needs every reading, and so still runs out of time there.
 
+**Third fix.** The next tester (a model) found that only `\w` brought that reading, so Hindi still failed `^[^\W\d_]+$` and `^\b.+\b$`. Now `\W`, `\b` and `\B` bring it too.
+
 **Still refused,** though pydantic takes them: a URI with a space or with `{` in its host, a digit beyond ASCII for `\d`, and the word boundaries `\<` and `\>`. The standard rules each out, and the first three are more likely a model's mistake.
 
 **Test.** `tests/backends/test_values_of_pydantic.py`, which compares each class with pydantic on every ASCII character.

@@ -23,7 +23,15 @@ Pydantic drops a set's repeats, so `{"tags": ["a", "a"]}` must not lose to a riv
 Now a pattern is missed only if the stripped text misses it under the flags `i`, `m` and `s` too, and `\w` and its kin say nothing beyond ASCII. Rust's linear engine reads what it can. A missed pattern favours only a branch that names one of the call's members, and a multiple may be off by a billionth.
 A check that still runs out of time is made again without patterns and conditions. To pass the call at once, as the tester proposed, would have undone [W145](W145-required-member-unchecked.md).
 
-**What remains.** A wrong call passes if only such a slow check would catch it, as with a lookahead in a pattern that backtracks. So does one whose rival's `format` it resembles, such as "INV-2024-17" for a date: libraries take too many forms of a date to rule that out. Each has an expected failure.
+**Sound calls still lost,** as the next tester (a model) found: 5 of 102 from pydantic and 21 of 188 from zod, whose libraries mend a length or a type. Only a missed pattern asked which members a branch names. Now every misfit does, so the separate count of missed patterns is gone, and a branch also loses to a complete one that names the same members and more. A text is stripped before its greatest length is checked. Patterns that look verbose, or that name UTF-16's surrogates, say nothing.
+The same tester found two more faults of that fix. One character beyond ASCII silenced any pattern with a class escape, so "München" fitted `^\d{5}$`. Now it is in doubt only if it matches once each such class takes every character beyond ASCII.
+And Rust needed 20 to 70 ms to compile each pattern like `\p{L}{1,150}`, so ten of them ended the checking process at every call: 20 calls took 7 to 13 s. Python reads such a pattern now, unless it repeats a group, and they take 0.4 s.
+
+**Its price.** The two random tests demanded the refusal of exactly such calls, and now except them. On seeds 0 and 1, 18 of 1,303 calls that are invalid for a rival pass, since a union within it excuses them. Of 1,140 calls on six seeds that lack a member wherever they fit, 174 pass. All but three of those have a member that the lacking branch does not name, and the three hold only empty objects. Keeping the separate count would have caught some, but refused a sound map whose values are mended.
+
+**What remains.** A sound call is refused if only its library's mending makes it fit, and another branch that names the same members takes it as it is but wants one more. No schema tells that from a call that lacks the member. It is 7 of zod's 188.
+A wrong call passes if it is complete for a rival and has no member of its own branch, or none that the rival lacks and one that only the rival names. So does one that a flag, an engine or rounding might fit to the rival: "Rio" for `^[A-Z]{3}$`, "東京" for `^\d{2}$`, or 1700000000123 as a multiple of 1000. Many patterns that are slow to compile and also repeat a group can still delay a call.
+A wrong call also passes if only such a slow check would catch it, as with a lookahead in a pattern that backtracks. So does one whose rival's `format` it resembles, such as "INV-2024-17" for a date: libraries take too many forms of a date to rule that out. Each but the delay has an expected failure.
 
 **Left to the caller,** like other faults: a scalar that an `enum` lists fits whatever else its schema says, a member that any branch describes counts as evaluated, and `$dynamicRef` is not followed.
 

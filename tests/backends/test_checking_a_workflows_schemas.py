@@ -39,6 +39,16 @@ def test_check_names_a_workflow_whose_strict_schema_cannot_be_checked(tmp_path, 
             assert "workflow review: A `strict` schema" in ended.stderr
 
 
+def test_check_passes_a_short_schema_whose_patterns_are_slow_to_compile(tmp_path):
+    members = (rf"m{n} = {{ pattern = '^[\p{{Alphabetic}} ]{{1,{n}}}$' }}" for n in range(180, 200))
+    with Machines(tmp_path) as m:
+        file = m.file(["n1"])
+        member = "{ properties = { " + ", ".join(members) + " } }"
+        file.write_text(file.read_text() + WORKFLOW + FORMAT % member)
+        ended = m.run("check", "--offline", "--config", file)
+    assert ended.returncode == 0, ended.stderr
+
+
 # Python runs this as it starts, and so it can hold up or end the checking process alone.
 HINDRANCE = """
 import os, sys, time

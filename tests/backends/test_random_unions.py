@@ -60,6 +60,31 @@ def without_required(schema):
     return list(map(without_required, schema)) if isinstance(schema, list) else schema
 
 
+def closed(schema):
+    if isinstance(schema, dict):
+        further = {"additionalProperties": False} if "properties" in schema else {}
+        return {key: closed(each) for key, each in schema.items()} | further
+    return list(map(closed, schema)) if isinstance(schema, list) else schema
+
+
+def is_complete(value, schema, definitions):
+    """Whether some choice of branches finds no member missing, whatever else is wrong."""
+    if not isinstance(schema, dict) or not isinstance(value, dict | list):
+        return True
+    inner = functools.partial(is_complete, definitions=definitions)
+    if "$ref" in schema:
+        return inner(value, definitions[schema["$ref"].rpartition("/")[2]])
+    if "anyOf" in schema:
+        kind = "object" if isinstance(value, dict) else "array"
+        meant = [c for c in schema["anyOf"] if c.get("type", "object") == kind]
+        return not meant or any(inner(value, choice) for choice in meant)
+    if isinstance(value, list):
+        return all(inner(item, schema.get("items")) for item in value)
+    named, rest = schema.get("properties", {}), schema.get("additionalProperties")
+    has_all = set(schema.get("required", ())) <= value.keys()
+    return has_all and all(inner(each, named.get(name, rest)) for name, each in value.items())
+
+
 def is_taken(shape, value):
     try:
         shape.model_validate(value)
@@ -76,6 +101,7 @@ def test_only_a_call_that_lacks_a_member_wherever_it_fits_is_refused(seed):
         schema = shape.model_json_schema()
         whole = jsonschema.Draft202012Validator(schema)
         partial = jsonschema.Draft202012Validator(without_required(schema))
+        naming_all = jsonschema.Draft202012Validator(closed(without_required(schema)))
         for _ in range(40):
             words = ["a", "b", "c", "long", 2, 7, *rng.choice([[], [], ["7", None, True, 7.0]])]
             value = {"v": random_value(rng, rng.randint(1, 2), words)}
@@ -85,6 +111,9 @@ def test_only_a_call_that_lacks_a_member_wherever_it_fits_is_refused(seed):
                 assert not is_refused, (schema, value)
             elif partial.is_valid(value) and len(words) == 6:
                 # The further words are ones that a caller's library may convert or leave out.
+                # It may also mend a complete call whose members the lacking branch does not name.
+                if not naming_all.is_valid(value) and is_complete(value, schema, schema["$defs"]):
+                    continue
                 seen["lacking"] += 1
                 assert is_refused, (schema, value)
     assert min(seen["sound"], seen["lacking"]) > 50, seen
@@ -121,6 +150,15 @@ def is_refused_by_a_node(value, schema):
     return on_the_loop.has_given_up and in_a_process.are_unmet(value, schema)
 
 
+def lacks_in_an_inner_branch(errors, is_in_union=False):
+    """That branch may name none of the members, and then its rival is taken as meant."""
+    return any(
+        (is_in_union and error.validator in ("required", "dependentRequired"))
+        or lacks_in_an_inner_branch(error.context, is_in_union=True)
+        for error in errors
+    )
+
+
 def test_a_member_with_two_recursive_schemas_takes_few_steps():
     schema = {"properties": {"k": {"$ref": "#"}}, "patternProperties": {"^k": {"$ref": "#"}}}
     schema["anyOf"] = [{"required": ["to"]}, {"properties": {"k": {"$ref": "#"}}}]
@@ -144,5 +182,6 @@ def test_a_branch_excuses_a_call_just_if_the_call_is_valid_for_it(seed):
                 assert not is_refused, (rival, value)
             elif "unevaluated" not in str(rival):
                 # A member that any branch describes counts as evaluated.
-                assert is_refused, (rival, value)
+                errors = validator.iter_errors(value)
+                assert is_refused or lacks_in_an_inner_branch(errors), (rival, value)
     assert min(seen[True], seen[False]) > 300, seen

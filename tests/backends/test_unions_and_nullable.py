@@ -6,6 +6,7 @@ import functools
 import json
 import operator
 import re
+import time
 import uuid
 from typing import Annotated, Literal
 
@@ -16,7 +17,8 @@ from support.scripted_server import DONE, answering, delta, finish, streamed
 from support.site import Site
 
 from keelhaul.backends.arguments import Requirements
-from keelhaul.backends.schemas import first_breach
+from keelhaul.backends.schema_limits import CHECK_S
+from keelhaul.backends.schemas import KeywordCheck, first_breach
 
 
 class Transfer(pydantic.BaseModel):
@@ -284,6 +286,10 @@ WORDS, SLUG = r"^(\w+\s?)+$", r"^([a-z0-9]+-?)+$"
         (text(r"^\d+$"), "\u0661\u0662"),
         (text(re.compile("^#[0-9a-f]{6}$", re.IGNORECASE)), "#FF0000"),
         (text(re.compile("^.+$", re.DOTALL)), "two\nlines"),
+        (text(re.compile(r"^ \d{3} - \d{4} $  # phone", re.VERBOSE)), "555-0100"),
+        (text(r"^ä\w+\s\d$"), "äé\u00a0\u0661"),
+        (text(r"^\b[^\W\d_]+\b$"), "हिन्दी"),
+        (text(None, strip_whitespace=True, max_length=3), "EUR "),
         (text("^[^]]+$"), "note"),
         (text("^[A-Z]{3}$", strip_whitespace=True), "EUR "),
         (Annotated[float, pydantic.Field(multiple_of=0.1)], 0.1 + 0.2),
@@ -301,6 +307,41 @@ def test_a_pattern_or_multiple_rules_out_nothing_that_pydantic_takes(site, kind,
     assert status == 200, reply
 
 
+def test_to_ecmascript_an_emoji_is_two_characters(site):
+    schema = beside_transfer({"properties": {"note": {"pattern": r"^[\u0020-\uFFFF]+$"}}})
+    assert call(site, schema, {"action": {"kind": "transfer", "note": "hi 😀"}})[0] == 200
+
+
+@pytest.mark.parametrize(
+    ("pattern", "note"),
+    [
+        (r"^\d{5}$", "München"),
+        (r"^ORD-\d+$", "the customer\u2019s last order"),
+        (r"^\S+@\S+$", "José"),
+        (r"^\bID[\w-]{1,50}\b$", "José"),
+        (r"^[\p{L}\p{N}]{1,200}$", "Zoë Lee"),
+        # Some flag or engine may take these.
+        pytest.param(r"^[A-Z]{3}$", "Rio", marks=open_bug("W214", "the call passed")),
+        pytest.param(r"^\d{2}$", "東京", marks=open_bug("W214", "the call passed")),
+    ],
+    ids=ascii,
+)
+def test_a_text_that_misses_its_pattern_excuses_nothing(site, pattern, note):
+    shape = either({"note": (text(pattern), ...)}, {"note": (str, ...), "to": (str, ...)})
+    status, reply = call(site, shape.model_json_schema(), {"action": {"note": note}})
+    assert status != 200, "the call passed"
+    assert "lacked an argument" in str(reply)
+
+
+def test_patterns_that_rust_compiles_slowly_fit_in_the_time_of_a_check():
+    fields = {f"f{n}": {"pattern": rf"^[\p{{L}}\p{{N}} .'-]{{1,{n}}}$"} for n in range(180, 200)}
+    schema = {"anyOf": [{"properties": fields}, {"required": ["id"]}]}
+    began = time.thread_time()
+    requirements = Requirements(validator=KeywordCheck(schema))
+    assert not requirements.are_unmet(dict.fromkeys(fields, "Ann Lee"), schema)
+    assert time.thread_time() - began < CHECK_S
+
+
 def test_a_pattern_that_invites_backtracking_still_rules_its_branch_out(site):
     shape = either({"note": (text(WORDS), ...)}, {"note": (str, ...), "to": (str, ...)})
     value = {"action": {"note": "Maria Fernanda Rodriguez de la Cruz, Lima"}}
@@ -313,6 +354,58 @@ def test_a_text_that_the_caller_tidies_loses_to_no_branch_that_names_none_of_the
     shape.model_validate(value := {"action": {"phone": "555-0100"}})
     assert "pattern" in str(schema := shape.model_json_schema())
     assert call(site, schema, value)[0] == 200
+
+
+NUMBER_AS_TEXT = Annotated[str, pydantic.Field(coerce_numbers_to_str=True)]
+ONE_FOR_MANY = Annotated[list[str], pydantic.BeforeValidator(lambda raw: [raw])]
+
+
+@pytest.mark.parametrize("shared", [{}, {"name": (str, ...)}], ids=["apart", "sharing-a-member"])
+@pytest.mark.parametrize(
+    ("kind", "note"),
+    [
+        (NUMBER_AS_TEXT, 10115),
+        (ONE_FOR_MANY, "a"),
+        (Annotated[set[str], pydantic.Field(max_length=2)], ["a", "a", "b"]),
+        (dict[text(None, strip_whitespace=True, max_length=2), int], {"de ": 1}),
+    ],
+    ids=["number-as-text", "one-for-many", "set", "stripped-key"],
+)
+def test_nor_does_any_value_that_the_caller_mends(site, kind, note, shared):
+    shape = either({"note": (kind, ...), **shared}, {"id": (int, ...), **shared})
+    shape.model_validate(value := {"action": {"name": "Ann", "note": note}})
+    status, reply = call(site, shape.model_json_schema(), value)
+    assert status == 200, reply
+
+
+def test_nor_does_one_in_a_map(site):
+    shape = pydantic.create_model("Act", action=(dict[str, NUMBER_AS_TEXT] | Transfer, ...))
+    shape.model_validate(value := {"action": {"zip": 10115}})
+    assert call(site, shape.model_json_schema(), value)[0] == 200
+
+
+@open_bug("W214", "was refused")
+def test_nor_does_one_beside_a_branch_that_takes_it_as_it_is(site):
+    shape = either({"note": (NUMBER_AS_TEXT, ...)}, {"note": (int, ...), "to": (str, ...)})
+    shape.model_validate(value := {"action": {"note": 10115}})
+    assert call(site, shape.model_json_schema(), value)[0] == 200, "the call was refused"
+
+
+@open_bug("W214", "the call passed")
+@pytest.mark.parametrize(
+    ("kind", "action"),
+    [(Transfer | History, {"sum": 5}), (list[Transfer] | list[str], [{}])],
+    ids=["misnamed", "empty"],
+)
+def test_a_call_with_no_member_of_its_branch_is_refused(site, kind, action):
+    schema = pydantic.create_model("Act", action=(kind, ...)).model_json_schema()
+    assert call(site, schema, {"action": action})[0] != 200, "the call passed"
+
+
+@open_bug("W214", "the call passed")
+def test_a_large_number_that_is_no_multiple_excuses_nothing():
+    other = {"properties": {"note": {"multipleOf": 1000}}}
+    assert lacks(other, {"kind": "transfer", "note": 1700000000123}), "the call passed"
 
 
 # Only an engine that backtracks can read this pattern, and it would take hours over the text.

@@ -49,6 +49,16 @@ def test_a_word_may_have_marks(text, is_strict):
     assert first_breach(f"{text}!", adapter.json_schema(), is_strict=is_strict)
 
 
+@pytest.mark.parametrize("is_strict", [False, True])
+@pytest.mark.parametrize("pattern", [r"^[^\W\d_]+$", r"^\b.+\b$", r"^.(\B.)+$"])
+@pytest.mark.parametrize("text", ["हिन्दी", "สวัสดี"], ids=ascii)
+def test_a_mark_ends_no_word(text, pattern, is_strict):
+    adapter = pydantic.TypeAdapter(Annotated[str, pydantic.Field(pattern=pattern)])
+    adapter.validate_python(text)
+    assert first_breach(text, adapter.json_schema(), is_strict=is_strict) is None
+    assert first_breach("a!", adapter.json_schema(), is_strict=is_strict)
+
+
 def test_a_strict_check_tries_no_further_reading_once_one_has_matched():
     adapter = pydantic.TypeAdapter(Annotated[str, pydantic.Field(pattern=r"^(\w+\s?)+$")])
     began = time.thread_time()

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 
 from keelhaul.backends.formats import FormatChecker, wanted_json
-from keelhaul.backends.schema_limits import TOO_SLOW, UNREADABLE
+from keelhaul.backends.schema_limits import TOO_SLOW, UNREADABLE, Rigour
 from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.tool_choice import strict_schemas
@@ -22,8 +22,8 @@ MALFORMED = (
 
 
 class StrictSchemas:
-    def __init__(self) -> None:
-        self._checker = FormatChecker()
+    def __init__(self, rigour: Rigour = "schemas") -> None:
+        self._checker, self._rigour = FormatChecker(), rigour
         # By their digests. Most callers send the same schemas again and again.
         self._sound: set[bytes] = set()
 
@@ -42,7 +42,7 @@ class StrictSchemas:
             return None
         try:
             async with asyncio.timeout(most_wait_s):
-                cause = await self._checker.try_schemas(encoded.decode(), tenant)
+                cause = await self._checker.try_schemas(encoded.decode(), tenant, self._rigour)
         except TimeoutError:
             return TOO_SLOW
         if cause is None:

@@ -120,11 +120,10 @@ class _Search:
     ) -> bool:
         own, named = self._unions.faults(value, choice, depth), self._unions.named_members
         for faults, rival in rivals:
-            if own.misfits < faults.misfits - faults.mismatches:
-                continue
-            # The caller may mend what is left, so the call must also show what it was meant for.
+            # The caller may mend any misfit, so the call's members must show what it was meant for.
             if own.misfits < faults.misfits:
-                is_better = bool(named(value, choice))
+                ours = named(value, choice)
+                is_better = bool(ours) and not ours < named(value, rival)
             elif own.misfits == faults.misfits and own.repeats < faults.repeats:
                 is_better = bool(named(value, choice) - named(value, rival))
             else:

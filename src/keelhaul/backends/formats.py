@@ -50,7 +50,7 @@ class _Check:
 
     @property
     def is_long(self) -> bool:
-        return self.outlasted_trial or allowed_s(self.text, self.schema) > LONG_CHECK_S
+        return self.outlasted_trial or allowed_s(self.text, self.schema, self.rigour) > LONG_CHECK_S
 
     def settle(self, cause: str | None) -> None:
         if not self.cause.done():
@@ -115,9 +115,11 @@ class FormatChecker:
             if cause:
                 raise DemandError(f"a tool call {cause}", is_blameless=cause in UNCHECKED)
 
-    async def try_schemas(self, schemas_json: str, tenant: str | None) -> str | None:
+    async def try_schemas(
+        self, schemas_json: str, tenant: str | None, rigour: Rigour
+    ) -> str | None:
         """None if this list of strict schemas can be checked. Otherwise one of `UNCHECKED`."""
-        return await self._check(schemas_json, {}, tenant, "schemas")
+        return await self._check(schemas_json, {}, tenant, rigour)
 
     async def aclose(self) -> None:
         for task in self._tasks:

@@ -4,8 +4,8 @@ from typing import Literal
 
 # "required" looks only for the members that a tool needs, and "always required" for those that no
 # pattern or condition has a say in. With "schemas" the text is no output, but a list of strict
-# schemas, each of which must be checkable.
-Rigour = Literal["usual", "strict", "required", "always required", "schemas"]
+# schemas, each of which must be checkable. "own schemas" are such a list from the operator's file.
+Rigour = Literal["usual", "strict", "required", "always required", "schemas", "own schemas"]
 
 
 # A check gets several times the CPU that an ordinary schema needs for an output of that length,
@@ -15,6 +15,8 @@ CHECK_S = 0.25
 CHECK_S_PER_CHAR = 20e-6
 CHECK_S_PER_SCHEMA_CHAR = 1e-6
 CHECK_BYTES = 512 << 20
+# No tenant waits behind an operator's check, and a few short patterns can take a second to compile.
+OWN_CHECK_S = 60.0
 
 # What is said of an output whose check reached no verdict.
 TOO_SLOW = "took too long to check against the schema"
@@ -38,5 +40,6 @@ TRIAL_S = 0.05
 IDLE_S = 30.0
 
 
-def allowed_s(text: str, schema: str) -> float:
-    return CHECK_S + CHECK_S_PER_CHAR * len(text) + CHECK_S_PER_SCHEMA_CHAR * len(schema)
+def allowed_s(text: str, schema: str, rigour: Rigour) -> float:
+    least_s = OWN_CHECK_S if rigour == "own schemas" else CHECK_S
+    return least_s + CHECK_S_PER_CHAR * len(text) + CHECK_S_PER_SCHEMA_CHAR * len(schema)

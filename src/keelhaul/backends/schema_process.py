@@ -54,7 +54,7 @@ def main() -> None:
     for line in sys.stdin.buffer:
         ends_at = time.process_time() + limits.BATCH_S
         for text, schema, rigour, is_on_trial in starmap(_Check, json.loads(line)):
-            signal.setitimer(signal.ITIMER_PROF, limits.allowed_s(text, schema))
+            signal.setitimer(signal.ITIMER_PROF, limits.allowed_s(text, schema, rigour))
             cause = (_cause_on_trial if is_on_trial else _cause)(text, schema, rigour)
             signal.setitimer(signal.ITIMER_PROF, 0)
             print(json.dumps(cause), flush=True)
@@ -92,7 +92,7 @@ def _cause(text: str, schema: str, rigour: limits.Rigour) -> str | None:
             value = schemas.parse(text)
         except ValueError:
             return "is not JSON"
-        if rigour == "schemas":
+        if rigour in ("schemas", "own schemas"):
             return None if all(map(schemas.is_checkable, value)) else limits.UNREADABLE
         if rigour in ("required", "always required"):
             parameters = schemas.parse(schema)

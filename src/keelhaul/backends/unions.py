@@ -37,12 +37,9 @@ class Faults(NamedTuple):
     gaps: int = 0
     # The arrays with a forbidden repeat, which a caller's library may drop.
     repeats: int = 0
-    # Those of the misfits that only miss a pattern. A caller's code may tidy a text first.
-    mismatches: int = 0
 
 
 _NO_FAULTS, _MISFIT, _GAP, _REPEAT = Faults(), Faults(misfits=1), Faults(gaps=1), Faults(repeats=1)
-_MISMATCH = Faults(misfits=1, mismatches=1)
 
 
 class Branch(NamedTuple):
@@ -127,7 +124,7 @@ class Unions:
             if not may_be_taken_for(part.get("format"), value) or self._breaks_costly(value, part):
                 return _MISFIT
             if self._misses_pattern(value, part.get("pattern")):
-                return _MISMATCH
+                return _MISFIT
             for choices in reader.unions(part):
                 found.append(self._fewest_in(choices, value, depth))
             for each in self.conditionals(value, part, depth):
@@ -328,7 +325,9 @@ def _is_in_bounds(value: Any, schema: Schema) -> bool:
     if (unit := _SIZES.get(type(value))) is None:
         return True
     least, most = _bound(schema, f"min{unit}"), _bound(schema, f"max{unit}")
-    return (least or 0) <= len(value) <= (math.inf if most is None else most)
+    # A schema does not show that a text is stripped first.
+    shortest = value.strip() if isinstance(value, str) else value
+    return (least or 0) <= len(value) and (most is None or len(shortest) <= most)
 
 
 def _is_near_multiple(value: float, unit: float | None) -> bool:

@@ -85,7 +85,7 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
 
 async def _workflow_errors(config: Config) -> list[str]:
     """Unlike the API, this waits for each verdict, and passes no schema that has none."""
-    async with aclosing(StrictSchemas()) as schemas:
+    async with aclosing(StrictSchemas("own schemas")) as schemas:
         return [
             f"workflow {workflow.name}: {_explained(cause)}"
             for workflow in config.workflows
