@@ -453,6 +453,12 @@ def test_a_member_that_such_a_keyword_requires_is_required(site, schema, lacking
     assert call(site, schema, whole)[0] == 200
 
 
+@open_bug("W214", "was refused")
+def test_a_condition_is_not_met_by_a_member_whose_default_misses_it(site):
+    schema = tagged({"default": "y"}) | {"if": tagged({"const": "x"}), "then": NEEDS_B}
+    assert call(site, schema, {})[0] == 200, "the call was refused"
+
+
 @pytest.mark.parametrize(
     "rule",
     [

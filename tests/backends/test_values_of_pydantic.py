@@ -76,6 +76,11 @@ async def test_a_loose_format_takes_such_a_value_too():
             pytest.fail(str(error))
 
 
+@open_bug("J144", "was called malformed")
+def test_a_long_run_of_a_class_that_only_rust_reads():
+    assert is_checkable({"pattern": r"^\pL{1,255}$"}), "the pattern was called malformed"
+
+
 @open_bug("J144", "was refused")
 @pytest.mark.parametrize(
     ("kind", "value"),
