@@ -36,7 +36,22 @@ Each figure is one run of the test's `Reviewers` on the virtual clock. The overl
 | Queueing, with patience shrunk to at least a tenth | 23, 0, 2 | 65, 7 | 74, 0 |
 | **To at least a third** | 0, 0, 2 | 44, 29 | 74, 0 |
 
-**Still open.** If under three quarters of a workflow's sessions are bound, they are admitted and starve as before: with 5 bound to 3 free, 6 of 100 are on time. The first attempt did count the bound at 8 to 3. Bound sessions on time rose from 0 to 42, but free ones fell from 50 to 20, though there was room for them. So a lower share only moves the harm, and the first call would have to say what follows.
+**A second regression, mostly fixed.** The independent tester of budgets and sessions (a model) still had sound sessions refused while a batch filled their later calls' model. A full model always seemed to have a queue, though the batch gives up each slot that it frees.
+Slots that run jobs which are due after the session now count as room for its later calls. The scripted overloads end as before, and one beside a batch has 28 on time, against 29.
+Each figure is one run on a real node. 0.6.0 refuses none, and no admitted session was late.
+
+| later calls, slots, deadline | refused before | after |
+| --- | --- | --- |
+| 4 of 2 s, 8, 14 s | 6 of 27 | 0 |
+| 2 of 3 s, 8, 12 s | 6 of 45 | 2 |
+| 6 of 1 s, 8, 12 s | 4 of 45 | 0 |
+| 1 of 2 s, 4, 6 s | 9 of 54 | 1 |
+| 1 of 10 s, 16, 14 s | 3 of 45 | 0 |
+| 1 of 10 s, 16, 20 s, with random arrivals and no batch | 3 of 110 | 3 |
+
+**Still open.** A passing queue is taken to last for all of a session's later calls, so a few sound sessions are refused near capacity. With random arrivals at 75%, three calls of 2 s and a deadline of 12 s, that was 8 of 70. A smoothed queue might tell a burst from an overload, but we did not try one.
+
+If under three quarters of a workflow's sessions are bound, they are admitted and starve as before: with 5 bound to 3 free, 6 of 100 are on time. The first attempt did count the bound at 8 to 3. Bound sessions on time rose from 0 to 42, but free ones fell from 50 to 20, though there was room for them. So a lower share only moves the harm, and the first call would have to say what follows.
 By reading, a bound is also not learned if a router sees under about one such session in 10 s, or if it comes only from the length of later prompts.
 
-**Tests.** `tests/routing/queueing/test_sessions_bound_later.py`. `test_an_overload_of_them_is_refused_among_many_free_sessions` is an expected failure.
+**Tests.** `tests/routing/queueing/test_sessions_bound_later.py`. `test_an_overload_of_them_is_refused_among_many_free_sessions` is an expected failure, as is the stricter case of `test_slots_that_a_batch_fills_count_as_room_for_later_calls`.

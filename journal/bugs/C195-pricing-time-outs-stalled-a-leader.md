@@ -3,6 +3,7 @@
 **Found by** the independent tester of operators' tools (a model), as a lead in the fix of [B161](B161-time-out-in-a-fail-over-names-no-cause.md). No release has it.
 
 **How it showed.** When 1,000 long documents timed out in a fail-over, the last was 6.8 s late. On 0.6.0 it was 0.6 s late.
+The tester of budgets and sessions then showed an outage: 200 background jobs of a megabyte deposed leader after leader, 27 times. With the fix that case had no change of leader, and its last sampled time-out came 0.9 s late.
 
 **Cause.** To name a spent budget, the leader unpacks a job and builds its prompt. That takes about 15 ms for a megabyte of Russian. B161 had no limit of its own, and [B176](B176-more-time-outs-name-no-budget.md) limited jobs but not bytes.
 

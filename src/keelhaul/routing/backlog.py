@@ -202,8 +202,13 @@ class Backlog:
             return 0.0
         return min(tokens, DETOUR_MARGIN * self.wait_s() * self.tokens_per_s)
 
-    def shortest_queue_s(self, models: Sequence[ModelState], priority: float) -> float:
-        """The wait for one step on the best of these models, with jobs that are yet to start."""
+    def shortest_queue_s(
+        self, models: Sequence[ModelState], priority: float, *, is_later: bool = False
+    ) -> float:
+        """The wait for one step on the best of these models, with jobs that are yet to start.
+
+        For a step that `is_later`, slots that less urgent jobs now fill count as room.
+        """
         slots = self.slots
         coming = self._active - sum([model.running + len(model.waiting) for model in self._models])
         coming -= len(self._shared_queue.places) - self._shared_queue.ahead_of(priority)
@@ -212,6 +217,7 @@ class Backlog:
         waits = [
             (
                 (model.taken + model.queue.ahead_of(priority) + 1) / model.slots
+                - (model.runs_due_after(priority) / model.slots if is_later else 0)
                 + max(coming, 0) / slots
                 - 1
             )

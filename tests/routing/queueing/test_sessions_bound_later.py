@@ -91,8 +91,9 @@ class Reviewers(Agents):
 
     calls = 3
 
-    def __init__(self, session_s, **review):
-        super().__init__([Model("small", ("small-0",), slots=32), POOL[1]])
+    def __init__(self, session_s, slots=16, **review):
+        large = Model("large", ("large-0",), slots=slots)
+        super().__init__([Model("small", ("small-0",), slots=32), large])
         self.pool.servers["large-0"].tokens_per_s = 5
         self.deadline_s, self.review = session_s, review
 
@@ -165,6 +166,31 @@ def test_sessions_whose_slow_review_goes_ahead_of_a_batch_are_not_refused(sessio
     agents.run(45, ("a", True, 1))
     agents.run(60)
     assert Counter(end for agent, end in agents.ends if agent.began_at >= since) == {"on time": 45}
+
+
+@pytest.mark.parametrize(
+    "most_refused", [4, pytest.param(0, marks=open_bug("C192", "some are refused", always=False))]
+)
+def test_slots_that_a_batch_fills_count_as_room_for_later_calls(most_refused):
+    """The 54 sessions need 60% of `large`, and would all be on time."""
+    agents = Reviewers(6, slots=4)
+    agents.pool.servers["large-0"].tokens_per_s = 25
+    agents.run(30, ("a", True, 1.2))
+    agents.add_batch(120)
+    since = agents.pool.now
+    agents.run(45, ("a", True, 1.2))
+    agents.run(20)
+    ends = Counter(end for agent, end in agents.ends if agent.began_at >= since)
+    assert ends["on time"] + ends["refused"] == 54, ends
+    assert ends["refused"] <= most_refused, f"some are refused: {ends}"
+
+
+def test_an_overload_beside_a_batch_is_still_refused():
+    agents = Reviewers(20)
+    agents.run(25, ("a", True, 1))
+    agents.add_batch(48)
+    (ends,) = agents.measure(("a", True, 4))
+    assert ends["on time"] > max(20, ends["late"]), ends
 
 
 def test_an_overload_of_slow_reviews_is_refused_and_the_rest_are_on_time():

@@ -122,6 +122,11 @@ class ModelState:
             return self.scale
         return forecast.readings.get(self.position) or self.scale_of(forecast.tenant)
 
+    def runs_due_after(self, time: float) -> int:
+        """How many of the `taken` slots run jobs that are due after this."""
+        runs = chain(*[server.runs for server in self.servers if server.counted_slots])
+        return sum([run.step.job.due_at > time and not run.task.is_background for run in runs])
+
     def recount(self, server: Server) -> None:
         """Call after any change to a server's health, slots or runs."""
         slots = server.slots if server.healthy else 0
