@@ -318,8 +318,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W226](W226-a-first-poor-score-beat-a-good-one.md): an output that scored under 0.1 beat a stronger model's that scored over 0.9
 - [W227](W227-woken-node-restarts-a-deadline.md): a node that slept through a `repartition` gave a begun session a new deadline
 - [W228](W228-refused-call-starts-the-clock.md): a first call that got 503 started its session's clock
-- [W232](W232-refused-calls-end-a-session.md): calls that were then refused ended their session
-- [W239](W239-a-report-counted-twice.md): a session's home counted a call's report twice
+- [W232](W232-refused-calls-end-a-session.md): calls that were then refused ended their session (partly open)
+- [W239](W239-a-report-counted-twice.md): a session's home counted a call's report twice (partly open)
+- [W238](W238-a-repeat-at-a-new-home-counted.md): after `repartition`, a repeat counted as a further call of its session
+- [W240](W240-an-unheard-refusal-keeps-a-session-alive.md): a refusal that the home never heard of restarted a session's idle minutes
 
 ## Leaks
 
@@ -633,6 +635,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C187](C187-first-calls-wait-in-line.md): in an overload, a session's overlapping first calls can get 503 (open)
 - [C194](C194-a-full-archive-emptied-the-service.md): on full disks every node failed `/readyz?ignore=room`
 - [C198](C198-large-jobs-were-sent-too-late.md): a flood of large jobs on narrow links left callers in doubt
+- [C195](C195-pricing-time-outs-stalled-a-leader.md): pricing large jobs that had timed out stalled their leader
 
 ## Jobs and routing
 
@@ -967,6 +970,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B175](B175-follower-with-a-wrong-prefix.md): the status did not name a follower with a mistyped prefix in `archive.url`
 - [B176](B176-more-time-outs-name-no-budget.md): a batch's and a graph's time-outs named no budget (partly open)
 - [B177](B177-a-spent-quota-was-open-after-a-restart.md): a spent quota admitted jobs just after a restart
+- [B178](B178-a-time-out-in-a-restart-names-no-budget.md): a job that times out during a restart names no budget (open)
 
 ## Tests
 
