@@ -26,6 +26,9 @@ That holder has one slot fewer until the last such step ends, and the last grade
 
 **What remains.** An executor with only one of the judge's slots keeps none. That slot may be the only one, and the next holder's outputs would then go ungraded instead, while its steps for that model waited.
 To grade without a slot would overfill the server, and to redo the step would break the promise that a stop redoes none.
+Outputs that a stop has no time to grade go ungraded too ([B180](B180-a-stop-lost-outputs-that-queued-for-a-grade.md)).
+An executor that is not stopping waits for its judge as usual, so a chat at a stopping node breaks if its step and that wait together outlast `drain_s`, as in 0.6.0.
+Telling that executor of the stop needs a new message. The last case of `test_a_stop_loses_no_output_that_it_has_no_time_to_grade` is the expected failure.
 
 **A wrong lead.** The scripted test first failed with the fix. Its successor joined after the scores were learned, and that leader tells a newcomer nothing.
 

@@ -5,7 +5,9 @@ that fails or is slow costs only the grade."
 """
 
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.job_calls import ended
@@ -97,3 +99,52 @@ def test_an_output_that_ends_during_a_stop_is_graded(tmp_path, stops, slots):
     scores = [step["quality_score"] for step in steps if step["model"] == "small"]
     assert scores
     assert None not in scores, "an output was committed without a grade"
+
+
+@pytest.mark.parametrize(
+    ("workers", "chat_count", "stops_holder"),
+    [(1, 12, True), (2, 0, True), pytest.param(1, 12, False, marks=open_bug("W215", "broke"))],
+)
+def test_a_stop_loses_no_output_that_it_has_no_time_to_grade(
+    tmp_path, workers, chat_count, stops_holder
+):
+    """`drain_s` is 4 s above the longest step, and no grade comes in that time."""
+    grades, steps, job = [], [], {"prefer": "speed", "deadline_s": 600}
+    may_grade = threading.Event()
+
+    def grade():
+        grades.append(None)
+        while not may_grade.is_set():
+            yield 0.1
+        yield from answering("Perhaps")
+
+    def serve(body):
+        if body["max_tokens"] == 1:
+            return grade()
+        steps.append(None)
+        return taking(6.0)
+
+    def chat():
+        body = {"model": "auto", "messages": [{"role": "user", "content": "A letter."}], **job}
+        return m.call(stopping, "/v1/chat/completions", body, timeout_s=60)[0]
+
+    fields = {"quality": "judge", "side_requests": False, "quality_timeout_s": 60.0, "slots": 64}
+    models = {"small": ([serve], fields), "large": ([serve], fields)}
+    with (
+        machines_in(tmp_path, 3, pool=models, cluster=Cluster(workers=workers, drain_s=10)) as m,
+        ThreadPoolExecutor(12) as threads,
+    ):
+        ids = [m.submit("n1", f"A note. {number}", **job) for number in range(12)]
+        assert within(10, lambda: len(steps) >= len(ids))
+        holder = busiest(m)
+        stopping = next(name for name in m.founders if (name == holder) == stops_holder)
+        other = next(name for name in m.founders if name != stopping)
+        chats = [threads.submit(chat) for _ in range(chat_count)]
+        assert within(10, lambda: len(steps) >= len(ids) + chat_count)
+        m.children[stopping].signal(signal.SIGTERM)
+        assert within(30, lambda: not m.alive(stopping))
+        may_grade.set()
+        assert all(each.result() == 200 for each in chats), "the stop broke a chat"
+        assert all(ended(m, each, other, wait_s=60)["status"] == "completed" for each in ids)
+    assert grades
+    assert len(steps) == len(ids) + chat_count

@@ -388,6 +388,9 @@ class Router(Protocol):
     def kept_slots(self) -> Mapping[str, int]:
         """For each server with such a slot: how many are in use there, counting that one."""
 
+    def end_grades_by(self, at: float) -> None:
+        """The process stops soon after this time, so no output waits for a grade past it."""
+
     def settle_held(self, now: float) -> None:
         """No step can start, so outputs wait for a grade only if a slot was kept for it.
 

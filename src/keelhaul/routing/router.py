@@ -128,6 +128,9 @@ class PolicyRouter:
     def kept_slots(self) -> Mapping[str, int]:
         return self._dispatcher.grading.kept_slots()
 
+    def end_grades_by(self, at: float) -> None:
+        self._dispatcher.grading.ends_at = at
+
     def settle_held(self, now: float) -> None:
         self._dispatcher.settle_held(now)
 

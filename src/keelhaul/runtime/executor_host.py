@@ -86,6 +86,8 @@ class ExecutorHost:
         self.senders: dict[str, Callable[[list[Notice]], None]] = {}
         self.send_drafts: Callable[[Drafts], None] = lambda drafts: None
         self.is_past_0_6: Callable[[], bool] = lambda: False
+        # Set for a stop. That time may move, so it is asked at each tick.
+        self.grades_end_at: Callable[[], float] | None = None
         self.load = load
         self.usage = Usage(counters)
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
@@ -174,6 +176,8 @@ class ExecutorHost:
                     then, now, cpu_before_s, cpu_s = now, self._now(), cpu_s, time.process_time()
                     self.core.note_load(self.load, (cpu_s - cpu_before_s) / max(now - then, TICK_S))
                     self._outputs.is_refusing = self.core.assignment.hold.economize
+                    if self.grades_end_at is not None:
+                        self.core.router.end_grades_by(self.grades_end_at())
                     self.core.tick(now)
                     if now - self._told_at > _ELSEWHERE_S:
                         self._shared_slots.note_elsewhere(self, {})

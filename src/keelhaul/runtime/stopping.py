@@ -13,6 +13,8 @@ _LAST_REQUESTS_S, _WITNESS_S = 0.5, 2.0
 # need an operator.
 _MOST_MORE_WITNESS_S = 3.0
 _MEETING_S = 0.25
+# For the outputs that a judge has not graded in time to be committed, and to reach their chats.
+_LAST_COMMITS_S = 2.0
 
 
 class Drain:
@@ -44,15 +46,26 @@ async def stop_working(
     end = now() + drain.least_s
     partitions = ({} if worker is None else worker.partitions).values()
 
-    def drained_by() -> float:
+    def more_witness_s() -> float:
         needed_s = max((kept.replica.witnessing_s for kept in partitions), default=0.0)
-        return end + drain.added_s() - min(needed_s, _MOST_MORE_WITNESS_S)
+        return min(needed_s, _MOST_MORE_WITNESS_S)
+
+    def drained_by() -> float:
+        return end + drain.added_s() - more_witness_s()
+
+    # The API's drain goes by this first figure.
+    first_witness_s = more_witness_s()
+
+    def grades_end_at() -> float:
+        # What slows the witnesses slows the last commits too.
+        slow_s = 2 * max(first_witness_s, more_witness_s())
+        return end + drain.added_s() - slow_s - _LAST_COMMITS_S
 
     siblings.stop()
     api.shared.on_chat_step = siblings.note_chat_step
-    draining = asyncio.create_task(api.drain(drained_by() - drain.added_s() - now(), drain.added_s))
+    draining = asyncio.create_task(api.drain(end - first_witness_s - now(), drain.added_s))
     if worker is not None:
-        await worker.hand_over()
+        await worker.hand_over(grades_end_at)
     await draining
     await siblings.meet(lambda: drained_by() + _MEETING_S)
     last = end + drain.added_s() + _LAST_REQUESTS_S + _WITNESS_S

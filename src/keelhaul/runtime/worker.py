@@ -290,10 +290,11 @@ class Worker:
             return None
         return await first.documents.compare_files(self.profile.machine, digests, salt)
 
-    async def hand_over(self) -> None:
+    async def hand_over(self, grades_end_at: Callable[[], float]) -> None:
         """Give up leadership, slots and waiting jobs, as far as others can take them."""
         self._is_stopping = True
         for executor in self.executors.values():
+            executor.grades_end_at = grades_end_at
             executor.drain()
         await asyncio.gather(*(partition.hand_over() for partition in self.partitions.values()))
 

@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 from support.scripted_pool import ScriptedPool, models
 
+from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import StepRequest
 
 SLOTS = {"small-0": 4, "large-0": 4}
 LARGE = StepRequest("Do it.", min_model="large")
+CHAT = (Message("user", "Add two and two."),)
 
 
 def running(steps, tokens=300):
@@ -86,3 +88,61 @@ def test_a_judge_that_hangs_costs_only_the_grade():
     pool.run(10)
     assert len(pool.completed) == 1
     assert not pool.router.kept_slots()
+
+
+def slow_grades(**fields):
+    """Four steps of 3 s have begun, and the router knows that a grade takes about 1 s."""
+    pool = running([])
+    pool.servers["large-0"].prefill_s = 1.0
+    pool.length = lambda attempt: 200 if attempt.graded is None else 1
+    job = {"step": replace(LARGE, instruction="Do it. " * 3000), "prefer": "speed"}
+    for _ in range(8):
+        pool.submit(**job, deadline_s=600)
+        pool.run(6)
+    tasks = [pool.submit(**job, deadline_s=600, **fields) for _ in range(4)]
+    pool.run(0.5)
+    return pool, tasks
+
+
+def graded(tasks):
+    return sum(task.results[0].routing[0].quality_score is not None for task in tasks)
+
+
+@pytest.mark.parametrize("stop", [lose_slots, pause])
+@pytest.mark.parametrize(("left_s", "counts"), [(1, {0}), (5, {1, 2, 3}), (10, {4})])
+def test_a_stop_grades_what_it_has_time_for_and_commits_the_rest(stop, left_s, counts):
+    pool, tasks = slow_grades()
+    stop(pool)
+    pool.router.end_grades_by(pool.now + left_s)
+    pool.run(max(left_s, 3) + 0.2)
+    assert all(task.results for task in tasks)
+    assert graded(tasks) in counts
+    assert not pool.router.kept_slots()
+
+
+def test_a_stop_does_not_wait_for_a_judge_that_hangs():
+    pool, tasks = slow_grades()
+    lose_slots(pool)
+    while not pool.sent[-1].graded:
+        pool.run(0.1)
+    pool.servers["large-0"].hung = True
+    pool.router.end_grades_by(pool.now + 0.5)
+    pool.run(0.7)
+    assert all(task.results for task in tasks)
+
+
+@pytest.mark.parametrize(("left_s", "count"), [(10, 0), (26, 4)])
+def test_a_chat_is_graded_only_if_its_step_could_start_again_within_the_stop(left_s, count):
+    pool, tasks = slow_grades(messages=CHAT)
+    lose_slots(pool)
+    pool.router.end_grades_by(pool.now + left_s)
+    pool.run(left_s)
+    assert graded(tasks) == count
+
+
+@pytest.mark.parametrize(("messages", "counts"), [(CHAT, {1, 2, 3}), (None, {4})])
+def test_a_chat_whose_node_may_stop_unheard_of_joins_no_long_queue(messages, counts):
+    pool, tasks = slow_grades(messages=messages)
+    lose_slots(pool)
+    pool.run(10)
+    assert graded(tasks) in counts

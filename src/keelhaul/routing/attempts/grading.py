@@ -4,11 +4,13 @@ The judge's request runs on a copy of the step, as a side request does. Whatever
 only the grade.
 """
 
+import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from keelhaul.jobs.request import JobRequest
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.grades import decoy_for, grade_in
@@ -27,6 +29,8 @@ EARLY_TESTS, USED_TESTS, TESTS = 0.15, 0.04, 0.005
 FIRST_GRADES = 30
 # A grade is awaited for `quality_timeout_s`, or for this many times its predicted time if longer.
 PATIENCE = 3.0
+# In a stop, a chat keeps this many times the predicted time of what a low grade would lead to.
+CHAT_MARGIN = 1.5
 
 # Gets the time, and an output that was held with the time when it ended.
 TakeOutput = Callable[[float, Run, Completion, float], None]
@@ -38,6 +42,8 @@ class _Held:
     output: Completion
     ended_at: float
     until: float
+    # How much of a stop must be left after its grade.
+    reserve_s: float
     # On the judge.
     choice: Choice
     decoy: Completion | None
@@ -53,6 +59,8 @@ class Grading:
         # By judge: those that wait for a slot, which they get before any step.
         self._waiting: dict[ModelState, dict[Step, _Held]] = {}
         self._kept: dict[ModelState, KeptSlot] = {}
+        # See `Router.end_grades_by`.
+        self.ends_at = math.inf
 
     def keep_slots(self, slots: Mapping[str, int]) -> None:
         for judge in {model.judge for model in self._state.models if model.judge}:
@@ -95,14 +103,26 @@ class Grading:
         delay_s = (
             seconds if decoy is None else 2 * min(seconds, PATIENCE * judge.speed.seconds(chars, 1))
         )
-        delay_s += self._slot_wait_s(judge, seconds)
+        delay_s += (wait_s := self._slot_wait_s(judge, seconds))
+        reserve_s = 0.0
+        if _may_be_chat(job.task.request):
+            # A chat cannot leave its node, so the stop must outlast its step's starting over.
+            first_s = now - run.started_at
+            second_s = max(first_s, judge.speed.seconds(step.prompt_chars, output.output_tokens))
+            reserve_s = CHAT_MARGIN * (first_s + seconds + second_s)
+            # Its node may be another, whose stop this router would not hear of.
+            is_blind = judge in self._kept and self.ends_at == math.inf
+            if is_blind and wait_s > model.config.quality_timeout_s:
+                return False
+        if now + reserve_s >= self.ends_at:
+            return False
         later_s = (job.path_tokens - step.tokens) * self._state.backlog.token_s
         if (spare_s := (job.due_at - now - later_s) / 2) < delay_s:
             return False
         until = now + min(max(model.config.quality_timeout_s, PATIENCE * delay_s), spare_s)
         # It writes one token, but counts for as many as could be written in its time.
         choice = Choice(judge, run.choice.prospect, 1.0, seconds / judge.speed.token_s, seconds, 1)
-        self.held[step] = _Held(run, output, now, until, choice, decoy)
+        self.held[step] = _Held(run, output, now, until, reserve_s, choice, decoy)
         self._ask(now, step)
         return True
 
@@ -143,6 +163,8 @@ class Grading:
             has_failed = held.request is not None and not held.request.live
             if (has_failed or now >= held.until) and step in self.held:
                 self._end(now, step)
+            elif now + held.reserve_s >= self.ends_at and step in self.held:
+                self._end(now, step, is_cut_short=True)
         self._return_unneeded_slots()
         for judge in self._kept:
             self.fill(now, judge)
@@ -184,10 +206,10 @@ class Grading:
         self._waiting.setdefault(held.choice.model, {})[step] = held
         self.fill(now, held.choice.model)
 
-    def _end(self, now: float, step: Step) -> None:
+    def _end(self, now: float, step: Step, *, is_cut_short: bool = False) -> None:
         held = self.drop(now, step)
         run, judge = held.run, held.choice.model
-        if held.request is not None:
+        if held.request is not None and not is_cut_short:
             judge.reputation.note_request(gave_grade=False)
             if now >= held.until:
                 judge.reputation.note_time((now - held.request.started_at) / held.choice.seconds)
@@ -217,6 +239,10 @@ def _wants_grade(run: Run, judge: ModelState) -> bool:
     return run.choice.judge is not None or (
         is_first and judge.reputation.is_trusted(run.step.job.tenant)
     )
+
+
+def _may_be_chat(request: JobRequest) -> bool:
+    return request.messages is not None or request.session is not None
 
 
 def _seconds(judge: ModelState, chars: int) -> float:
