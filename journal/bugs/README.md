@@ -971,6 +971,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B176](B176-more-time-outs-name-no-budget.md): a batch's and a graph's time-outs named no budget (partly open)
 - [B177](B177-a-spent-quota-was-open-after-a-restart.md): a spent quota admitted jobs just after a restart
 - [B178](B178-a-time-out-in-a-restart-names-no-budget.md): a job that times out during a restart names no budget (open)
+- [B180](B180-a-stop-lost-outputs-that-queued-for-a-grade.md): a planned stop lost outputs that queued for a grade
 
 ## Tests
 
