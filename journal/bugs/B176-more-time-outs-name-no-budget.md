@@ -8,7 +8,7 @@
 
 **Fix.** It prices every step that could start, and up to 500 such background jobs each half second.
 
-**Still open.** The rest of a larger batch with one cut-off name no budget. Since [C195](C195-pricing-time-outs-stalled-a-leader.md) that limit covers every job that no executor has tried, and their bytes too. Pricing a job takes 23 to 48 µs, about as long again as failing it, and a full partition's time-outs already take 7 of their 10 s (J10).
+**Still open.** The rest of a larger batch with one cut-off name no budget. Since [C195](C195-pricing-time-outs-stalled-a-leader.md) a limit in CPU time also covers every job that no executor has tried. Pricing a job takes 23 to 48 µs, about as long again as failing it, and a full partition's time-outs already take 7 of their 10 s (J10).
 We did not price one job for all of its tenant and workflow, since a batch of free and paid jobs would then blame the budget falsely.
 
 **Tests.** `test_any_step_of_a_graph_that_could_start_waits_for_money`, and `test_the_time_outs_of_a_batch_that_never_started_name_its_obstacle`, whose larger case is an expected failure.

@@ -7,9 +7,11 @@ The tester of budgets and sessions then showed an outage: 200 background jobs of
 
 **Cause.** To name a spent budget, the leader unpacks a job and builds its prompt. That takes about 15 ms for a megabyte of Russian. B161 had no limit of its own, and [B176](B176-more-time-outs-name-no-budget.md) limited jobs but not bytes.
 
-**Fix.** Every pricing passes one limit: 500 jobs and 4 MiB, unpacked, in half a second. Large and small jobs each have that much. The rest time out with no cause named.
+**Fix.** A process spends at most 0.1 s of CPU on it, and the job that passes that mark, and then none for the rest of half a second. The other jobs time out with no cause named. The limit is outside the leader, which reads no clock.
 
-These are single runs of one scripted leader with the real pricing, in seconds of CPU on a crowded machine. The jobs are background ones with one cut-off.
+**What failed.** We first let the leader price 4 MiB of unpacked requests in half a second. That mended the cases above. But the same tester then sent 400 small jobs whose prompts quoted their input 60 times, and they cost 43 to 50 changes of leader. A request's size does not say what pricing it takes.
+
+The table's "after" is that first attempt. These are single runs of one scripted leader with the real pricing, in seconds of CPU on a crowded machine. The jobs are background ones with one cut-off.
 
 | jobs, and characters each | longest tick: no pricing, before, after | last time-out late by | still name the budget |
 | --- | --- | --- | --- |
@@ -18,6 +20,4 @@ These are single runs of one scripted leader with the real pricing, in seconds o
 | 600 of 20,000 | 0.01, 0.60, 0.15 | 0.2, 0.8, 0.3 | 113 |
 | 5,000 of 3 | 0.05, 0.08, 0.08 | 0.3, 0.3, 0.3 | 500 |
 
-**Not chosen.** A limit in CPU time would fit every shape of job, but the leader reads no clock, so that its runs can be replayed.
-
-**Test.** `test_a_leader_looks_for_the_obstacles_of_few_large_jobs_at_a_time`.
+**Test.** `test_a_process_spends_little_time_at_once_on_pricing_time_outs`.

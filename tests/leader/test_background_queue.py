@@ -177,25 +177,6 @@ def test_the_time_outs_of_a_batch_that_never_started_name_its_obstacle(partition
         assert messages == {"The job did not end within 5 s. No money."}, "some name nothing"
 
 
-@pytest.mark.parametrize("is_compressible", [True, False])
-def test_a_leader_looks_for_the_obstacles_of_few_large_jobs_at_a_time(partition, is_compressible):
-    """C195: pricing a megabyte can take 15 ms. Only those that pack small are failed unadopted."""
-    asked_at = []
-    partition.leader.find_obstacle = lambda history: asked_at.append(partition.now) or "No money."
-    text = "a" * (1 << 20) if is_compressible else Random(1).randbytes(1 << 19).hex()
-    small = submit(partition, timeout_s=5)
-    large = submit(partition, 40, text=text, timeout_s=5)
-    small += submit(partition, timeout_s=5)
-    partition.run(6.5)
-    assert statuses(partition, large) == {"failed"}
-    assert max(sum(0 <= at - start < 0.4 for at in asked_at) for start in asked_at) <= 8 + len(
-        small
-    )
-    later = submit(partition, text=text, timeout_s=5)
-    partition.run(6.5)
-    assert all(partition.state(job).error.message.endswith("No money.") for job in small + later)
-
-
 # Not strict, since the clock follows the CPU time that the leaders use.
 @pytest.mark.heavy
 @pytest.mark.timeout(600)

@@ -1,10 +1,13 @@
 """What a new job is taken to cost, before any of it runs."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from keelhaul.backends.billing import most_prompt_tokens
 from keelhaul.config.schema import Config, Cost, Model
-from keelhaul.gateway.budget_check import budget_obstacle, budget_refusal
+from keelhaul.gateway import budget_check
+from keelhaul.gateway.budget_check import BudgetObstacles, budget_obstacle, budget_refusal
 from keelhaul.jobs.ledger import History
 from keelhaul.jobs.packing import pack_request, pack_result
 from keelhaul.jobs.records import Accepted, Entry, StepDone
@@ -72,3 +75,24 @@ def test_any_step_of_a_graph_that_could_start_waits_for_money(done, waits):
     records += [StepDone(bytes(16), step, False, output, finished=0) for step in done]
     history = History.of([Entry(1, 0, record) for record in records])
     assert ("budget" in budget_obstacle(history, config, funds)) == waits
+
+
+@pytest.mark.parametrize(("each_s", "named"), [(0.0001, 400), (0.03, 4), (0.8, 1)])
+def test_a_process_spends_little_time_at_once_on_pricing_time_outs(monkeypatch, each_s, named):
+    """C195. Only building a prompt takes time here."""
+    clock = SimpleNamespace(now=0.0)
+    clock.monotonic = clock.thread_time = lambda: clock.now
+    monkeypatch.setattr(budget_check, "time", clock)
+
+    def slow_prompt_tokens(inputs, model):
+        clock.now += each_s
+        return most_prompt_tokens(inputs, model)
+
+    config = Config((), (Model("paid", cost=Cost(3.0, 15.0), budget_per_day=1.0),))
+    obstacles = BudgetObstacles(funds := Funds(slow_prompt_tokens))
+    funds.balances = {"paid": Balance(UNITS, UNITS)}
+    body = pack_request(JobRequest("Why?", (StepRequest(),)))
+    history = History.of([Entry(1, 0, Accepted(bytes(16), "job", "t", 0, body))])
+    for _ in range(2):
+        assert sum("budget" in obstacles.find(history, config) for _ in range(400)) == named
+        clock.now += 0.6

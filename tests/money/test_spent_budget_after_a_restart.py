@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from support.job_calls import ended
 from support.machines import job, machines_in
+from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Config, Cost, Model
@@ -92,3 +93,12 @@ async def test_it_is_accepted_if_the_balance_comes_while_it_waits(submit, spendi
     receipt = Receipt({}, {"paid": Balance(1000 * UNITS, 0)})
     asyncio.get_running_loop().call_later(0.01, spending._hear, receipt)
     assert await submit("paid", within_s=60) == "accepted"
+
+
+@open_bug("J177", "DID NOT RAISE")
+async def test_a_budget_is_still_spent_just_after_its_model_is_renamed(submit, spending):
+    spent_budget = Balance(1000 * UNITS, 1000 * UNITS)
+    spending._hear(Receipt({}, {"its old name": spent_budget}))
+    asyncio.get_running_loop().call_later(0.01, spending._hear, Receipt({}, {"paid": spent_budget}))
+    with pytest.raises(Problem, match="budget"):
+        await submit("paid", within_s=60)

@@ -1,5 +1,7 @@
 """Finds a job's steps that only paid models may run, once their money is gone."""
 
+import math
+import time
 from collections.abc import Container
 
 from keelhaul.admission.refusal import Refusal
@@ -17,6 +19,31 @@ from keelhaul.money.funds import LEAST_OUTPUT_TOKENS, Funds, lack_of_money
 from keelhaul.routing.pool.permits import Permits
 
 _RETRY_S = 30.0
+# A process prices timed-out jobs for only this much CPU time in each period, or time-outs and
+# heartbeats would be late. Sizes are no guide, since a prompt may quote its input many times.
+_PRICING_S, _PERIOD_S = 0.1, 0.5
+
+
+class BudgetObstacles:
+    """One for all of a process's partitions, since they share its loop."""
+
+    def __init__(self, funds: Funds) -> None:
+        self._funds = funds
+        self._spent_s, self._period_ends_at = 0.0, -math.inf
+
+    def find(self, history: History, config: Config) -> str:
+        """As `budget_obstacle`, but empty if there is no time for it."""
+        now = time.monotonic()
+        if now >= self._period_ends_at:
+            self._spent_s, self._period_ends_at = 0.0, now + _PERIOD_S
+        if self._spent_s >= _PRICING_S:
+            return ""
+        began_s = time.thread_time()
+        obstacle = budget_obstacle(history, config, self._funds)
+        self._spent_s += time.thread_time() - began_s
+        # A period does not pass while jobs are priced, or slow ones would each begin the next.
+        self._period_ends_at += time.monotonic() - now
+        return obstacle
 
 
 def budget_obstacle(history: History, config: Config, funds: Funds) -> str:

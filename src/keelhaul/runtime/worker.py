@@ -28,6 +28,7 @@ from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.executor.settings_gate import KnownSettings
 from keelhaul.executor.shared_slots import SharedSlots
+from keelhaul.gateway.budget_check import BudgetObstacles
 from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.paced_calls import serve_own
@@ -107,6 +108,7 @@ class Worker:
         self._metering = Metering()
         self._spending = Spending()
         self.funds = self._spending.funds
+        self._obstacles = BudgetObstacles(self.funds)
         self._shared_slots = SharedSlots(generations.partitions)
         self.executors: dict[int, ExecutorHost] = {}
         self.uplinks: dict[int, Uplink] = {}
@@ -203,6 +205,7 @@ class Worker:
                 self._counters,
                 settings=self._settings,
                 metering=self._metering,
+                obstacles=self._obstacles,
                 executor=executor,
                 caller=caller,
                 cpu=self.cpu,
