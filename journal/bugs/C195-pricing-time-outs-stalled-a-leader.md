@@ -11,6 +11,8 @@ The tester of budgets and sessions then showed an outage: 200 background jobs of
 
 **What failed.** We first let the leader price 4 MiB of unpacked requests in half a second. That mended the cases above. But the same tester then sent 400 small jobs whose prompts quoted their input 60 times, and they cost 43 to 50 changes of leader. A request's size does not say what pricing it takes.
 
+With the limit in CPU time, that case had no change of leader on three real nodes, and its last time-out came 0.2 s late.
+
 The table's "after" is that first attempt. These are single runs of one scripted leader with the real pricing, in seconds of CPU on a crowded machine. The jobs are background ones with one cut-off.
 
 | jobs, and characters each | longest tick: no pricing, before, after | last time-out late by | still name the budget |

@@ -96,10 +96,9 @@ def test_a_quota_outlasts_a_restart_of_every_node(tmp_path, nodes, ending):
         assert within(5, lambda: all(is_refused(machines, n) for n in machines.founders * 4))
 
 
-@pytest.mark.heavy
-@pytest.mark.idle
-@pytest.mark.parametrize("nodes", [1, 3])
-def test_a_spent_quota_holds_at_every_worker_from_the_first_moment_of_a_restart(tmp_path, nodes):
+def replies_after_a_start(machines):
+    """By status, from the first moment."""
+
     def knock(_):
         statuses, until = [], time.monotonic() + 30
         while statuses.count(429) < 30 and time.monotonic() < until:
@@ -107,15 +106,40 @@ def test_a_spent_quota_holds_at_every_worker_from_the_first_moment_of_a_restart(
             time.sleep(0.05)
         return statuses
 
+    machines.start(*machines.founders)
+    with ThreadPoolExecutor(4) as pool:
+        return Counter(chain.from_iterable(pool.map(knock, range(4))))
+
+
+def spend_and_stop(machines, *nodes):
+    machines.completed("n1", 8, tenant="acme")
+    assert within(8, lambda: is_refused(machines, "n1"))
+    time.sleep(5)
+    machines.stop(*nodes)
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_spent_quota_holds_at_every_worker_from_the_first_moment_of_a_restart(tmp_path, nodes):
     with machines_in(tmp_path, nodes, answer=answer, **SETTINGS) as machines:
-        machines.completed("n1", 8, tenant="acme")
-        assert within(8, lambda: is_refused(machines, "n1"))
-        time.sleep(5)
-        machines.stop(*machines.founders)
-        machines.start(*machines.founders)
-        with ThreadPoolExecutor(4) as pool:
-            replies = Counter(chain.from_iterable(pool.map(knock, range(4))))
+        spend_and_stop(machines, *machines.founders)
+        replies = replies_after_a_start(machines)
         assert (replies[202], replies[429]) == (0, 120), replies
+
+
+# Not strict, since n3 may hear of the count before it leads.
+@pytest.mark.heavy
+@pytest.mark.idle
+@open_bug("B179", "were admitted", always=False)
+def test_so_it_does_at_a_node_that_was_off_while_it_was_spent(tmp_path):
+    settings = SETTINGS | {"cluster": Cluster("s" * 16, workers=2, partitions=6)}
+    with machines_in(tmp_path, 3, answer=answer, **settings) as machines:
+        machines.stop("n3")
+        machines.wait_ready("n1", "n2")
+        spend_and_stop(machines, "n1", "n2")
+        replies = replies_after_a_start(machines)
+        assert not replies[202], f"some were admitted: {replies}"
 
 
 # Not strict, since a reading may be saved between the job's end and the kill.
