@@ -796,6 +796,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J176](J176-spent-budget-after-a-restart.md): a machine that had just started accepted jobs for a spent budget
 - [J180](J180-background-step-kept-a-shared-slot.md): a background step in another process kept a shared slot from a normal job
 - [J181](J181-raised-slots-stayed-idle.md): after `apply` raised a scarce model's slots, some stayed idle
+- [J177](J177-a-rename-opens-a-spent-budget.md): just after a rename, jobs are accepted for a spent budget (open)
 
 ## Other faults
 
@@ -972,6 +973,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B177](B177-a-spent-quota-was-open-after-a-restart.md): a spent quota admitted jobs just after a restart
 - [B178](B178-a-time-out-in-a-restart-names-no-budget.md): a job that times out during a restart names no budget (open)
 - [B180](B180-a-stop-lost-outputs-that-queued-for-a-grade.md): a planned stop lost outputs that queued for a grade
+- [B179](B179-a-node-that-missed-the-spending-admits-jobs.md): a node that was off while a quota was spent admits jobs as all nodes start (open)
 
 ## Tests
 
