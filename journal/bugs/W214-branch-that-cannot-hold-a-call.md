@@ -27,7 +27,7 @@ A check that still runs out of time is made again without patterns and condition
 The same tester found two more faults of that fix. One character beyond ASCII silenced any pattern with a class escape, so "München" fitted `^\d{5}$`. Now it is in doubt only if it matches once each such class takes every character beyond ASCII.
 And Rust needed 20 to 70 ms to compile each pattern like `\p{L}{1,150}`, so ten of them ended the checking process at every call: 20 calls took 7 to 13 s. Python reads such a pattern now, unless it repeats a group, and they take 0.4 s.
 
-**Its price.** The two random tests demanded the refusal of exactly such calls, and now except them. On seeds 0 and 1, 18 of 1,303 calls that are invalid for a rival pass, since a union within it excuses them. Of 1,140 calls on six seeds that lack a member wherever they fit, 174 pass. All but three of those have a member that the lacking branch does not name, and the three hold only empty objects. Keeping the separate count would have caught some, but refused a sound map whose values are mended.
+**Its price.** The two random tests demand the refusal of exactly such calls. That is now an expected failure, and their other cases allow only as many as pass today. On seeds 0 and 1, 18 of 1,303 calls that are invalid for a rival pass, since a union within it excuses them. Of 1,140 calls on six seeds that lack a member wherever they fit, 174 pass. All but three of those have a member that the lacking branch does not name, and the three hold only empty objects. Keeping the separate count would have caught some, but refused a sound map whose values are mended.
 
 **What remains.** A sound call is refused if only its library's mending makes it fit, and another branch that names the same members takes it as it is but wants one more. No schema tells that from a call that lacks the member. It is 7 of zod's 188. A condition is read as the standard has it, so a call is also refused that is sound only once its defaults are filled in or its nulls dropped.
 A wrong call passes if it is complete for a rival and has no member of its own branch, or none that the rival lacks and one that only the rival names. So does one that a flag, an engine or rounding might fit to the rival: "Rio" for `^[A-Z]{3}$`, "東京" for `^\d{2}$`, or 1700000000123 as a multiple of 1000. Many patterns that are slow to compile and also repeat a group can still delay a call.

@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 import jsonschema
 import pydantic
 import pytest
+from support.open_bugs import open_bug
 
 from keelhaul.backends.arguments import Requirements
 from keelhaul.backends.schemas import KeywordCheck
@@ -93,8 +94,15 @@ def is_taken(shape, value):
     return True
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_only_a_call_that_lacks_a_member_wherever_it_fits_is_refused(seed):
+def with_known_passes(*counts):
+    """Each seed runs twice. No wrong call should pass, and at most its count of them may."""
+    mark = open_bug("W214", "calls passed")
+    promised = [pytest.param(seed, 0, marks=mark) for seed in range(len(counts))]
+    return pytest.mark.parametrize(("seed", "most_passed"), [*enumerate(counts), *promised])
+
+
+@with_known_passes(18, 25)
+def test_only_a_call_that_lacks_a_member_wherever_it_fits_is_refused(seed, most_passed):
     rng, seen = random.Random(seed), Counter()
     for _ in range(40):
         shape = pydantic.create_model("Act", v=(random_union(rng, 2), ...))
@@ -111,12 +119,14 @@ def test_only_a_call_that_lacks_a_member_wherever_it_fits_is_refused(seed):
                 assert not is_refused, (schema, value)
             elif partial.is_valid(value) and len(words) == 6:
                 # The further words are ones that a caller's library may convert or leave out.
-                # It may also mend a complete call whose members the lacking branch does not name.
-                if not naming_all.is_valid(value) and is_complete(value, schema, schema["$defs"]):
-                    continue
                 seen["lacking"] += 1
-                assert is_refused, (schema, value)
+                if not is_refused:
+                    # W214 is known only for a complete call with a member that goes unnamed.
+                    assert is_complete(value, schema, schema["$defs"]), (schema, value)
+                    assert not naming_all.is_valid(value), (schema, value)
+                    seen["passed"] += 1
     assert min(seen["sound"], seen["lacking"]) > 50, seen
+    assert seen["passed"] <= most_passed, f"{seen['passed']} wrong calls passed"
 
 
 def random_schema(rng, depth):
@@ -167,8 +177,8 @@ def test_a_member_with_two_recursive_schemas_takes_few_steps():
     assert not requirements.are_unmet(value, schema) and not requirements.has_given_up
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_a_branch_excuses_a_call_just_if_the_call_is_valid_for_it(seed):
+@with_known_passes(14, 4)
+def test_a_branch_excuses_a_call_just_if_the_call_is_valid_for_it(seed, most_passed):
     rng, seen = random.Random(seed), Counter()
     for _ in range(150):
         rival = {"properties": {"v": random_schema(rng, 2)}}
@@ -184,4 +194,6 @@ def test_a_branch_excuses_a_call_just_if_the_call_is_valid_for_it(seed):
                 # A member that any branch describes counts as evaluated.
                 errors = validator.iter_errors(value)
                 assert is_refused or lacks_in_an_inner_branch(errors), (rival, value)
+                seen["passed"] += not is_refused
     assert min(seen[True], seen[False]) > 300, seen
+    assert seen["passed"] <= most_passed, f"{seen['passed']} wrong calls passed"
