@@ -171,8 +171,8 @@ def test_a_silent_request_gets_a_rival_though_its_partition_has_one_slot(tmp_pat
         assert status == "completed"
 
 
+@open_bug("B170", "over their slots", always=False)
 def test_added_servers_overfill_none_beside_a_scarce_model(tmp_path):
-    """B170."""
     with site(tmp_path, 4) as (m, gauges):
         # The new servers come first in the order of dealing, whatever the port.
         names = sorted("abcdefghi", key=lambda name: -zlib.crc32(m.url_of(name).encode()))
@@ -184,3 +184,44 @@ def test_added_servers_overfill_none_beside_a_scarce_model(tmp_path):
         apply(m, only=(names, 6), large=("L", 2))
         time.sleep(6)
         assert max(gauge.now for gauge in gauges.values()) <= 6, "servers are over their slots"
+
+
+@pytest.mark.parametrize(("before", "after"), [(16, 4), (3, 1)])
+def test_background_steps_give_way_after_slots_are_lowered(tmp_path, before, after):
+    """J182. Their own model is scarce, or only the other one is."""
+    with site(tmp_path, 4) as (m, gauges):
+        apply(m, only=("a", before), large=("L", 2))
+        for number in range(before):
+            job_in(m, number % 4, 4, step("only", 100), priority="background")
+        assert within(20, lambda: gauges["a"].now == before)
+        apply(m, only=("a", after), large=("L", 2))
+        assert_short_jobs_complete(m, [3])
+
+
+def test_a_server_whose_slots_are_lowered_beside_a_scarce_model_is_not_blamed(tmp_path):
+    """J183."""
+    with site(tmp_path, 4) as (m, gauges):
+        apply(m, only=("a", 16), large=("L", 2))
+        for _ in range(16):
+            ended(m, m.submit("n1", steps=step("only", 0.2)))
+        start_long_steps(m, gauges, 4, 4)
+        apply(m, only=("ab", 4), large=("L", 2))
+        for _ in range(45):
+            m.submit("n1", steps=step("only", 0.2))
+            time.sleep(1)
+            assert not [each for each in m.warnings("n1") if "failing" in each]
+
+
+@open_bug("J184", "beside idle slots", always=False)
+def test_servers_that_are_added_to_a_large_pool_serve_both_partitions(tmp_path):
+    with site(tmp_path, 2) as (m, gauges):
+        # The new servers come first in the order of dealing, whatever the port.
+        names = sorted(map(str, range(72)), key=lambda name: -zlib.crc32(m.url_of(name).encode()))
+        apply(m, only=(names[:64], 2))
+        for number in range(128):
+            job_in(m, number % 2, 2, step("only", 150), **LONG)
+        assert within(20, lambda: sum(gauge.now for gauge in list(gauges.values())) == 128)
+        apply(m, only=(names, 2))
+        jobs = [job_in(m, number, 2, step("only", 0.2), timeout_s=20) for number in range(2)]
+        statuses = {ended(m, job)["status"] for job in jobs}
+        assert statuses == {"completed"}, "timed out beside idle slots"

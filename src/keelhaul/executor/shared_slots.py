@@ -2,16 +2,13 @@
 
 Every partition needs a working slot of every model, so such a model's slots may have several
 holders. Their leaders then choose the same process, where the requests take turns.
-
-Those leaders do not tell each other of slots that move, so the other models are limited here too.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping
 
 from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Slots
-from keelhaul.leader.slots import shares_slots
 from keelhaul.routing.interface import Attempt
 
 _Call = Callable[[], object]
@@ -27,21 +24,21 @@ class SharedSlots:
         # By executor: what its leader says that other processes fill. Each counts all partitions.
         self._elsewhere: dict[object, Slots] = {}
 
-    def enter(
-        self, attempt: Attempt, model: Model, pool: Sequence[Model], start: _Call, preempt: _Call
-    ) -> bool:
+    def enter(self, attempt: Attempt, model: Model, start: _Call, preempt: _Call) -> bool:
         """True if the request may start now. Otherwise `start` is called when it may.
 
         `preempt` is called if it is a background job's, and a normal one needs its slot.
         """
         self._slots[attempt.server] = model.slots
         # It is noted even if its slot is not shared, since partitions may be added while it runs.
-        if self._has_room(attempt.server) or not self._is_limited(model, pool):
+        if model.slots >= self.partitions or self._has_room(attempt.server):
             self._running[attempt.server][attempt] = preempt
             return True
         self._waiting[attempt.server][attempt] = start, preempt
         if not attempt.task.is_background:
-            self._preempt_one(attempt.server)
+            # Just after `slots` is lowered, one is not enough.
+            while self._preempt_one(attempt.server) and not self._will_have_room(attempt.server):
+                pass
         return False
 
     def configure(self, model_of_server: Mapping[str, Model]) -> None:
@@ -100,12 +97,13 @@ class SharedSlots:
     def _shared(self) -> list[str]:
         return [url for url, slots in self._slots.items() if slots < self.partitions]
 
-    def _is_limited(self, model: Model, pool: Sequence[Model]) -> bool:
-        return model.slots < self.partitions or shares_slots(pool, self.partitions)
-
-    def _has_room(self, url: str) -> bool:
+    def _has_room(self, url: str, leaving: int = 0) -> bool:
         elsewhere = max([each.get(url, 0) for each in self._elsewhere.values()], default=0)
-        return len(self._running[url]) + elsewhere < self._slots[url]
+        return len(self._running[url]) - leaving + elsewhere < self._slots[url]
+
+    def _will_have_room(self, url: str) -> bool:
+        """Once the requests that were preempted have left."""
+        return self._has_room(url, sum(call is None for call in self._running[url].values()))
 
     def _start_waiting(self, url: str) -> None:
         running, waiting = self._running[url], self._waiting[url]

@@ -247,8 +247,7 @@ class ExecutorHost:
             attempt = request.attempt
             start = partial(self._loop.call_later, _TURN_S, self._start_held_back, attempt)
             preempt = partial(self._loop.call_soon, self._preempt, attempt)
-            pool = self.core.assignment.models
-            if self._shared_slots.enter(attempt, _model_of(attempt), pool, start, preempt):
+            if self._shared_slots.enter(attempt, _model_of(attempt), start, preempt):
                 self._start(now, attempt)
             else:
                 self._held_back[attempt] = False
