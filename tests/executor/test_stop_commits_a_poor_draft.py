@@ -3,8 +3,10 @@
 from random import Random
 
 import pytest
+from support.open_bugs import open_bug
 from support.scripted_partition import ScriptedPartition, pool
 
+from keelhaul.jobs.messages import Message
 from keelhaul.routing.interface import Completion
 
 
@@ -21,8 +23,8 @@ class Scored:
             self.submit(24)
             self.run(15)
 
-    def submit(self, count):
-        return [self.partition.submit(deadline_s=120) for _ in range(count)]
+    def submit(self, count, **fields):
+        return [self.partition.submit(deadline_s=120, **fields) for _ in range(count)]
 
     def run(self, seconds):
         partition = self.partition
@@ -77,3 +79,44 @@ def test_the_last_executor_leaves_a_poor_draft_uncommitted_and_may_exit():
     assert scored.old.is_idle
     done = [job for job in jobs if scored.partition.state(job).status == "completed"]
     assert scored.outputs(done) == {"RIGHT"}
+
+
+def chats_in_a_stop(left_s):
+    """Returns the ids of the chats that got any draft, that got a sound one, and that ended."""
+    scored, drafted, sound = Scored(has_successor=False), set(), set()
+    partition, make = scored.partition, scored.output
+
+    def output(attempt):
+        draft = make(attempt)
+        drafted.add(attempt.task.id)
+        if draft.text == "RIGHT" and not attempt.is_side:
+            sound.add(attempt.task.id)
+        return draft
+
+    scored.output = output
+    chats = scored.submit(60, messages=(Message("user", "Hello."),))
+    scored.run(0.1)
+    scored.old.drain(partition.now)
+    scored.old.stop_starting()
+    scored.old.router.end_grades_by(partition.now + left_s)
+    scored.run(3)
+    done = [chat for chat in chats if partition.state(chat).status == "completed"]
+    assert scored.outputs(done) == {"RIGHT"}
+    return drafted, sound, {chat.record.job_id for chat in done}
+
+
+def test_a_chats_sound_draft_is_committed_if_the_stop_has_no_time_to_start_again():
+    """B181. Its caller could not follow it to another machine."""
+    drafted, sound, done = chats_in_a_stop(left_s=1)
+    assert done == sound < drafted
+
+
+def test_with_time_a_doubted_one_starts_again():
+    _, sound, done = chats_in_a_stop(left_s=24)
+    assert done < sound
+
+
+@open_bug("W215", "a chat broke")
+def test_a_chat_whose_draft_is_poor_ends_within_the_stop_too():
+    drafted, _, done = chats_in_a_stop(left_s=1)
+    assert done == drafted, "a chat broke"

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from keelhaul.jobs.request import JobRequest
 from keelhaul.routing.attempts.side_requests import SideRequests
+from keelhaul.routing.attempts.starting_over import CHAT_MARGIN, may_be_chat
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.grades import decoy_for, grade_in
 from keelhaul.routing.pool.kept_slot import KeptSlot
@@ -29,8 +29,6 @@ EARLY_TESTS, USED_TESTS, TESTS = 0.15, 0.04, 0.005
 FIRST_GRADES = 30
 # A grade is awaited for `quality_timeout_s`, or for this many times its predicted time if longer.
 PATIENCE = 3.0
-# In a stop, a chat keeps this many times the predicted time of what a low grade would lead to.
-CHAT_MARGIN = 1.5
 
 # Gets the time, and an output that was held with the time when it ended.
 TakeOutput = Callable[[float, Run, Completion, float], None]
@@ -105,7 +103,7 @@ class Grading:
         )
         delay_s += (wait_s := self._slot_wait_s(judge, seconds))
         reserve_s = 0.0
-        if _may_be_chat(job.task.request):
+        if may_be_chat(job.task.request):
             # A chat cannot leave its node, so the stop must outlast its step's starting over.
             first_s = now - run.started_at
             second_s = max(first_s, judge.speed.seconds(step.prompt_chars, output.output_tokens))
@@ -239,10 +237,6 @@ def _wants_grade(run: Run, judge: ModelState) -> bool:
     return run.choice.judge is not None or (
         is_first and judge.reputation.is_trusted(run.step.job.tenant)
     )
-
-
-def _may_be_chat(request: JobRequest) -> bool:
-    return request.messages is not None or request.session is not None
 
 
 def _seconds(judge: ModelState, chars: int) -> float:
