@@ -797,6 +797,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [J180](J180-background-step-kept-a-shared-slot.md): a background step in another process kept a shared slot from a normal job
 - [J181](J181-raised-slots-stayed-idle.md): after `apply` raised a scarce model's slots, some stayed idle
 - [J177](J177-a-rename-opens-a-spent-budget.md): just after a rename, jobs are accepted for a spent budget (open)
+- [J182](J182-lowered-slots-kept-background-steps.md): after `slots` was lowered, a normal job timed out behind background steps
+- [J183](J183-held-back-requests-blamed-a-server.md): a sound server was called failing for requests that it never got
+- [J184](J184-added-servers-fall-to-one-partition.md): after servers are added, one partition's jobs can time out beside idle slots (open)
 
 ## Other faults
 
@@ -964,7 +967,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B166](B166-pool-counts-unsent-requests.md): `/v1/pool` counted requests that no server had
 - [B167](B167-slow-repeat-loses-its-chat.md): in an overload, a chat can be cancelled although its proxy repeated it at once (open)
 - [B172](B172-follower-without-the-bucket.md): the status did not name a follower that could not use the bucket
-- [B170](B170-added-servers-beside-a-scarce-model.md): beside a scarce model, adding servers to another overfilled one
+- [B170](B170-added-servers-beside-a-scarce-model.md): beside a scarce model, adding servers to another overfills one (open)
 - [B171](B171-a-shared-slot-is-dealt-to-one.md): a scarce model got a second server, and the first ran two requests on one slot
 - [B173](B173-check-passed-a-schema-without-a-verdict.md): `keelhaul check` called a file valid without a verdict on its schemas
 - [B174](B174-a-pause-in-an-only-slot.md): a request that pauses in an only slot is closed after 30 s (open)
@@ -974,6 +977,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [B178](B178-a-time-out-in-a-restart-names-no-budget.md): a job that times out during a restart names no budget (open)
 - [B180](B180-a-stop-lost-outputs-that-queued-for-a-grade.md): a planned stop lost outputs that queued for a grade
 - [B179](B179-a-node-that-missed-the-spending-admits-jobs.md): a node that was off while a quota was spent admits jobs as all nodes start (open)
+- [B181](B181-a-stop-broke-chats-with-sound-drafts.md): a planned stop broke chats whose drafts were sound
 
 ## Tests
 
