@@ -67,6 +67,8 @@ A fourth reviewer (a model) read those since 7cc08b81.
 | W214's cases | None was dropped. The five that were expected to fail now pass. The two that are now marked are new, and the known issue has both. |
 | W214's two random tests except some calls | **Loosened.** The old assertions were right: jsonschema rejects each such call, and in the first test so does pydantic. The fix that spares mended calls lets 43 of 331 through there, and 18 in the second test. The old demand is back as an expected failure of W214, and no more than those counts may pass. |
 | W240's test, and C192's pool with a number of slots | As strict. The case before `finalize` is new, and the default is the old number. |
+| [C195](C195-pricing-time-outs-stalled-a-leader.md)'s test was replaced with its limit | Right, since the old limit let an outage through. But small jobs no longer have a share of their own, which B176's known issue says, and no test sees that a partition uses the limit. |
+| B170 is marked open again | Right. Its fix was undone, and the assertion is the same. The mark now lets the test pass, which it did not before. |
 | C192's measure of lateness | The same verdict for every session of the old tests, with both measures computed side by side. |
 | B172's test waits for the first claim | As strict. The mistyped prefix needs that, and the limit of 60 s stays. |
 
@@ -80,7 +82,7 @@ Each fix, or each part of one, was undone in a copy of the source.
 | J160 | The case of one slot failed. That of three passed, in one run. |
 | W218 | The list's bound and the row's each failed a test. No quick test saw whether a session asks for that bound, or lists at all while an unread call keeps it alive. `test_a_session_is_found_idle_or_busy_with_no_list_of_old_jobs` fails without either. |
 | W224 | The kept slot and the router's report each failed tests. None saw whether a running background step gives way. `test_a_background_step_on_the_last_slot_gives_way_to_steps_that_have_a_choice` fails without that. |
-| L133, J180, J181, B170, W214, J144, W215, B173, B175, B177, C194, C195, C198, B161, B176, J176, W232, W238, W239, W240, B180, C192 | Each failed a test when it was undone. Only heavy tests guard B177, and the follower's call of B175's trial. |
+| L133, J180, J181, J182, J183, W214, J144, W215, B173, B175, B177, C194, C195, C198, B161, B176, J176, W232, W238, W239, W240, B180, B181, C192 | Each failed a test when it was undone. Only heavy tests guard B177, J183, the follower's call of B175's trial, and the stop's call that gives B180 its time. |
 | Parts of those that no quick test saw | L133's wait begins again with each real write, J176 accepts a job once its balance comes, W232 takes a late refusal off once, C198 is told which jobs are large, and C194 hides no other cause of being unready. Each now has a test that fails without it. |
 
 ## Promises
