@@ -6,10 +6,11 @@
 
 **Cause.** Since [W215](W215-a-planned-stop-committed-poor-drafts.md), a draft that the policy doubts starts again on another machine. That asked whether the job's time-out allowed it, but not whether the chat's node would still be there.
 
-**Fix.** A chat's draft is committed if the stop has less left than 1.5 times the predicted time of two attempts, unless its score is under 0.5. The finder's case then had no 504 in four runs.
+**Fix.** A stopping process commits a chat's draft unless its score is under 0.5. Neither of the finder's two cases then had a 504, in three runs each.
 
 | Other option | Why not |
 |---|---|
+| Commit it only if two more attempts would not fit in the stop | Tried. The finder then showed 4 to 7 of 24 short chats breaking, since all that started again queued for four slots. |
 | Commit it whatever its score | A stop would again cost a right answer. A broken chat can be asked for again, and with a key it gets the better output. |
 | Commit it if the router takes it for more likely right than wrong | Tried. With no labels the router doubted many sound drafts, and 8 to 10 chats still broke in two runs of three. |
 

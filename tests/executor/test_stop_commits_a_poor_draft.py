@@ -1,5 +1,6 @@
 """A planned stop may cost time, but never a right answer."""
 
+import math
 from random import Random
 
 import pytest
@@ -105,14 +106,15 @@ def chats_in_a_stop(left_s):
     return drafted, sound, {chat.record.job_id for chat in done}
 
 
-def test_a_chats_sound_draft_is_committed_if_the_stop_has_no_time_to_start_again():
+@pytest.mark.parametrize("left_s", [1, 24])
+def test_a_stop_commits_a_chats_sound_draft(left_s):
     """B181. Its caller could not follow it to another machine."""
-    drafted, sound, done = chats_in_a_stop(left_s=1)
+    drafted, sound, done = chats_in_a_stop(left_s)
     assert done == sound < drafted
 
 
-def test_with_time_a_doubted_one_starts_again():
-    _, sound, done = chats_in_a_stop(left_s=24)
+def test_a_doubted_one_starts_again_if_the_process_does_not_stop():
+    _, sound, done = chats_in_a_stop(left_s=math.inf)
     assert done < sound
 
 

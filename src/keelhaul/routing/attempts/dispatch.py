@@ -291,7 +291,7 @@ class Dispatcher:
             if not step.drafts or step in self.grading.held or self.sides.awaited_until(now, step):
                 continue
             best = self._policy.best_draft(step)
-            is_last = starting_over.is_needed_by_chat(self._state, best, self.grading.ends_at - now)
+            is_last = self.grading.ends_at < math.inf and starting_over.is_needed_by_chat(best)
             has_time = starting_over.has_time(self._state, now, best.run)
             step.job.task.has_output = is_last or not has_time
             if step.job.task.has_output and all(run.stalled for run in step.runs):

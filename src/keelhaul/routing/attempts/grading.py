@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from keelhaul.routing.attempts.side_requests import SideRequests
-from keelhaul.routing.attempts.starting_over import CHAT_MARGIN, may_be_chat
+from keelhaul.routing.attempts.starting_over import may_be_chat
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.grades import decoy_for, grade_in
 from keelhaul.routing.pool.kept_slot import KeptSlot
@@ -29,6 +29,8 @@ EARLY_TESTS, USED_TESTS, TESTS = 0.15, 0.04, 0.005
 FIRST_GRADES = 30
 # A grade is awaited for `quality_timeout_s`, or for this many times its predicted time if longer.
 PATIENCE = 3.0
+# In a stop, a chat keeps this many times the predicted time of what a low grade would lead to.
+CHAT_MARGIN = 1.5
 
 # Gets the time, and an output that was held with the time when it ended.
 TakeOutput = Callable[[float, Run, Completion, float], None]

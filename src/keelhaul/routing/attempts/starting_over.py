@@ -13,8 +13,6 @@ from keelhaul.routing.state import RouterState
 MOVING_S = 2.0
 # For a deadline's sake a request is ended only if the next may be silent this many times as long.
 LONGER_SILENCE = 3.0
-# In a stop, a chat needs this many times the predicted time of starting its step again.
-CHAT_MARGIN = 1.5
 # A draft that scores lower is not committed even to save its chat, since a caller can ask again.
 # The router's own confidence is no guide: without labels it doubts half of the sound drafts.
 POOR_SCORE = 0.5
@@ -29,15 +27,10 @@ def may_be_chat(request: JobRequest) -> bool:
     return request.messages is not None or request.session is not None
 
 
-def is_needed_by_chat(state: RouterState, draft: Draft, stop_left_s: float) -> bool:
-    """Whether its caller's node may have left before the draft and a better one were made."""
-    run, tokens, score = draft.run, draft.completion.output_tokens, draft.completion.quality_score
-    if not may_be_chat(run.task.request) or (score is not None and score < POOR_SCORE):
-        return False
-    first_s = draft.ended_at - run.started_at
-    models = fitting.allowed_models(run.step, state.models)
-    second_s = max([first_s, *(m.speed.seconds(run.step.prompt_chars, tokens) for m in models)])
-    return CHAT_MARGIN * (first_s + second_s) >= stop_left_s
+def is_needed_by_chat(draft: Draft) -> bool:
+    """For a router that stops. The caller's node may leave before a better draft could be made."""
+    score = draft.completion.quality_score
+    return may_be_chat(draft.run.task.request) and (score is None or score >= POOR_SCORE)
 
 
 def beats_waiting(state: RouterState, now: float, run: Run, silent_s: float) -> bool:
