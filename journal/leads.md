@@ -144,3 +144,16 @@ Nobody has followed these. Each comes from reading the code, unless it says what
 - Tokens that were reserved on a paid server with no request are [B166](bugs/B166-pool-counts-unsent-requests.md).
 - The 503s for sessions whose deadline is undecided are [C187](bugs/C187-first-calls-wait-in-line.md).
 - The false alarm of `steps_survive_leaders` is [T21](bugs/T21-a-stale-request-seemed-a-move.md).
+
+## From the testers of the last fixes before 0.7.0
+
+- A session lasted for 257 calls after its accepted 209th lost its node. That was seen once.
+- Sessions that were admitted after a spell of refusals ran a free step on the slow model, and ended late.
+- Without a stop, outputs of the strongest model that scored 0.9 or more got up to four attempts. That was not compared with 0.6.0.
+- By reading, [C198](bugs/C198-large-jobs-were-sent-too-late.md)'s refusal spares neither begun sessions nor background jobs, and takes a wait for an election as a sign of narrow links.
+- By reading, all of a server's background steps give way for one waiting request, which may be a mere audit.
+- In one run, about 150 background jobs of 1 MB that waited for money left a node no CPU to spare. They may be priced again and again.
+- With one follower nearly full all pods are ready, and a planned stop of another node made new jobs get `busy`. A hung disk in an idle cluster went unnoticed for 40 s.
+- `keelhaul check` passes a mistyped prefix in `archive.url`, and once failed a sound schema with 100 slow patterns.
+- Strict formats refuse a UUID key without hyphens and the duration `10:00:00`, which pydantic takes.
+- A null passed for a member that only `then`, `allOf` or `oneOf` requires, as it does in 0.6.0.

@@ -1,5 +1,6 @@
 """A strict schema that pydantic wrote admits the values that pydantic writes."""
 
+import json
 import random
 import re
 import time
@@ -72,6 +73,19 @@ async def test_a_loose_format_takes_such_a_value_too():
     async with aclosing(FormatChecker()) as checker:
         try:
             await checker.require(f'"{"a" * 40}ñ"', wanted, None)
+        except DemandError as error:
+            pytest.fail(str(error))
+
+
+# Not strict, since a fast machine may compile them all in time.
+@open_bug("J144", "too long to check", always=False)
+async def test_many_patterns_that_compile_slowly():
+    members = {f"f{n}": {"pattern": rf"^[\p{{Letter}} ]{{1,{150 - n}}}$"} for n in range(20)}
+    schema = {"schema": {"properties": members}, "strict": True}
+    output = json.dumps(dict.fromkeys(members, "José Peña"))
+    async with aclosing(FormatChecker()) as checker:
+        try:
+            await checker.require(output, {"type": "json_schema", "json_schema": schema}, None)
         except DemandError as error:
             pytest.fail(str(error))
 
