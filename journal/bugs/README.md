@@ -322,6 +322,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W239](W239-a-report-counted-twice.md): a session's home counted a call's report twice (partly open)
 - [W238](W238-a-repeat-at-a-new-home-counted.md): after `repartition`, a repeat counted as a further call of its session
 - [W240](W240-an-unheard-refusal-keeps-a-session-alive.md): a refusal that the home never heard of restarted a session's idle minutes
+- [W241](W241-a-deleted-unheard-call-loses-the-deadline.md): a session loses its deadline if an unheard call's job is deleted (open)
 
 ## Leaks
 
@@ -636,6 +637,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C194](C194-a-full-archive-emptied-the-service.md): on full disks every node failed `/readyz?ignore=room`
 - [C198](C198-large-jobs-were-sent-too-late.md): a flood of large jobs on narrow links left callers in doubt
 - [C195](C195-pricing-time-outs-stalled-a-leader.md): pricing large jobs that had timed out stalled their leader
+- [C196](C196-waiting-jobs-are-priced-again.md): large jobs that wait for a paid model are priced again and again (open)
 
 ## Jobs and routing
 

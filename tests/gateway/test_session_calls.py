@@ -546,6 +546,22 @@ def test_an_unheard_call_that_was_accepted_does(calls, then, is_deleted, after_s
     assert calls.call(9000) == 701 - after_s
 
 
+@pytest.mark.parametrize(
+    "is_deleted", [False, pytest.param(True, marks=open_bug("W241", "began again"))]
+)
+@pytest.mark.parametrize("gives_the_deadline", [False, True])
+def test_so_does_one_that_gave_the_deadline_or_came_before_a_fail_over(
+    calls, gives_the_deadline, is_deleted
+):
+    calls.call(None if gives_the_deadline else 1000, "heard")
+    calls.took_s = {"heard": 1}
+    calls.loop.now += 200
+    unreported(calls, 150)
+    calls.finds_jobs, calls.gone = True, {"first"} if is_deleted else set()
+    calls.shards[0].term += not gives_the_deadline
+    assert calls.call(9000) <= 1000, "the deadline began again"
+
+
 @pytest.mark.parametrize("later_repartitions", [0, 1])
 @pytest.mark.parametrize("repeats", [1, 3])
 def test_repeats_at_a_new_home_are_no_further_calls(calls, repeats, later_repartitions):
