@@ -323,6 +323,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W238](W238-a-repeat-at-a-new-home-counted.md): after `repartition`, a repeat counted as a further call of its session
 - [W240](W240-an-unheard-refusal-keeps-a-session-alive.md): a refusal that the home never heard of restarted a session's idle minutes
 - [W241](W241-a-deleted-unheard-call-loses-the-deadline.md): a session loses its deadline if an unheard call's job is deleted (open)
+- [W242](W242-a-session-ends-a-call-early-on-slow-disks.md): on slow disks and links, a session can end one call early (open)
 
 ## Leaks
 
@@ -1011,3 +1012,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [T21](T21-a-stale-request-seemed-a-move.md): the stories' checker took a woken executor's stale request for a moved step
 - [T26](T26-races-in-tests.md): tests that failed now and then by races of their own
 - [T30](T30-a-batch-with-a-deadline-it-cannot-meet.md): a test's batch had a deadline that it could not meet
+- [T31](T31-the-simulator-read-the-real-clock.md): the simulator's sessions read the real clock

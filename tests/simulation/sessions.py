@@ -1,10 +1,11 @@
 """The jobs workload as calls of sessions, whose home changes leader and hears of calls late."""
 
 from types import SimpleNamespace
+from unittest.mock import patch
 
 from keelhaul.api.session_headers import SessionHeaders
 from keelhaul.eventloop.request_context import RELAY_S, in_time
-from keelhaul.gateway import naming, session_calls
+from keelhaul.gateway import naming, session_calls, session_home
 from keelhaul.gateway.endings import Ending
 from keelhaul.gateway.session_recall import SessionRecall
 from keelhaul.jobs.records import SessionSaved
@@ -22,6 +23,9 @@ class SessionWorkload(JobWorkload):
         self._names = ["first"]
         # By name: when its first call was sent, how many were, and the deadlines that they gave.
         self._sessions = {}
+        # A home times an outage of every machine by the wall clock.
+        wall_clock = SimpleNamespace(time=lambda: cluster.timeline.now)
+        self._patches.enter_context(patch.object(session_home, "time", wall_clock))
 
     def committed(self, shard, entry):
         if not isinstance(saved := entry.record, SessionSaved):

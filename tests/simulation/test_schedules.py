@@ -1,8 +1,10 @@
 """The quick set. `python -m simulation` runs the rest."""
 
+import itertools
 import os
 import subprocess
 import sys
+import time
 from collections import Counter
 from contextlib import closing
 from dataclasses import replace
@@ -144,3 +146,10 @@ def test_a_leader_is_checked_before_its_first_write():
             gathering += new.replica._writes._is_gathering
             cluster.start(old.node)
     assert gathering
+
+
+def test_a_schedule_does_not_depend_on_the_real_clock(monkeypatch):
+    """T31. On crowded cores, that runs faster than the simulated one."""
+    with monkeypatch.context() as patched:
+        patched.setattr(time, "time", itertools.count(time.time(), 1).__next__)
+        run_schedule(3, 199, "sessions")
