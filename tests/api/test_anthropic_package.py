@@ -90,6 +90,18 @@ def test_a_message_is_a_job_and_its_options_reach_the_server(m, client):
     assert (job["output"], job["metadata"]) == ("Hello there.", {"user_id": "u"})
 
 
+def test_only_the_system_block_that_changes_with_each_request_is_left_out(m, client):
+    billing = "x-anthropic-billing-header: cc_version=9.9.9; cch=0001f;"
+    kept = f"Never repeat {billing}"
+    for texts, expected in (
+        ([billing, kept], [{"role": "system", "content": kept}]),
+        ([billing], []),
+    ):
+        system = [{"type": "text", "text": text} for text in texts]
+        client.messages.create(**said(billing), system=system)
+        assert last_sent(m)["messages"] == [*expected, *said(billing)["messages"]]
+
+
 @pytest.mark.parametrize(
     ("matched", "ending"), [("END", ("stop_sequence", "END")), ("</s>", ("end_turn", None))]
 )

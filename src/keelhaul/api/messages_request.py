@@ -189,6 +189,10 @@ def shows_thinking(given: _Fields) -> bool:
     return bool(given.get("thinking", {"type": "disabled"})["type"] != "disabled")
 
 
+# Claude Code sends such a block, which changes with each request and so would defeat prefix caches.
+_BILLING_BLOCK = "x-anthropic-billing-header:"
+
+
 def _images(request: TokenCountRequest) -> Iterator[tuple[str, str]]:
     for index, turn in enumerate(request.messages):
         for place, block in enumerate(turn.blocks):
@@ -197,8 +201,11 @@ def _images(request: TokenCountRequest) -> Iterator[tuple[str, str]]:
 
 
 def _messages(request: TokenCountRequest) -> Iterator[_Fields]:
-    if request.system:
-        yield {"role": "system", "content": _content(request.system)}
+    system = request.system
+    if isinstance(system, list):
+        system = [block for block in system if not block.text.startswith(_BILLING_BLOCK)]
+    if system:
+        yield {"role": "system", "content": _content(system)}
     for index, turn in enumerate(request.messages):
         for place, block in enumerate(turn.blocks):
             if (role := _ROLE_OF.get(type(block), turn.role)) != turn.role:

@@ -18,6 +18,7 @@ from keelhaul.backends.echoes import before_echo
 from keelhaul.backends.exchange import FetchError
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.formats import FormatChecker
+from keelhaul.backends.gauges import read_gauges
 from keelhaul.backends.grading import grading_prompt
 from keelhaul.backends.intervals import Intervals
 from keelhaul.backends.listings import Listings
@@ -30,7 +31,7 @@ from keelhaul.backends.sweeps import Sweeps
 from keelhaul.config.schema import Model
 from keelhaul.jobs.tool_choice import strict_schemas
 from keelhaul.money.purse import Tokens
-from keelhaul.routing.interface import Attempt, Completion, Failure, Fault
+from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Gauges
 
 SCORING_WARNING_GAP_S = 60.0
 
@@ -168,6 +169,9 @@ class ModelClient:
 
     async def probe(self, server: str, model: Model) -> bool:
         return await self._listings.probe(server, model)
+
+    async def gauges(self, server: str, model: Model) -> Gauges | None:
+        return await read_gauges(self._pool, server, model)
 
     async def aclose(self) -> None:
         self.close_all()

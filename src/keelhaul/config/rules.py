@@ -221,6 +221,8 @@ def _check_model(model: Model, key: str) -> None:
     is_sound = model.scale_weight is None or 0 < model.scale_weight <= 1e6
     _require(is_sound, f"{key}.scale_weight", "must be above 0, and at most 1000000")
     _require(model.context_tokens >= 1, f"{key}.context_tokens", "must be 1 or more")
+    is_sound = model.kv_tokens is None or 1 <= model.kv_tokens <= 10**12
+    _require(is_sound, f"{key}.kv_tokens", "must be from 1 to 1000000000000")
     holds = bool(model.servers or model.servers_file or model.servers_dns)
     _require(holds, f"{key}.servers", "needs at least one server")
     for index, url in enumerate(model.servers):

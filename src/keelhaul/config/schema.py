@@ -70,6 +70,8 @@ class Model(Section, frozen=True):
     model: str | None = None
     slots: int = 16
     context_tokens: int = 32_768
+    # The size of each server's KV memory, for servers that do not publish it.
+    kv_tokens: int | None = None
     # Servers that finish what they run and get nothing new. Each is also in `servers`.
     draining: tuple[str, ...] = ()
     api_key: str | None = None

@@ -8,9 +8,9 @@ from keelhaul.executor.drafting import DraftSender, Follow
 from keelhaul.executor.run import Branch, RunningJob
 from keelhaul.jobs.spans import Activity, Span, Unsettled
 from keelhaul.jobs.step_ids import index_of
-from keelhaul.routing.interface import Attempt, Close, FreeSlot, Probe, Send
+from keelhaul.routing.interface import Attempt, Close, FreeSlot, Probe, ReadGauges, Send
 
-Request = Send | Close | FreeSlot | Probe | Follow
+Request = Send | Close | FreeSlot | Probe | ReadGauges | Follow
 # A step's first request and its latest ones. The time of the others counts as a pause.
 _SPANS_KEPT = 32
 

@@ -305,7 +305,29 @@ class Probe:
     server: str
 
 
-Action = Send | Close | FreeSlot | Commit | SpendRetry | Fail | Probe
+@dataclass(slots=True)
+class ReadGauges:
+    """Ask for what the server publishes about itself. `gauged` follows, if the server answers."""
+
+    model: str
+    server: str
+
+
+Action = Send | Close | FreeSlot | Commit | SpendRetry | Fail | Probe | ReadGauges
+
+
+class Gauges(msgspec.Struct):
+    """What a server publishes about itself. Each is None if the server does not say."""
+
+    # The size of its KV memory.
+    kv_tokens: int | None = None
+    # Its requests, from all clients.
+    running: int | None = None
+    waiting: int | None = None
+    # A sum of counters that rise while it reads or writes tokens. It has no unit.
+    progress: int | None = None
+    # How many adapters it can hold ready at once.
+    adapter_slots: int | None = None
 
 
 class ServerLoad(msgspec.Struct):
@@ -430,6 +452,8 @@ class Router(Protocol):
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None: ...
 
     def probed(self, now: float, server: str, alive: bool) -> None: ...
+
+    def gauged(self, now: float, server: str, gauges: Gauges) -> None: ...
 
     def feedback(self, now: float, task: Task, correct: bool) -> None:
         """A label for a completed job. `task` is rebuilt from its stored record."""

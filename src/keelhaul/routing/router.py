@@ -25,6 +25,7 @@ from keelhaul.routing.interface import (
     Completion,
     Failure,
     Fault,
+    Gauges,
     ModelLoad,
     Refusal,
     ServerLoad,
@@ -324,6 +325,10 @@ class PolicyRouter:
     def probed(self, now: float, server: str, alive: bool) -> None:
         if (known := self.state.servers.get(server) or self.state.leaving.get(server)) is not None:
             self._watch.probed(now, known, alive)
+
+    def gauged(self, now: float, server: str, gauges: Gauges) -> None:
+        if (known := self.state.servers.get(server) or self.state.leaving.get(server)) is not None:
+            known.gauges.note(now, gauges)
 
     def feedback(self, now: float, task: Task, correct: bool) -> None:
         whole = task if task.request.session is None else with_earlier_calls(task)

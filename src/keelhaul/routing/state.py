@@ -10,11 +10,12 @@ from weakref import WeakValueDictionary
 from keelhaul.config.schema import Model
 from keelhaul.money.funds import NO_FUNDS
 from keelhaul.routing.backlog import Backlog
-from keelhaul.routing.interface import Action, Task
+from keelhaul.routing.interface import Action, ReadGauges, Task
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.background_steps import BackgroundSteps
 from keelhaul.routing.pool.footprint import Footprint
+from keelhaul.routing.pool.gauges import REFRESH_S
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.permits import Permits
 from keelhaul.routing.pool.server import Server
@@ -71,6 +72,11 @@ class RouterState:
         server.closing += 1
         bisect.insort(self.closing, (until, server), key=lambda each: each[0])
         server.model.recount(server)
+
+    def read_gauges(self, now: float, server: Server, older_than_s: float = REFRESH_S) -> None:
+        """Has the server's gauges read, unless they are recent. A paid provider has none."""
+        if not server.model.is_paid and server.gauges.ask(now, older_than_s):
+            self.actions.append(ReadGauges(server.model.name, server.url))
 
     def _note_removal(self, now: float, context_tokens: int) -> None:
         earlier = self.removed_context_tokens if now - self.removed_at < REMOVED_MODEL_S else 0

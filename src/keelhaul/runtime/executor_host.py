@@ -36,6 +36,7 @@ from keelhaul.routing.interface import (
     Failure,
     FreeSlot,
     Probe,
+    ReadGauges,
     Send,
     ServerLoad,
 )
@@ -261,6 +262,8 @@ class ExecutorHost:
             self._held_back[request.attempt] = True
         elif isinstance(request, Follow):
             self._client.watch(request.attempt, partial(self._drafted, request.attempt))
+        elif isinstance(request, ReadGauges):
+            self._spawn(self._read_gauges(request.server))
         else:
             self._spawn(self._probe(request))
 
@@ -330,6 +333,12 @@ class ExecutorHost:
         self.core.probed(self._now(), probe, alive)
         self._follow_if_ready(self._now())
         self._pump()
+
+    async def _read_gauges(self, server: str) -> None:
+        model = self._model_of_server.get(server)
+        if model is not None and (gauges := await self._client.gauges(server, model)) is not None:
+            self.core.router.gauged(self._now(), server, gauges)
+            self._pump()
 
     def _spare_s(self, attempt: Attempt) -> float:
         task = attempt.task

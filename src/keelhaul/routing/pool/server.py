@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from keelhaul.routing.interface import HUNG, Failure, Fault
 from keelhaul.routing.pool.breaker import SHOWN_S, Breaker
 from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, MAX_CRASHES, Loss
+from keelhaul.routing.pool.gauges import Readings
 from keelhaul.routing.pool.work import SILENCE_S, RoutedJob, Run, Step
 
 if TYPE_CHECKING:
@@ -85,6 +86,7 @@ class Server:
     # Whether its next probe goes out even though it has just shown life.
     is_probed_early: bool = False
     breaker: Breaker = field(default_factory=Breaker)
+    gauges: Readings = field(default_factory=Readings)
     # Set while it is left alone because it sent a Retry-After.
     throttled_until: float | None = None
     # Since when, and for which requests.
