@@ -12,7 +12,7 @@ from rich.progress import track
 from keelhaul_bench.routing import tables
 from keelhaul_bench.routing.results import Results
 from keelhaul_bench.routing.rivals import RULES
-from keelhaul_bench.routing.rows import ROWS, SIZES, TUNING, Source
+from keelhaul_bench.routing.rows import AGENT_ROWS, ALL_ROWS, ROWS, SIZES, TUNING, Source
 from keelhaul_bench.routing.runs import Run, measure
 from keelhaul_bench.routing.trial import OURS
 
@@ -21,8 +21,9 @@ _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 def _rows(context: click.Context, parameter: click.Parameter, text: str | None) -> list[str]:
     names = text.split(",") if text else []
-    if unknown := {*names} - ROWS.keys():
-        raise click.BadParameter(f"{min(unknown)!r} is not one of {', '.join(ROWS)}.")
+    names = [row for name in names for row in (AGENT_ROWS if name == "agents" else [name])]
+    if unknown := {*names} - ALL_ROWS.keys():
+        raise click.BadParameter(f"{min(unknown)!r} is not one of {', '.join(ALL_ROWS)}.")
     return names
 
 
@@ -35,9 +36,15 @@ def _numbers(context: click.Context, parameter: click.Parameter, text: str | Non
     return numbers
 
 
-@click.command(epilog=f"The rules are {', '.join(RULES)}.")
+@click.command(
+    epilog=f"The rules are {', '.join(RULES)}. Those of `agents` are sticky and cache-aware."
+)
 @click.argument("routers", nargs=-1)
-@click.option("--rows", callback=_rows, help=f"Some of {','.join(ROWS)} [all].")
+@click.option(
+    "--rows",
+    callback=_rows,
+    help=f"Some of {','.join(ALL_ROWS)}. `agents` stands for the last four [all the others].",
+)
 @click.option("--worlds", callback=_numbers, help="Numbers, such as 0-9,14 [each row's own].")
 @click.option("--size", type=click.Choice([*SIZES]), default="small", show_default=True)
 @click.option("--seed", type=click.IntRange(0), default=1, help="Other jobs in the same worlds.")
@@ -84,13 +91,14 @@ def routing(
         raise click.UsageError("--arrivals needs --outcomes or --lengths.")
     if "text" in rows and not source.data:
         raise click.UsageError("The row `text` needs --data.")
+    rows = rows or [name for name in ROWS if name != "text" or source.data]
     plans = {
         row.name: (
             worlds or [*range(row.worlds)],
             [*dict.fromkeys(routers if alone else (*row.rivals, *routers))],
         )
-        for row in ROWS.values()
-        if (row.name in rows if rows else row.name != "text" or source.data)
+        for row in ALL_ROWS.values()
+        if row.name in rows
     }
     runs = [
         Run(row, number, name, source, size, seed)

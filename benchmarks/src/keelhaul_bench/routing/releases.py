@@ -13,10 +13,11 @@ from pathlib import Path
 from typing import Any
 
 from keelhaul.config.schema import Model
+from keelhaul.jobs.request import JobRequest
 from keelhaul.routing import interface
 from keelhaul.routing.interface import Task
 
-RELEASES = {"0.3.0": "42d7c25", "0.4.0": "ecd6cc0", "0.5.0": "bb4a049"}
+RELEASES = {"0.3.0": "42d7c25", "0.4.0": "ecd6cc0", "0.5.0": "bb4a049", "0.7.0": "15370c3d"}
 
 
 def _git(*arguments: str) -> bytes:
@@ -69,7 +70,13 @@ class Released:
         self._router.hold(now, [make(**_fields(model, fields)) for model in models], slots)
 
     def admit(self, now: float, task: Task) -> Any:
-        types, asked = self._old.jobs.request, task.request
+        request = self._request(task.request)
+        self._twins[task] = self._old.routing.interface.Task(task.id, request, task.accepted_at)
+        self._tasks[task.id] = task
+        return self._router.admit(now, self._twins[task])
+
+    def _request(self, asked: JobRequest) -> Any:
+        types = self._old.jobs.request
         steps = tuple(types.StepRequest(step.instruction, step.kind) for step in asked.steps)
         fields = _fields(asked, ("input", "workflow", "tenant", "deadline_s", "prefer"))
         if asked.prefer == "balanced":
@@ -78,10 +85,7 @@ class Released:
             fields["messages"] = tuple(types.Message(m.role, m.content) for m in asked.messages)
         if asked.live:
             fields["live"] = True
-        request = types.JobRequest(steps=steps, **fields)
-        self._twins[task] = self._old.routing.interface.Task(task.id, request, task.accepted_at)
-        self._tasks[task.id] = task
-        return self._router.admit(now, self._twins[task])
+        return types.JobRequest(steps=steps, **fields)
 
     def advance(self, now: float, task: Task) -> None:
         twin = self._twins[task]
@@ -124,6 +128,23 @@ class Released:
                 case "Probe":
                     actions.append(interface.Probe(action.model, action.server))
         return actions
+
+
+class Recent(Released):
+    """A router that knows sessions and tools, and is given every field that it has."""
+
+    def _request(self, asked: JobRequest) -> Any:
+        # Its messages are today's own, since copying them for each turn would take most of a run.
+        types = self._old.jobs.request
+        names = types.StepRequest.__struct_fields__
+        steps = tuple(types.StepRequest(**_fields(step, names)) for step in asked.steps)
+        fields = _fields(asked, types.JobRequest.__struct_fields__)
+        return types.JobRequest(**fields | {"steps": steps})
+
+
+def released(commit: str, seed: int) -> Released:
+    has_sessions = "session" in load(commit).jobs.request.JobRequest.__struct_fields__
+    return (Recent if has_sessions else Released)(commit, seed)
 
 
 def _fields(source: object, names: Sequence[str]) -> dict[str, Any]:

@@ -10,6 +10,9 @@ from statistics import fmean, median
 
 from keelhaul.sim.world import WORLDS
 from keelhaul.sim.world.random_worlds import with_caches
+from keelhaul_bench.agents.traffic import KINDS
+from keelhaul_bench.agents.trial import AgentTrial
+from keelhaul_bench.agents.worlds import agent_world
 from keelhaul_bench.routing.answers import AnswerReplay
 from keelhaul_bench.routing.cases import LABEL_DELAY_S, Case, Surge
 from keelhaul_bench.routing.ground import Ground
@@ -33,13 +36,16 @@ class Size:
     # An overload takes minutes whatever the pool, so it runs on a smaller one.
     overload_scale: float
     labels: int
+    # For the `agents` rows: the servers, and a factor on the time during which work is measured.
+    agent_servers: int
+    agent_length: float
 
 
 SIZES = {
-    "tiny": Size(1 / 40, 1, 1200, 1 / 100, 1000),
-    "small": Size(1 / 12, 1, 4000, 1 / 50, 6000),
-    "medium": Size(1 / 4, 3, 12_000, 1 / 30, 15_000),
-    "full": Size(1, 12, 36_000, 1 / 16, 30_000),
+    "tiny": Size(1 / 40, 1, 1200, 1 / 100, 1000, 6, 0.3),
+    "small": Size(1 / 12, 1, 4000, 1 / 50, 6000, 9, 1),
+    "medium": Size(1 / 4, 3, 12_000, 1 / 30, 15_000, 18, 1.5),
+    "full": Size(1, 12, 36_000, 1 / 16, 30_000, 48, 2),
 }
 
 
@@ -177,6 +183,27 @@ class Row:
         return Trial(*self.plan(Draw(source, number, size, rng)), seed=1000 * seed + number)
 
 
+@dataclass(frozen=True)
+class AgentRow:
+    """A row of `keelhaul_bench.agents`, which has a family of worlds and an engine of its own."""
+
+    name: str
+    kinds: tuple[str, ...]
+    worlds: int = 12
+    rivals: tuple[str, ...] = ("0.7.0", "sticky", "cache-aware")
+
+    def trial(self, source: Source, number: int, size: Size, seed: int = 1) -> AgentTrial:
+        world = agent_world(number, size.agent_servers, is_held_out=source.family == HELD_OUT)
+        return AgentTrial(world, self.kinds, size.agent_length, seed=1000 * seed + number)
+
+
+AGENT_ROWS = {
+    row.name: row
+    for row in (
+        *[AgentRow(f"agents-{kind}", (kind,)) for kind in KINDS],
+        AgentRow("agents-mixed", KINDS),
+    )
+}
 BLIND_RULES = "strongest-free", "slack-40", "split-70", "split-90"
 ROWS = {
     row.name: row
@@ -192,3 +219,4 @@ ROWS = {
         Row("caches", _caches, 6, ("0.5.0",)),
     )
 }
+ALL_ROWS: dict[str, Row | AgentRow] = {**ROWS, **AGENT_ROWS}

@@ -15,9 +15,12 @@ from pathlib import Path
 import msgspec
 
 import keelhaul.routing
+from keelhaul.sim import kv
 from keelhaul.sim.world import WORLDS
+from keelhaul_bench import agents
+from keelhaul_bench.agents.trial import is_rule
 from keelhaul_bench.routing import releases, rivals
-from keelhaul_bench.routing.rows import FAMILIES, ROWS, SIZES, Source
+from keelhaul_bench.routing.rows import AGENT_ROWS, ALL_ROWS, FAMILIES, ROWS, SIZES, Source
 from keelhaul_bench.routing.summary import Summary
 from keelhaul_bench.routing.trial import OURS, UNLABELLED, is_from_git
 
@@ -40,16 +43,19 @@ class Run:
         ]
         place = self.row, self.number, self.size, self.seed, _family(source.family), logs
         router = _code(name.removesuffix(UNLABELLED)), name.endswith(UNLABELLED), changes
-        return hashlib.sha256(repr((ROWS[self.row].edition, place, router)).encode()).hexdigest()[
-            :32
-        ]
+        edition = _agents_code() if self.row in AGENT_ROWS else ROWS[self.row].edition
+        return hashlib.sha256(repr((edition, place, router)).encode()).hexdigest()[:32]
 
     def measure(self) -> Summary:
         """Changes the router's modules, so it needs a process of its own."""
         name, changes = parse(self.router)
         for module, constant, value in changes:
             setattr(sys.modules[module], constant, value)
-        return ROWS[self.row].trial(self.source, self.number, SIZES[self.size], self.seed).run(name)
+        return (
+            ALL_ROWS[self.row]
+            .trial(self.source, self.number, SIZES[self.size], self.seed)
+            .run(name)
+        )
 
 
 def parse(router: str) -> tuple[str, list[tuple[str, str, object]]]:
@@ -70,6 +76,11 @@ def _digest(path: Path) -> str:
     return hashlib.sha256(b"".join(file.read_bytes() for file in files)).hexdigest()
 
 
+def _agents_code() -> str:
+    """Any change to those rows' worlds, engine, servers or rules has them run again."""
+    return _digest(Path(agents.__path__[0])) + _digest(Path(kv.__path__[0]))
+
+
 def _source_of(name: str) -> str:
     return name + _digest(Path(sys.modules[pkgutil.resolve_name(name).__module__].__file__ or ""))
 
@@ -82,6 +93,8 @@ def _code(router: str) -> str:
     """A rule uses our predictors, but is not run again for each change to them."""
     if is_from_git(router):
         return releases.commit_of(router)
+    if is_rule(router):
+        return router
     if router in rivals.RULES:
         return router + _digest(Path(rivals.__path__[0]))
     ours = _digest(Path(keelhaul.routing.__path__[0]))

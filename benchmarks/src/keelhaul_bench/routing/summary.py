@@ -35,6 +35,14 @@ class Summary(msgspec.Struct):
     # Of all prompt tokens.
     cached_share: float
     cpu_s: float
+    # Only the `agents` rows have the rest.
+    miss_by_kind: dict[str, float] = {}
+    # Of streamed calls, from the client's first try until a server sent anything.
+    first_token_s: float = 0.0
+    first_token_p99_s: float = 0.0
+    # Of the steps after a job's first: those that ran on another server than the one before.
+    moved_share: float = 0.0
+    preemptions: int = 0
 
 
 def run_and_summarise(engine: Engine) -> Summary:
@@ -60,27 +68,27 @@ def run_and_summarise(engine: Engine) -> Summary:
     return Summary(
         offered=count,
         miss=miss_rate(jobs),
-        wrong=_share(fates[Fate.WRONG], count),
-        late=_share(fates[Fate.LATE], count),
-        refused=_share(fates[Fate.REFUSED], count),
-        failed=_share(fates[Fate.FAILED], count),
+        wrong=share(fates[Fate.WRONG], count),
+        late=share(fates[Fate.LATE], count),
+        refused=share(fates[Fate.REFUSED], count),
+        failed=share(fates[Fate.FAILED], count),
         miss_of_longest=miss_rate(by_length[count * 9 // 10 :]),
         miss_by_third=[miss_rate(jobs[count * n // 3 : count * (n + 1) // 3]) for n in range(3)],
         mean_s=float(np.mean(times)),
         p99_s=float(np.quantile(times, 0.99)),
         on_time_mean_s=float(np.mean(on_time)),
-        attempts_per_step=_share(engine.attempts, steps),
-        step_shares=[_share(models[t.name], models.total()) for t in engine.ground.world.models],
-        slots_used=[_share(b - a, case.measured_s) for a, b in zip(*busy[:2], strict=True)],
+        attempts_per_step=share(engine.attempts, steps),
+        step_shares=[share(models[t.name], models.total()) for t in engine.ground.world.models],
+        slots_used=[share(b - a, case.measured_s) for a, b in zip(*busy[:2], strict=True)],
         most_past_slots=max(server.most_waiting for server in engine.servers.values()),
-        cached_share=_share(engine.cached_tokens, engine.prompt_tokens),
+        cached_share=share(engine.cached_tokens, engine.prompt_tokens),
         cpu_s=time.process_time() - began_s,
     )
 
 
 def miss_rate(jobs: Sequence[Arrival]) -> float:
-    return _share(sum(job.fate is not Fate.HIT for job in jobs), len(jobs))
+    return share(sum(job.fate is not Fate.HIT for job in jobs), len(jobs))
 
 
-def _share(part: float, whole: float) -> float:
+def share(part: float, whole: float) -> float:
     return round(part / whole, 4) if whole else 0.0

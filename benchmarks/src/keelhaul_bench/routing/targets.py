@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from keelhaul_bench.routing.results import Results, geometric_mean, mean
-from keelhaul_bench.routing.rows import BLIND_RULES, ROWS
+from keelhaul_bench.routing.rows import AGENT_ROWS, ALL_ROWS, BLIND_RULES
 
 
 class Verdict(NamedTuple):
@@ -23,7 +23,7 @@ def verdicts(results: Results, router: str) -> Iterator[Verdict]:
         name = "misses" if figure == "miss" else "mean time"
         return Verdict(f"{name} at most {most} of {rival}'s", f"{ratio:.3f}", ratio.value <= most)
 
-    rivals = ROWS[results.row].rivals
+    rivals = ALL_ROWS[results.row].rivals
     match results.row:
         case "scored":
             yield at_most(0.95, "0.3.0")
@@ -51,3 +51,11 @@ def verdicts(results: Results, router: str) -> Iterator[Verdict]:
             yield at_most(1.02, rivals[0])
         case "caches":
             yield at_most(1, "0.5.0")
+        case row if row in AGENT_ROWS:
+            if row == "agents-sessions":
+                yield at_most(0.25, "0.7.0")
+            best = min(
+                rivals, key=lambda rival: geometric_mean(results.ratios(rival, router)).value
+            )
+            yield at_most(0.8 if row == "agents-mixed" else 1, best)
+            yield at_most(0.5, "cache-aware")

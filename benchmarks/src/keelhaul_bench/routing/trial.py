@@ -66,7 +66,7 @@ class Trial:
         if name == OURS:
             return create_router(seed)
         if is_from_git(name):
-            return cast(Router, releases.Released(releases.commit_of(name), seed))
+            return cast(Router, releases.released(releases.commit_of(name), seed))
         if name not in RULES:
             return cast(Router, pkgutil.resolve_name(name)(seed))
         offered = self.case.load * self.case.stretch * self.pool.capacity

@@ -1,0 +1,135 @@
+"""The two rival rules. Each sends every request at once, and leaves the queueing to the servers.
+
+Both stand behind a fixed split of models, which is told what each model's servers could carry. It
+keeps a conversation on one model. Neither rule does any I/O, so real clients can use them too.
+"""
+
+from abc import ABC, abstractmethod
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from random import Random
+
+from keelhaul.jobs.request import JobRequest
+
+
+@dataclass(frozen=True)
+class Tuning:
+    """The defaults did best on the open worlds: see journal/agents-benchmark.md."""
+
+    # From the strongest model down, each takes work until it is this full. Any more is shared out.
+    fill: float = 0.7
+    # For `sticky`: a conversation counts toward its server's load for this long after a reply.
+    remembers_s: float = 30.0
+    # For `cache-aware`, under sglang-router's names.
+    cache_threshold: float = 0.3
+    balance_abs_threshold: float = 64
+    balance_rel_threshold: float = 1.5
+
+
+def conversation_key(request: JobRequest) -> int:
+    """It needs no header: a conversation is known by its session, or else by its first question."""
+    if request.session is not None:
+        return hash(request.session.id)
+    asked = (message.text for message in request.messages or () if message.role == "user")
+    return hash(next(asked, request.input))
+
+
+class Rule(ABC):
+    def __init__(
+        self, servers: Mapping[str, Sequence[str]], could_carry: Sequence[float], tuning: Tuning
+    ) -> None:
+        """`servers` are by model, weakest first, as is `could_carry`."""
+        self._servers, self._tuning, self._rng = servers, tuning, Random(0)
+        self._shares = dict(zip(servers, _split(could_carry, tuning.fill), strict=True))
+        self._given: Counter[str] = Counter()
+        self._models: dict[int, str] = {}
+        self._in_flight: Counter[str] = Counter()
+
+    def open(self, now: float, request: JobRequest, texts: Sequence[str]) -> tuple[str, str]:
+        """The model and the server for a prompt that is made of these texts."""
+        if (key := conversation_key(request)) not in self._models:
+            due = self._given.total() + 1
+            model = max(self._shares, key=lambda name: due * self._shares[name] - self._given[name])
+            self._models[key] = model
+            self._given[model] += 1
+        server = self._pick(now, key, self._models[key], texts)
+        self._in_flight[server] += 1
+        return self._models[key], server
+
+    def close(self, now: float, request: JobRequest, server: str) -> None:
+        self._in_flight[server] -= 1
+
+    @abstractmethod
+    def _pick(self, now: float, key: int, model: str, texts: Sequence[str]) -> str: ...
+
+    def _least(self, model: str, loads: Mapping[str, float]) -> str:
+        return min(self._servers[model], key=lambda url: (loads.get(url, 0), self._rng.random()))
+
+
+class Sticky(Rule):
+    """A conversation stays on its first server, which was the one with the fewest others."""
+
+    def __init__(
+        self, servers: Mapping[str, Sequence[str]], could_carry: Sequence[float], tuning: Tuning
+    ) -> None:
+        super().__init__(servers, could_carry, tuning)
+        self._homes: dict[int, str] = {}
+        # The conversations that are between two calls, by when they last had a reply.
+        self._pausing: dict[int, float] = {}
+
+    def close(self, now: float, request: JobRequest, server: str) -> None:
+        super().close(now, request, server)
+        if any(step.tools for step in request.steps):
+            self._pausing[conversation_key(request)] = now
+
+    def _pick(self, now: float, key: int, model: str, texts: Sequence[str]) -> str:
+        self._pausing.pop(key, None)
+        if key not in self._homes:
+            since = now - self._tuning.remembers_s
+            self._pausing = {each: at for each, at in self._pausing.items() if at > since}
+            pausing = Counter(self._homes[each] for each in self._pausing)
+            self._homes[key] = self._least(model, self._in_flight + pausing)
+        return self._homes[key]
+
+
+class CacheAware(Rule):
+    """The `cache_aware` policy of sglang-router 0.3.
+
+    While the servers' requests in flight are balanced, a prompt goes to the server that was last
+    sent its longest known prefix, if that is enough of it. Otherwise it goes to the least busy.
+    """
+
+    def __init__(
+        self, servers: Mapping[str, Sequence[str]], could_carry: Sequence[float], tuning: Tuning
+    ) -> None:
+        super().__init__(servers, could_carry, tuning)
+        self._last_sent: dict[int, str] = {}
+
+    def _pick(self, now: float, key: int, model: str, texts: Sequence[str]) -> str:
+        prefixes, prefix, matched, holder = [], hash(model), 0, None
+        for text in filter(None, texts):
+            prefixes.append(prefix := hash((prefix, text)))
+            if prefix in self._last_sent:
+                matched, holder = matched + len(text), self._last_sent[prefix]
+        loads, tuning = [self._in_flight[url] for url in self._servers[model]], self._tuning
+        is_imbalanced = (
+            max(loads) - min(loads) > tuning.balance_abs_threshold
+            and max(loads) > min(loads) * tuning.balance_rel_threshold
+        )
+        is_match = matched > tuning.cache_threshold * sum(map(len, texts))
+        if holder is None or is_imbalanced or not is_match:
+            holder = self._least(model, self._in_flight)
+        self._last_sent.update(dict.fromkeys(prefixes, holder))
+        return holder
+
+
+RULES: dict[str, type[Rule]] = {"sticky": Sticky, "cache-aware": CacheAware}
+
+
+def _split(could_carry: Sequence[float], fill: float) -> list[float]:
+    shares, left = list[float](), 1.0
+    for most in reversed(could_carry):
+        shares.insert(0, min(left, fill * most))
+        left -= shares[0]
+    return [share / sum(shares) for share in shares]

@@ -1,0 +1,9 @@
+"""A model server that is limited by KV memory, as vLLM and SGLang are. No I/O and no clock.
+
+The virtual clock and the simulated server processes both drive this one model.
+"""
+
+from keelhaul.sim.kv.memory import Segment
+from keelhaul.sim.kv.scheduler import Hardware, Request, Scheduler
+
+__all__ = ["Hardware", "Request", "Scheduler", "Segment"]
