@@ -37,13 +37,13 @@ class Size:
     overload_scale: float
     labels: int
     # For the `agents` rows: the servers, and a factor on the time during which work is measured.
-    agent_servers: int
-    agent_length: float
+    agent_servers: int = 9
+    agent_length: float = 1.0
 
 
 SIZES = {
     "tiny": Size(1 / 40, 1, 1200, 1 / 100, 1000, 6, 0.3),
-    "small": Size(1 / 12, 1, 4000, 1 / 50, 6000, 9, 1),
+    "small": Size(1 / 12, 1, 4000, 1 / 50, 6000),
     "medium": Size(1 / 4, 3, 12_000, 1 / 30, 15_000, 18, 1.5),
     "full": Size(1, 12, 36_000, 1 / 16, 30_000, 48, 2),
 }
