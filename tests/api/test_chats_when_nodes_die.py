@@ -9,9 +9,8 @@ from contextlib import closing, contextmanager
 
 import pytest
 from support.job_calls import LiveChat, ended
-from support.machines import Machines, machines_in
+from support.machines import machines_in
 from support.open_bugs import open_bug
-from support.releases import release
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -99,26 +98,6 @@ def test_a_node_that_returns_does_not_cancel_a_job_that_a_repeat_took_over(tmp_p
         m.start(first)
         m.wait_ready(first)
         assert ended(m, job_id, second, wait_s=10)["error"] is None
-
-
-@pytest.mark.heavy
-@pytest.mark.idle
-def test_nor_does_a_single_node_whose_earlier_release_served_the_repeat(tmp_path):
-    with Machines(tmp_path, cluster=Cluster(workers=1, drain_s=4)) as m:
-        m.start("n1", file=m.file(["n1"]), command=release("0.6.0"))
-        m.wait_ready("n1")
-        m.stop("n1")
-        m.start("n1")
-        m.wait_ready("n1")
-        job_id = within(60, lambda: hang_up_on_a_chat(m))
-        ended(m, job_id, wait_s=0.7)
-        m.kill("n1")
-        m.start("n1", command=release("0.6.0"))
-        m.wait_ready("n1")
-        with proxied_chat(m, "n1", is_repeat=True) as repeat:
-            assert next(repeat)["id"] == job_id
-            stop_under(m, "n1", repeat)
-        assert ended(m, job_id, wait_s=10)["error"] is None
 
 
 @pytest.mark.heavy

@@ -10,10 +10,8 @@ from support.bucket_leader import Lost, leading, use_small_limits
 from support.memory_bucket import FaultyStore
 
 from keelhaul.consensus.membership import Membership, Stage
-from keelhaul.consensus.shard import Shard
 from keelhaul.disk import audit
 from keelhaul.disk.text_survey import TextFound, TextSurvey
-from keelhaul.peers.protocol import AFTER_0_6, OLDEST
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.errors import BucketError
 
@@ -37,7 +35,6 @@ def empty(node):
 async def lost(tmp_path, monkeypatch):
     use_small_limits(monkeypatch)
     monkeypatch.setattr(audit, "_BUCKET_RETRY_S", 0)
-    monkeypatch.setattr(Shard, "committed_protocol", AFTER_0_6)
     store = FaultyStore(random.Random(0))
     async with leading(tmp_path / "leader", store, b"a") as leader:
         with closing(Archive(tmp_path / "peer")) as peer:
@@ -49,7 +46,6 @@ async def passes(leader, surveys):
     """Each survey is a list of the peers' answers. The last one's go on during the audit."""
 
     async def ask_peers(_):
-        assert leader.shard.committed_protocol >= AFTER_0_6
         return list(map(msgspec.msgpack.encode, answers))
 
     survey, answers = TextSurvey(leader, leader.archiver, ask_peers), []
@@ -86,13 +82,6 @@ async def test_an_upload_must_read_back_if_the_leaving_node_may_have_its_text(lo
 async def test_the_bucket_is_not_needed_if_it_has_none(lost, case):
     lost.store.fault_rate = 1.0
     assert await passes(lost.leader, HAS_NONE[case])
-
-
-async def test_before_finalize_no_peer_is_asked(lost, monkeypatch):
-    monkeypatch.setattr(Shard, "committed_protocol", OLDEST)
-    assert await passes(lost.leader, [[]])
-    lost.spoil(None, "1")
-    assert not await passes(lost.leader, [[]])
 
 
 async def test_text_begins_after_the_stubs(lost):

@@ -24,7 +24,6 @@ from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.saved_sessions import SavedSessions
 from keelhaul.jobs.sessions import MAX_CALLS, SessionCall, session_tag
 from keelhaul.leader.sessions import IDLE_S
-from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import JoinSession
 
 
@@ -51,9 +50,7 @@ class Calls:
             # The home's term begins with the first call of any session.
             await self.homes[-1](JoinSession("t", "other", None, None))
 
-        shard = SimpleNamespace(
-            term=1, ledger=Ledger(), clock=float, unbroken=Unbroken(1), committed_protocol=AFTER_0_6
-        )
+        shard = SimpleNamespace(term=1, ledger=Ledger(), clock=float, unbroken=Unbroken(1))
         shard.commit, shard.generations = 0, [0]
         shard.memberships = SimpleNamespace(
             at=lambda index: SimpleNamespace(generation=shard.generations[index])
@@ -205,16 +202,6 @@ def test_a_refusal_that_the_home_never_heard_of_starts_no_clock(calls, offer_s, 
     assert not calls.jobs[key][0].session.has_begun
     calls.loop.now += 20
     assert calls.call() == 580
-
-
-@open_bug("W141", "the clock had started")
-@pytest.mark.parametrize("after_s", [3, 11])
-def test_nor_does_it_before_finalize(calls, after_s):
-    """What is left of W228."""
-    calls.shards[0].committed_protocol -= 1
-    calls.finds_jobs = True
-    refused_unheard(calls, 600, after_s)
-    assert calls.call(600) == 600, "the clock had started"
 
 
 def test_nor_does_it_in_a_session_that_follows_another_of_its_name(calls):
@@ -521,10 +508,8 @@ def test_a_report_counts_once_though_it_comes_again_after_its_job_is_heard_of(ca
     assert calls_before_the_next_session(calls) == MAX_CALLS - 2, "it counted twice"
 
 
-@pytest.mark.parametrize("is_final", [1, pytest.param(0, marks=open_bug("W210", "it went on"))])
-def test_a_refusal_that_the_home_never_heard_of_keeps_no_session_from_idling(calls, is_final):
+def test_a_refusal_that_the_home_never_heard_of_keeps_no_session_from_idling(calls):
     """W240."""
-    calls.shards[0].committed_protocol -= not is_final
     calls.call(1000, "heard")
     calls.took_s = {"heard": 1}
     calls.loop.now += 200
@@ -661,13 +646,9 @@ def test_a_session_that_the_log_had_no_room_for_keeps_its_deadline(calls):
 
 
 @open_bug("W141", "the deadline began again")
-@pytest.mark.parametrize("cause", ["not finalized", "no room"])
-def test_a_deadline_outlasts_its_jobs_though_the_log_lacks_it(calls, cause):
+def test_a_deadline_outlasts_its_jobs_though_the_log_lacks_it(calls):
     shard, calls.finds_jobs = calls.shards[0], True
-    if cause == "no room":
-        shard.ledger.sessions = SavedSessions({}, most=16)
-    else:
-        shard.committed_protocol -= 1
+    shard.ledger.sessions = SavedSessions({}, most=16)
     for number in range(40):
         calls.call(600, name=str(number))
     calls.gone, shard.term = set(calls.jobs), 2
@@ -675,11 +656,8 @@ def test_a_deadline_outlasts_its_jobs_though_the_log_lacks_it(calls, cause):
     assert calls.call(600, name="0") == 590, "the deadline began again"
 
 
-@pytest.mark.parametrize(
-    ("is_final", "took_s", "left_s"), [(1, 200, 680), (1, 10, 1000), (0, 200, 680)]
-)
-def test_a_deleted_call_was_not_idle_while_it_ran(calls, is_final, took_s, left_s):
-    calls.shards[0].committed_protocol -= not is_final
+@pytest.mark.parametrize(("took_s", "left_s"), [(200, 680), (10, 1000)])
+def test_a_deleted_call_was_not_idle_while_it_ran(calls, took_s, left_s):
     calls.call(1000, "long")
     calls.gone, calls.took_s = {"long"}, {"long": took_s}
     calls.loop.now += 320
@@ -728,13 +706,6 @@ def test_an_outage_is_idle_time_only_if_no_call_waited_it_out(calls, stopped_aft
     calls.loop.now += 10
     calls.wall_offset_s, shard.term, shard.unbroken = 305, 2, Unbroken(2, stopped_after_s)
     assert calls.call(1000) == left_s
-
-
-def test_a_slow_search_is_waited_for_until_the_log_can_save_sessions(calls):
-    calls.shards[0].committed_protocol -= 1
-    calls.call(600)
-    calls.shards[0].term, calls.finds_jobs, calls.search_s = 2, True, 2
-    assert calls.call(9000) == 598
 
 
 @open_bug("W212", "ended as idle")

@@ -1,16 +1,15 @@
 """Upgrades that need no stop. The next release is an edited copy of this one."""
 
 import shutil
-from pathlib import Path
 
 import msgspec
 import pytest
 from support.machines import Machines, machines_in
+from support.next_release import make_next_release
 from support.reconfiguring import change_to, statuses, why_unready
 from support.steady_load import steady_load
 from support.waiting import within
 
-import keelhaul
 from keelhaul.config.schema import Cluster
 from keelhaul.consensus.replay import read_batch
 from keelhaul.membership.identity import Identity
@@ -19,32 +18,11 @@ from keelhaul.storage.files import read_checked
 from keelhaul.storage.log import read_intact
 
 NODES = ["n1", "n2", "n3"]
-# Once it is finalized, it writes one field of every new job in a way that this release cannot read.
-NEXT_RELEASE = [
-    ("peers/protocol.py", f"NEWEST = {NEWEST}", f"NEWEST = {NEWEST + 1}"),
-    ("jobs/records.py", "may_be_wide: bool =", "may_be_wide: bool | int ="),
-    (
-        "consensus/replica.py",
-        "        leadership.propose(",
-        f"""
-        if hasattr(record, "may_be_wide") and self.shards[shard].committed_protocol > {NEWEST}:
-            from msgspec.structs import replace
-            record = replace(record, may_be_wide=int(record.may_be_wide))
-        leadership.propose(""",
-    ),
-]
 
 
 @pytest.fixture
 def next_release(tmp_path):
-    """The environment that makes a process one of it."""
-    package = (folder := tmp_path / "next-release") / "keelhaul"
-    shutil.copytree(Path(keelhaul.__file__).parent, package)
-    for name, old, new in NEXT_RELEASE:
-        source = (package / name).read_text()
-        assert source.count(old) == 1, name
-        (package / name).write_text(source.replace(old, new))
-    return {"PYTHONPATH": str(folder)}
+    return make_next_release(tmp_path)
 
 
 def finalize(m, at):

@@ -1,20 +1,22 @@
 """Two ways in which a roll-back fails though the cluster was never finalized.
 
-The promise: "You can roll back until you finalize", keeping each data folder as it is.
+The promise: "You can roll back until you finalize", keeping each data folder as it is. This release
+is the old one here.
 """
 
 import shutil
 import time
 
+import msgspec
 import pytest
 from support.machines import Machines
+from support.next_release import make_next_release
 from support.open_bugs import open_bug
-from support.recovering import recover
-from support.releases import release
 from support.waiting import within
 
-from keelhaul.membership.identity import read_identity
-from keelhaul.peers.protocol import NEWEST, OLDEST
+from keelhaul.membership.identity import Identity
+from keelhaul.peers.protocol import NEWEST
+from keelhaul.storage.files import read_checked
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
@@ -29,10 +31,12 @@ def switch(m, node, **how):
 
 def upgraded(m):
     m.founders = NODES
-    m.start(*NODES, file=m.file(NODES), command=release("0.6.0"))
+    m.start(*NODES, file=m.file(NODES))
     m.wait_ready(*NODES)
+    env = make_next_release(m.root)
     for node in NODES:
-        switch(m, node)
+        switch(m, node, env=env)
+    return env
 
 
 def require_ready(m, node):
@@ -65,14 +69,14 @@ def leader_dies(tmp_path, *, in_finalize):
         again = m.run("finalize", "--url", m.url(others[0]))
         assert f"Start {lead}. Nothing was changed." in again.stderr, again
         m.mend()
-        m.start(lead, command=release("0.6.0"))
+        m.start(lead)
         require_ready(m, lead)
         for node in others:
-            switch(m, node, command=release("0.6.0"))
+            switch(m, node)
 
 
 def saved(m, node):
-    return read_identity(m.folder(node)).current
+    return msgspec.msgpack.decode(read_checked(m.folder(node) / "identity"), type=Identity).current
 
 
 def lag_fully(*ways):
@@ -84,7 +88,7 @@ def lag_fully(*ways):
 
 def announced(m, *, cuts_all=False):
     """Cuts the leader off once the others have its announcement, and before it knows that."""
-    upgraded(m)
+    env = upgraded(m)
     time.sleep(5)
     lead = m.leader()
     others = [node for node in NODES if node != lead]
@@ -95,21 +99,7 @@ def announced(m, *, cuts_all=False):
     m.cut(*[others] * cuts_all)
     time.sleep(0.5)
     m.isolate(lead)
-    return lead, others
-
-
-def recovers(tmp_path, command):
-    with Machines(tmp_path) as m:
-        upgraded(m)
-        m.completed("n1", 3)
-        m.kill(*NODES)
-        shutil.rmtree(m.folder("n2")), shutil.rmtree(m.folder("n3"))
-        if command:
-            assert m.run("recover", "--data", m.folder("n1"), command=command).returncode == 0
-        recover(m, "n1")
-        m.stop("n1")
-        m.start("n1", command=release("0.6.0"))
-        require_ready(m, "n1")
+    return lead, others, env
 
 
 def test_a_node_rolls_back_after_a_finalize_that_failed(tmp_path):
@@ -118,25 +108,25 @@ def test_a_node_rolls_back_after_a_finalize_that_failed(tmp_path):
 
 def test_the_next_leader_ends_a_finalize_that_the_last_had_announced(tmp_path):
     with Machines(tmp_path, relays=True) as m:
-        lead, others = announced(m)
+        lead, others, _ = announced(m)
         m.kill(lead)
-        assert within(30, lambda: saved(m, others[0]).protocol == NEWEST)
+        assert within(30, lambda: saved(m, others[0]).protocol == NEWEST + 1)
         assert "Done" in m.run("finalize", "--url", m.url(others[0])).stdout
 
 
 def test_an_announcement_from_before_a_roll_back_finalizes_no_later_upgrade(tmp_path):
     with Machines(tmp_path, relays=True) as m:
-        lead, others = announced(m, cuts_all=True)
+        lead, others, env = announced(m, cuts_all=True)
         m.kill(*NODES)
         m.mend()
-        m.start(*NODES, command=release("0.6.0"))
+        m.start(*NODES)
         m.wait_ready(*NODES)
         assert within(10, lambda: saved(m, lead).version == 1)
         m.kill(*NODES)
-        m.start(*NODES)
+        m.start(*NODES, env=env)
         m.completed(lead, 1)
         time.sleep(3)
-        assert saved(m, lead).protocol == OLDEST
+        assert saved(m, lead).protocol == NEWEST
         assert "Done" in m.run("finalize", "--url", m.url(others[0])).stdout
 
 
@@ -154,20 +144,23 @@ def test_the_leader_rolls_back_after_all_nodes_died_in_a_finalize(tmp_path):
         m.isolate(lead)
         time.sleep(0.5)
         m.kill(*NODES)
-        if any(saved(m, node).protocol == NEWEST for node in NODES):
+        if any(saved(m, node).protocol == NEWEST + 1 for node in NODES):
             pytest.skip("The cut came too late, so the cluster was finalized.")
         m.mend()
-        m.start(*NODES, command=release("0.6.0"))
+        m.start(*NODES)
         require_ready(m, lead)
 
 
 def test_a_recovery_does_not_finalize(tmp_path):
-    recovers(tmp_path, None)
+    with Machines(tmp_path) as m:
+        env = upgraded(m)
+        m.completed("n1", 3)
+        m.kill(*NODES)
+        shutil.rmtree(m.folder("n2")), shutil.rmtree(m.folder("n3"))
+        assert m.run("recover", "--data", m.folder("n1"), env=env).returncode == 0
+        m.start("n1", file=m.file(["n1"]))
+        require_ready(m, "n1")
 
 
 def test_control_the_leader_dies_before_finalize(tmp_path):
     leader_dies(tmp_path, in_finalize=False)
-
-
-def test_control_the_old_release_recovers(tmp_path):
-    recovers(tmp_path, release("0.6.0"))

@@ -217,13 +217,10 @@ def test_many_tenants_neither_swell_the_ledger_nor_hide_a_large_spender():
     assert len(books.body) < 500
 
 
-def test_a_budget_is_shared_by_the_known_tenants_that_may_use_it_once_0_6_0_is_gone():
+def test_a_budget_is_shared_by_the_known_tenants_that_may_use_it():
     models = PAID, Model("tuned", base="paid", id=2), Model("free", id=3)
     tenants = Tenant("a", models=("free",)), Tenant("b", models=("tuned",))
     keys = HashedKey("1"), HashedKey("2", "a"), HashedKey("3", "c")
     entries = Entries(models, 1.0, keys, tenants=tenants)
     settings = Settings(1, b"", b"", entries, issued_keys=(IssuedKey("id", "4", "d"),))
-    assert users_of_budgets(settings) == {}
-    assert users_of_budgets(replace(settings, is_past_0_6=True)) == {
-        PAID.id: {"b", "c", "d", "default"}
-    }
+    assert users_of_budgets(settings) == {PAID.id: {"b", "c", "d", "default"}}

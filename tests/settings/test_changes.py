@@ -1,5 +1,6 @@
 """What `apply`, a reload and a recovery make of the settings."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -415,11 +416,18 @@ def test_a_tenants_only_model_stays_until_apply_gives_it_the_next():
     assert after.settings is settings and "`keelhaul apply`" in after.left_out[0]
 
 
-@pytest.mark.parametrize("is_past_0_6", [False, True])
-def test_vouching_is_stored_as_a_field_only_once_0_6_0_is_gone(is_past_0_6):
-    large = model("large", vouched_for=("changing_ids", "low_prompt_counts"))
-    settings = apply(first(file()), file(models=(model("small"), large)))
-    settings = replace(settings, is_past_0_6=is_past_0_6)
-    assert [each.vouched_for for each in settings.entries.models] == [(), large.vouched_for]
-    assert unpack_settings(pack(settings)) == settings
-    assert (b'"vouched_for"' in decompress(pack(settings))) == is_past_0_6
+def test_what_0_7_0_stored_as_amounts_before_finalize_is_read_as_fields():
+    settings = first(file(models=(model("small"), model("large"))))
+    its_id = settings.entries.models[1].id
+    stored = msgspec.json.decode(decompress(pack(settings)))
+    del stored["is_past_0_6"]
+    stored["last_model_id"] = 2
+    stored["former_amounts"] = [
+        [its_id, "server http://rented", 0.0],
+        [its_id, "budget_per_day", 50.0],
+        [its_id, "vouched for changing_ids", 0.0],
+    ]
+    read = unpack_settings(pack(stored))
+    assert [each.vouched_for for each in read.entries.models] == [(), ("changing_ids",)]
+    assert read.removed_servers == {(its_id, "http://rented")} and not read.has_fingerprints
+    assert unpack_settings(pack(read)) == read

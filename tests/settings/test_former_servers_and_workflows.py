@@ -9,7 +9,6 @@ from keelhaul.config.permitted import permitted_ranks
 from keelhaul.config.rules import check_rules
 from keelhaul.config.schema import Config, Model, Node, Tenant, Workflow
 from keelhaul.jobs.bodies import StepBody, TrialBody
-from keelhaul.jobs.compression import decompress
 from keelhaul.settings import changes
 from keelhaul.settings.schema import pack, unpack_settings
 from keelhaul.settings.secrets import as_config, declared, in_force
@@ -70,12 +69,6 @@ def test_reloads_scale_a_pool_down_and_up_and_apply_lets_a_server_back():
     settings = assert_is_taken(applied(large, small, large), large, small)
     assert_is_taken(settings, small, large)
     assert_is_taken(applied(large, small), small, file(at("ac"), at("b", "other")))
-
-
-def test_removed_servers_are_not_stored_while_0_6_0_may_read_the_settings():
-    settings = changes.first_settings(b"", b"", file(at("ab")))
-    settings = changes.applied(settings, file(at("a")), shorten_retention=False)
-    assert b"removed_servers" not in decompress(pack(settings))
 
 
 @pytest.mark.parametrize("place", range(3))
@@ -155,23 +148,14 @@ def test_a_reload_undoes_a_move_with_secrets_unless_apply_made_it(on):
     assert_is_left_out(applied(on("a"), on("b")), on("b"), on("a"))
 
 
-def test_an_old_file_undoes_no_move_with_a_key_that_was_applied_before_finalize():
-    settings = changes.first_settings(b"", b"", with_key("a"))
-    settings = changes.applied(settings, with_key("b"), shorten_retention=False)
-    assert reload(settings, with_key("b"), with_key("a")).left_out, "the model moved back"
-
-
-@pytest.mark.parametrize("finalizes", [False, True])
 @pytest.mark.parametrize(
     ("old", "new"),
     [(with_query("a"), with_query("b")), (file(at("ab")), file(at("a")))],
 )
-def test_servers_that_apply_took_before_finalize_stay_away(old, new, finalizes):
+def test_servers_that_apply_took_stay_away_through_a_reload(old, new):
     settings = changes.applied(changes.first_settings(b"", b"", old), new, shorten_retention=False)
     edited = replace(new, tenants=(Tenant("acme", tokens_per_minute=5),))
     settings = unpack_settings(pack(assert_is_taken(settings, new, edited)))
-    if finalizes:
-        settings = changes.with_fingerprints_of(settings, edited)
     assert_is_left_out(settings, edited, replace(old, tenants=edited.tenants))
     settings = changes.applied(settings, old, shorten_retention=False)
     assert not changes.differences(settings.entries, old)

@@ -8,9 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 
 import pytest
-from support.machines import Machines, job, machines_in
+from support.machines import job, machines_in
 from support.open_bugs import open_bug
-from support.releases import release
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed, until
 from support.waiting import within
 
@@ -177,27 +176,6 @@ async def test_a_saved_count_ages_while_its_node_is_down(
     await SavedTokens(path, after).load()
     assert after.wait_s(loaded_at, "acme", 3500) == pytest.approx(wait_s, abs=5)
     assert after.position == (before.position if wait_s else (0, 0))
-
-
-@pytest.mark.heavy
-@pytest.mark.parametrize("old", ["n1", "r1"])
-def test_a_quota_holds_between_this_release_and_0_6_0(tmp_path, old):
-    """The node leads, and the runner uses the tokens."""
-    commands = {old: {"command": release("0.6.0")}}
-    with Machines(tmp_path, answer=answer, **SETTINGS) as machines:
-        file = machines.file(["n1"])
-        machines.start("n1", file=file, command=release("0.6.0"))
-        machines.wait_ready("n1")
-        machines.stop("n1")
-        machines.start("n1", file=file, **commands.get("n1", {}))
-        machines.start_runner("r1", file, **commands.get("r1", {}))
-        machines.wait_ready("n1", "r1")
-        assert not within(5, lambda: is_refused(machines, "r1"))
-        machines.completed("r1", 2, tenant="acme")
-        assert machines.loads("n1")[machines.api("r1")]["counters"]["output_tokens_used"]
-        assert not within(4, lambda: is_refused(machines, "n1"))
-        machines.completed("r1", 2, "more", tenant="acme")
-        assert within(5, lambda: is_refused(machines, "n1") and is_refused(machines, "r1"))
 
 
 def exchange(now, meter, leader, *, ahead_s=0.0, is_answered=True):

@@ -41,7 +41,7 @@ def test_control_one_node_has_the_old_file(tmp_path):
     old_file_on(tmp_path, ["n2"])
 
 
-def old_file_before_finalize(tmp_path, change, query):
+def old_file_after_an_upgrade(tmp_path, change, query):
     """0.6.0 makes a provider's model paid. The upgraded node starts with the file from before."""
     with Site(tmp_path) as m:
         own, provider, m.nodes = m.add_server(), m.add_server(), ["n1"]
@@ -62,13 +62,13 @@ def old_file_before_finalize(tmp_path, change, query):
 
 
 @pytest.mark.parametrize("change", ["renamed", "split"])
-def test_a_query_hides_no_paid_server_before_finalize(tmp_path, change):
-    old_file_before_finalize(tmp_path, change, "?api-version=2024-10-21")
+def test_a_query_hides_no_paid_server_after_an_upgrade(tmp_path, change):
+    old_file_after_an_upgrade(tmp_path, change, "?api-version=2024-10-21")
 
 
 @pytest.mark.parametrize("change", ["renamed", "split"])
 def test_control_with_no_query(tmp_path, change):
-    old_file_before_finalize(tmp_path, change, "")
+    old_file_after_an_upgrade(tmp_path, change, "")
 
 
 def recovery(tmp_path, change, *, is_backup_older):

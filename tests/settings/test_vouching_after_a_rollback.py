@@ -25,7 +25,7 @@ def story(folder, vouched_for):
         site.nodes, old, ids = ["n1"], release("0.6.0"), ["v1"]
         server = provider(site, lambda _: answer(ids[-1], ids[-1]), listing("auto"))
         restart(old, hosted := model("hosted", server, model="auto"))
-        restart(KEELHAUL, replace(hosted, vouched_for=vouched_for))
+        restart(release("0.7.0"), replace(hosted, vouched_for=vouched_for))
         restart(old, hosted)
         hosted = replace(hosted, slots=9)
         words = "--config", site.write("n1", models=(hosted,)), "--url", site.url("n1")

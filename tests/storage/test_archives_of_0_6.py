@@ -44,12 +44,12 @@ def half_converted(folder, steps):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_each_goes_on_from_what_the_other_has_written(tmp_path, seed):
+def test_this_release_goes_on_from_what_earlier_ones_have_written(tmp_path, seed):
     rng, model, folder = random.Random(seed), ArchiveModel(), tmp_path / "archive"
-    for version in ["0.6.0", None] * 2:
+    for version in "0.6.0", "0.7.0", None:
         written_by(version, folder, [call for _ in range(15) for call in random_change(rng, model)])
-        with closing(Archive(folder)) as archive:
-            compare(rng, archive, model)
+    with closing(Archive(folder)) as archive:
+        compare(rng, archive, model)
 
 
 @pytest.mark.parametrize(("steps", "old_files"), [(1, 6), (4, 4), (9, 0)])

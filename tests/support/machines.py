@@ -6,6 +6,7 @@ move to another machine and a replaced machine can return.
 
 import http.client
 import json
+import os
 import re
 import shutil
 import signal
@@ -188,10 +189,12 @@ class Machines:
         log = self.root / f"{machine}.log"
         self.children[machine] = Child([*command, *map(str, words)], log=log, env=env)
 
-    def run(self, *words, command=KEELHAUL, timeout_s=90):
+    def run(self, *words, command=KEELHAUL, timeout_s=90, env=None):
         """One of the operator's commands, such as `backup` or `reconfigure`, to its end."""
         argv = [*command, *map(str, words)]
-        return subprocess.run(argv, capture_output=True, text=True, timeout=timeout_s)
+        return subprocess.run(
+            argv, capture_output=True, text=True, timeout=timeout_s, env=env and os.environ | env
+        )
 
     def alive(self, machine):
         return machine in self.children and self.children[machine].alive

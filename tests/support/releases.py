@@ -1,4 +1,4 @@
-"""Builds of earlier releases, for tests of upgrades and of mixed clusters."""
+"""Builds of earlier releases, for tests of upgrades."""
 
 import os
 
@@ -9,6 +9,7 @@ _VARIABLES = {
     "0.4.0": "KEELHAUL_0_4",
     "0.5.0": "KEELHAUL_0_5",
     "0.6.0": "KEELHAUL_0_6",
+    "0.7.0": "KEELHAUL_0_7",
 }
 
 

@@ -21,7 +21,7 @@ def recent_total(reports: Sequence[WorkerReport]) -> Counters:
             copies[partition].append(counters)
     logged = combine([Counters(), *(max(each, key=_job_events) for each in copies.values())])
     elections = sum(max(copy.elections_won for copy in each) for each in copies.values())
-    # A replica may have only just started, or be of release 0.6.0, which counts only as a leader.
+    # A replica may have only just started.
     jobs = max(logged, own, key=_job_events)
     return replace(
         own,

@@ -26,8 +26,6 @@ from keelhaul.consensus.membership_log import as_record
 from keelhaul.consensus.messages import DurableState
 from keelhaul.consensus.shard import Shard
 
-# The first peer protocol in which nodes audit a change that both adds and removes.
-_AUDITS_SWAPS = 5
 _NOT_SETTLED = "every shard to commit the last stage of a change"
 _NO_QUORUM = "a majority of the new membership to reach each other and save to their disks"
 
@@ -289,7 +287,7 @@ class Changes:
         """The nodes that leave may have the only good copy of a row. See `spec/audit.pml`."""
         learners = membership.after - membership.before
         is_swap = not membership.before <= membership.after
-        if learners and not (is_swap and membership.protocol >= _AUDITS_SWAPS):
+        if learners and not is_swap:
             return ""
         versions = {n: beat.audited_version for n, beat in self._detector.up_peers().items()}
         versions[self._detector.me] = self._audited_version

@@ -50,7 +50,7 @@ class MissedDeletions:
             self._archiver.hear_of_expiry(shard.number, news.expired_through_s)
             if news.through <= after:
                 break
-            # Only those since peer protocol 5 name their rows, so no older release meets a blank.
+            # Deletions that were logged before peer protocol 5 do not name their rows.
             if deleted := {row.key_hash: row.counted.index for row in news.rows if row.counted}:
                 shard.hear_of_deletions(deleted)
             if news.rows and not await self._archiver.erase_ahead(shard.number, news.rows):

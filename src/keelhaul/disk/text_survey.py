@@ -15,7 +15,6 @@ from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.disk.archiver import Archiver
 from keelhaul.disk.missed_deletions import AskPeers
 from keelhaul.jobs.problem import Problem
-from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import FindText
 
 _ROUND_S = 5.0
@@ -57,8 +56,6 @@ class TextSurvey:
         return TextFound(self._replica.me, archived, text_after, known)
 
     async def take(self, shard: Shard) -> None:
-        if shard.committed_protocol < AFTER_0_6:
-            return
         wanted = FindText(shard.number)
         with suppress(Problem):
             found = [await self.answer(wanted), *map(_decode, await self._ask_peers(wanted))]

@@ -19,7 +19,6 @@ from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.ledger import History, Ledger, acceptance
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.view import JobSummary, Status
-from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import ArchivePage, ListJobs
 
 _PAGE = 1000
@@ -42,12 +41,10 @@ class TimedPage(msgspec.Struct, frozen=True):
     # See `TagBound`.
     logged_s: tuple[float, ...]
     # Of the partition's newest job, whoever's it is.
-    last_created_at: float | None = None
+    last_created_at: float
 
 
-def with_log_times(jobs: list[JobSummary], replica: ReplicaStatus) -> TimedPage | list[JobSummary]:
-    if any(shard.committed_protocol < AFTER_0_6 for shard in replica.shards):
-        return jobs
+def with_log_times(jobs: list[JobSummary], replica: ReplicaStatus) -> TimedPage:
     logged_s = tuple(shard.log.at(shard.commit).time_s for shard in replica.shards)
     return TimedPage(jobs, logged_s, max(shard.ledger.last_created_at for shard in replica.shards))
 

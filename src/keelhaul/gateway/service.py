@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import chain
-from typing import Any, Generic, TypeVar, cast
+from typing import Generic, TypeVar, cast
 
 import msgspec
 
@@ -78,7 +78,6 @@ _SLOW_FEED = "The feed could not be read in time."
 _NEWS_S = 2.0
 _READS_FIRST = Refusal("This node needs its CPU for reads of the jobs that it has accepted.", 2.0)
 _BUDGET_UNKNOWN = Refusal("This node has yet to hear what is left of the `budget_per_day`.", 2.0)
-_PAGE_WITH_ANY_TIMES: Any = TimedPage | list[JobSummary]
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
@@ -322,8 +321,7 @@ class NodeService(Generic[_Worker]):
 
     async def tag_bounds(self, tenant: str, tag: str) -> list[TagBound]:
         async def newest_job(partition: int, query: requests.ListJobs) -> tuple[float, TimedPage]:
-            answer = await self._ask(partition, query, _PAGE_WITH_ANY_TIMES)
-            page = answer if isinstance(answer, TimedPage) else TimedPage(answer, ())
+            page = await self._ask(partition, query, TimedPage)
             return float(page.jobs[0].created_at) if page.jobs else 0.0, page
 
         async def exact(partition: int, query: requests.ListJobs) -> TagBound:
@@ -333,9 +331,6 @@ class NodeService(Generic[_Worker]):
         async def from_memory(partition: int, query: requests.ListJobs) -> TagBound:
             unfinished = msgspec.structs.replace(query, status="unfinished")
             created_at, page = await newest_job(partition, unfinished)
-            if page.last_created_at is None:
-                # A node of 0.6.0 can tell only of the tenant's newest job.
-                return await exact(partition, msgspec.structs.replace(query, tag=None))
             return TagBound(max(created_at, float(page.last_created_at)), page.logged_s)
 
         def bounds(

@@ -11,7 +11,6 @@ from keelhaul.jobs.problem import outgrown, unavailable
 from keelhaul.jobs.records import SessionSaved
 from keelhaul.jobs.saved_sessions import key_hash_of
 from keelhaul.leader.sessions import CallReport, SessionBook, Standing
-from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.peers.requests import JoinSession, ReportCall
 
 # How long a call waits to hear whether another was accepted, and how often it looks.
@@ -55,10 +54,10 @@ class SessionHome:
             may_be_dropped=dropped_until_s > shard.clock(now),
             key_hash=request.key_hash,
             jobs=request.jobs,
-            can_ask_of_keys=self._can_save,
+            can_ask_of_keys=True,
         )
         try:
-            if self._can_save and book.has_offer(*session, standing.serial):
+            if book.has_offer(*session, standing.serial):
                 # The next leader must hold other deadlines back until this call's verdict.
                 await commit(book.record(now, *session, time.time()))
             elif not (had_begun and standing.has_begun):
@@ -67,10 +66,6 @@ class SessionHome:
         except BaseException:
             book.report(self._now(), *session, CallReport(standing.serial, False, "", 0, "", {}))
             raise
-        if not self._can_save:
-            # Only its jobs outlast a leader, so a search that fails is no answer.
-            # Release 0.6.0 cannot say whether an unreported call made one.
-            return replace(standing, needs_search=standing.may_be_inherited, unreported=())
         return standing if standing.serial else replace(standing, outage_s=self._outage_s(*session))
 
     def report(self, request: ReportCall) -> SessionSaved | None:
@@ -79,11 +74,7 @@ class SessionHome:
         book, report = self._book_with(*session), request.report
         is_news = report.counts or book.has_offer(*session, report.serial)
         book.report(now, *session, report)
-        return book.record(now, *session, time.time()) if is_news and self._can_save else None
-
-    @property
-    def _can_save(self) -> bool:
-        return self._replica.shards[0].committed_protocol >= AFTER_0_6
+        return book.record(now, *session, time.time()) if is_news else None
 
     @property
     def _committed_generation(self) -> int:

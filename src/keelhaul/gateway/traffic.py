@@ -68,7 +68,7 @@ class Traced(msgspec.Struct, array_like=True):
     continues_a_session: bool
     # How long that session had run when the call came.
     session_elapsed_s: float = 0.0
-    # How long it took, if it has ended in any way. Release 0.6.0 leaves it out.
+    # How long it took, if it has ended in any way.
     ended_after_s: float | None = None
 
     @property

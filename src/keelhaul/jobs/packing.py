@@ -41,7 +41,7 @@ _DECODED_MARK = b"b"
 _SAMPLE_STRIDE, _LEAST_LETTERS = 251, 56
 
 # An append's steps are followed by the version of the settings that accepted them. It is in a
-# skippable frame of Zstandard's, which a node of 0.6.0 stores and passes over.
+# skippable frame of Zstandard's.
 _VERSION_BYTES = 6
 _VERSION_MARK = struct.pack("<II", 0x184D2A50, _VERSION_BYTES)
 
@@ -176,8 +176,6 @@ def pack_result(result: StepResult) -> bytes:
         # Its output is an earlier step's, and `JobState` takes it from there.
         result = replace(result, output="")
     fields = list(astuple(result))
-    if not result.cut_after_calls:
-        fields.pop()  # Release 0.6.0 cannot read it.
     fields[_ROUTING] = decisions = [list(astuple(decision)) for decision in result.routing]
     for decision in decisions:
         decision[_OPTIONS] = list(map(astuple, decision[_OPTIONS]))

@@ -18,7 +18,7 @@ class TagBound(NamedTuple):
     """One partition's."""
 
     created_at: float
-    # By shard: the time of its last committed entry. Empty while 0.6.0 may still be running.
+    # By shard: the time of its last committed entry. Bounds that 0.6.0 gave have none.
     logged_s: tuple[float, ...] = ()
 
 

@@ -103,11 +103,12 @@ class Coordinator:
         membership = self._replica.membership
         others = await self._tell_partitions(membership)
         spoken = self._protocols(membership)
-        if (goal := max(spoken.values())) <= membership.protocol:
+        in_force = protocol.in_force(membership.protocol)
+        if (goal := max(spoken.values())) <= in_force:
             is_done = self._is_everywhere(membership, others)
-            return Upgrade("done" if is_done else "changing", membership.protocol)
+            return Upgrade("done" if is_done else "changing", in_force)
         if self._is_finalizing():
-            return Upgrade("changing", membership.protocol)
+            return Upgrade("changing", in_force)
         try:
             _require_rest(
                 membership, absent=[name for name, newest in spoken.items() if not newest]
@@ -119,7 +120,7 @@ class Coordinator:
         except UnsafeChange as error:
             raise _refusal(error) from None
         self._pump()
-        return Upgrade("changing", membership.protocol)
+        return Upgrade("changing", in_force)
 
     async def repartition(self, wanted: int, check_room: _CheckRoom) -> Growth:
         """Order that many partitions, and say whether they all take jobs.
@@ -255,7 +256,7 @@ class Coordinator:
         self._lapsed_version = min(self._lapsed_version, log.newest.version)
         if log.newest.protocol > ordered.protocol:
             return True
-        if ordered.protocol >= protocol.NEWEST or not log.announces_upgrade:
+        if protocol.in_force(ordered.protocol) >= protocol.NEWEST or not log.announces_upgrade:
             return False
         oldest = min(filter(None, self._protocols(ordered).values()))
         # A node that is catching up cannot tell how old the announcement is.

@@ -44,6 +44,7 @@ _NO_DATA = {
     MARK_NAME,
 }
 _NAMES_SHOWN = 3
+_LAST_FORMAT_WITH_ABANDONMENTS = 3
 # What `keelhaul recover` has found: while it is under way, and then until the node starts.
 RECOVERING_NOTE, RECOVERED_NOTE = "recovering", "recovered"
 
@@ -198,7 +199,8 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
         # A restored disk may have voted in partitions that it lacks, so it must found none.
         opened = replace(opened, disk_id=os.urandom(16))
     if saved.format != DISK_FORMAT:
-        opened = replace(opened, layout=_with_abandonments(data, saved.layout))
+        if saved.format <= _LAST_FORMAT_WITH_ABANDONMENTS:
+            opened = replace(opened, layout=_with_abandonments(data, saved.layout))
         # A former backup would pass for an unused one again, once its archive is converted.
         (data / CONTENTS_FILE).unlink(missing_ok=True)
         # This makes an earlier release refuse the folder before it reads any more.

@@ -12,7 +12,7 @@ from keelhaul.config.schema import Config
 from keelhaul.membership.identity import Identity, peer_address
 from keelhaul.membership.introductions import Introductions
 
-# How a node's answer to `CheckRoom` begins while its trial goes on. Since peer protocol 5.
+# How a node's answer to `CheckRoom` begins while its trial goes on.
 UNDECIDED = "The ports are being tried. "
 # The ports are given up when no coordinator has asked for this long.
 _UNASKED_S = 10.0

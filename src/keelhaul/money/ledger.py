@@ -48,8 +48,8 @@ class Statement(msgspec.Struct, frozen=True, array_like=True):
     # The worst case of its open requests, and of each that it would like to send.
     held: int
     wanted: list[int]
-    # Release 0.6.0 neither sends nor reads these. By tenant: the spending that is not `recorded`,
-    # and `held`. Then the tenant of each that is `wanted`.
+    # By tenant: the spending that is not `recorded`, and `held`. Then the tenant of each that is
+    # `wanted`.
     unrecorded_by: dict[str, int] = {}
     held_by: dict[str, int] = {}
     wanted_by: list[str] = []

@@ -271,7 +271,7 @@ def _alone(survivors: list[Survivor], note: Recovery) -> Identity:
         own.layout.partitions,
         (),
         old.shards,
-        max(protocol.OLDEST, *reached),
+        protocol.in_force(max(reached)),
         former_ids,
         generations=(note.generations or reading.generations_of(survivors))[1:],
     )

@@ -74,8 +74,6 @@ class ClusterSettings:
         self.starting: Callable[[], str] = str
         # Called after `apply` and a node's reload, even if those change nothing.
         self.on_operators_word: Callable[[], None] = lambda: None
-        # Whether the upgrade from 0.6.0 is finalized, which the settings may not say yet.
-        self.is_finalized: Callable[[], bool] = lambda: False
         self._profile, self._is_exposed, self._on_change = profile, is_exposed, on_change
         self._copy = Copy()
         self._own_entries: dict[int, Model] = {}
@@ -222,8 +220,8 @@ class ClusterSettings:
             await self.amend(SETTINGS, body)
 
     async def commit_fingerprints(self) -> None:
-        """Does so once, after the upgrade from 0.6.0 is finalized."""
-        if self.committed is not None and not self.committed.is_past_0_6 and self.is_finalized():
+        """Does so once, if the settings date from 0.6.0."""
+        if self.committed is not None and not self.committed.has_fingerprints:
             own = declared(self.file, self.committed.salt)
             await self.change(lambda old: with_fingerprints_of(old, own))
 

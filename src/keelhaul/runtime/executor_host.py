@@ -86,7 +86,6 @@ class ExecutorHost:
         # By node: how to send to it.
         self.senders: dict[str, Callable[[list[Notice]], None]] = {}
         self.send_drafts: Callable[[Drafts], None] = lambda drafts: None
-        self.is_past_0_6: Callable[[], bool] = lambda: False
         # Set for a stop. That time may move, so it is asked at each tick.
         self.grades_end_at: Callable[[], float] | None = None
         self.load = load
@@ -349,8 +348,6 @@ class ExecutorHost:
         self._send_soon()
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
-        if completion.cut_after_calls and not self.is_past_0_6():
-            completion = replace(completion, cut_after_calls=False)
         self._end(attempt, completion)
         self._outputs.add(attempt, completion)
 

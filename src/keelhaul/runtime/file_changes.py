@@ -23,14 +23,12 @@ from keelhaul.jobs.compression import decompress
 from keelhaul.jobs.problem import Problem
 from keelhaul.membership.data_folder import LAST_READ_FILE, LAST_VOUCHED_FILE
 from keelhaul.membership.identity import Identity
-from keelhaul.peers.protocol import AFTER_0_6
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.runtime.document_log import Odd
 from keelhaul.settings import changes
 from keelhaul.settings.merging import by_name
 from keelhaul.settings.model_identity import earlier_names
 from keelhaul.settings.queries import with_fingerprints_from
-from keelhaul.settings.release_0_6 import storable
 from keelhaul.settings.schema import SETTINGS, Entries, Settings, pack, with_vouching
 from keelhaul.settings.secrets import declared, declared_models
 from keelhaul.storage import files
@@ -47,15 +45,8 @@ _STARTING = "This node has yet to commit the changes in its file."
 class _LastRead(msgspec.Struct):
     origin: bytes
     entries: Entries
-    # With what `entries` must lack while 0.6.0 may read it. That release ignores this.
+    # Until its upgrade was finalized, 0.7.0 kept fingerprints and `vouched_for` only here.
     models: tuple[Model, ...] = ()
-
-    @classmethod
-    def of(cls, origin: bytes, read: Entries, settings: Settings) -> "_LastRead":
-        entries = storable(settings, read)
-        if not settings.is_past_0_6:
-            entries = with_vouching(entries, lambda model: ())
-        return cls(origin, entries, tuple(m for m in read.models if m not in entries.models))
 
     def whole(self) -> Entries:
         """The entries as they were read."""
@@ -79,9 +70,7 @@ class FileChanges:
         data: Path,
         identity: Identity,
         compare_files: Callable[[dict[str, bytes], bytes], Awaitable[Odd | None]],
-        has_reached: Callable[[int], bool],
     ) -> None:
-        """`has_reached` says whether the cluster has committed a version of the protocol."""
         assert identity.layout is not None
         # What the last start or reload asked for in vain.
         self.left_out: list[str] = []
@@ -90,14 +79,13 @@ class FileChanges:
         self._cluster, self._disk = identity.layout.id, identity.disk_id
         self._document = f"unsaved file {self._disk.hex()}"
         self._was_recovered = bool(identity.layout.former_ids)
-        self._compare_files, self._has_reached = compare_files, has_reached
+        self._compare_files = compare_files
         # The last file whose changes are committed, and what the folder has and should have.
         self._handled: Config | None = None
         self._saved: _LastRead | None = None
         self._last: _LastRead | None = None
         self._has_work = asyncio.Event()
         settings.pending = _STARTING
-        settings.is_finalized = lambda: has_reached(AFTER_0_6)
 
     async def run(self) -> None:
         """Works until cancelled."""
@@ -131,8 +119,8 @@ class FileChanges:
 
     def note_applied(self, entries: Entries) -> None:
         """The file on disk is the cluster's, so a later start must not commit it over again."""
-        if self._is_done and self._last is not None and self._settings.committed is not None:
-            self._last = _LastRead.of(self._last.origin, entries, self._settings.committed)
+        if self._is_done and self._last is not None:
+            self._last = _LastRead(self._last.origin, entries)
             self.left_out = []
 
     @property
@@ -168,8 +156,6 @@ class FileChanges:
             first = changes.first_settings(
                 self._cluster, salt, entries, was_recovered=self._was_recovered
             )
-            if self._has_reached(AFTER_0_6):
-                first = changes.with_fingerprints_of(first, entries)
             await settings.amend(
                 SETTINGS, lambda: None if SETTINGS in settings.documents else pack(first)
             )
@@ -214,7 +200,7 @@ class FileChanges:
         for each in self.left_out:
             _log.warning("this file asks for %s, so that is left out", each)
         self._handled = file
-        self._last = _LastRead.of(origin, outcome.read if outcome else read, committed)
+        self._last = _LastRead(origin, outcome.read if outcome else read)
 
     def _committed_unsaved(self) -> _Unsaved | None:
         if (document := self._settings.documents.get(self._document)) is None:
@@ -230,10 +216,7 @@ class FileChanges:
         """A full disk is tried again."""
         last = self._last
         with suppress(OSError):
-            if last is not None and any(model.vouched_for for model in last.models):
-                files.write_atomically(_copy_of(self._path), msgspec.json.encode(last))
-            else:
-                _copy_of(self._path).unlink(missing_ok=True)
+            _copy_of(self._path).unlink(missing_ok=True)
             files.write_atomically(self._path, msgspec.json.encode(last))
             self._saved = last
 
@@ -247,7 +230,7 @@ def _no_first_settings(odd: Odd) -> str:
 
 
 def _copy_of(path: Path) -> Path:
-    """Release 0.6.0 writes the record again without `vouched_for`, but leaves this copy alone."""
+    """Release 0.7.0 kept this copy, since a roll-back to 0.6.0 took `vouched_for` out."""
     return path.with_name(LAST_VOUCHED_FILE)
 
 

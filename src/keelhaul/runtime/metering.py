@@ -48,8 +48,6 @@ class Metering:
         now = time.monotonic()
         if self._led is None or self._led[0] != term:
             self._led = term, LeadersWindow(now, random.getrandbits(62), self._meter.copy)
-        if report.readings is None:
-            return self._led[1].hear_sum(now, report.known, report.used)
         return self._led[1].hear(now, report.known, report.readings)
 
     async def run(
@@ -89,10 +87,9 @@ class Metering:
         while await self._has_read.wait():
             self._has_read.clear()
             sent, known = self._meter.report(time.monotonic()), self._meter.copy.position
-            used = sum((Counter(reading.used) for reading in sent.lacking), Counter[str]())
             with suppress(Problem, TimeoutError):
                 async with asyncio.timeout(_PATIENCE_S):
-                    news = await ask_leader(ReportUsage(dict(used), known, sent))
+                    news = await ask_leader(ReportUsage(known, sent))
                 self._meter.hear(time.monotonic(), sent, news)
                 if self._saved is not None and news.batches:
                     self._saved.note_change()

@@ -33,7 +33,6 @@ class SlotLoans:
         config: Callable[[], Config],
         ask: Callable[[int, Borrow, type], Awaitable[Any]],
         pump: Callable[[], None],
-        is_past_0_6: Callable[[], bool],
     ) -> None:
         self._number = number
         self._leader = leader
@@ -41,7 +40,6 @@ class SlotLoans:
         self._ask = ask
         self._pump = pump
         self._now = asyncio.get_running_loop().time
-        self._is_past_0_6 = is_past_0_6
         # How many partitions there were before the newest were added.
         self._parents = 0
         self._known: Generations | None = None
@@ -61,7 +59,6 @@ class SlotLoans:
             asking: dict[int, asyncio.Task[None]] = {}
             while True:
                 executors = self._leader.executors
-                executors.is_past_0_6 = self._is_past_0_6()
                 if self._now() >= self._count_at:
                     self._count_at, executors.growth = self._now() + _COUNT_S, self._growth()
                 for lender, plea in executors.pleas().items():
@@ -88,7 +85,7 @@ class SlotLoans:
         await asyncio.sleep(_REST_S_A_PARTITION * executors.partitions)
 
     def _growth(self) -> Growth:
-        if self._number >= (parents := self._parents) or not self._is_past_0_6():
+        if self._number >= (parents := self._parents):
             return Growth()
         jobs = sum(
             generation_of_id(job.record.job_id) <= parents

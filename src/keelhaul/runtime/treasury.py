@@ -72,8 +72,6 @@ class Treasury:
 def users_of_budgets(settings: Settings) -> dict[int, set[str]]:
     """By a paid model's id: the tenants with a key or an entry that may use it or its adapters."""
     entries, users = settings.entries, {}
-    if not settings.is_past_0_6:
-        return {}
     lists = {tenant.name: tenant.models for tenant in entries.tenants}
     # An operator's jobs run as the default tenant, unless they name another.
     known = {key.tenant or DEFAULT_TENANT for key in entries.keys}

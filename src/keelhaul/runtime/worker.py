@@ -387,7 +387,6 @@ class Worker:
                 )
                 executor.core.demand = self._vitals.demand
                 executor.core.settings_gate.known = self._known_settings
-                executor.is_past_0_6 = self._is_past_0_6
                 if self._settings.are_usable:
                     executor.configure(config, is_committed=True)
             if number in self.uplinks:
@@ -395,9 +394,6 @@ class Worker:
             else:
                 self.uplinks[number] = self._uplink(number)
             self._added.put_nowait(number)
-
-    def _is_past_0_6(self) -> bool:
-        return self._settings.committed is not None and self._settings.committed.is_past_0_6
 
     def _known_settings(self) -> KnownSettings:
         return KnownSettings(self._settings.version, self._settings.current_at)

@@ -19,12 +19,6 @@ from keelhaul.settings.merging import by_name, comparable, merged
 from keelhaul.settings.model_identity import earlier_names, former_models, with_ids
 from keelhaul.settings.queries import have_other_queries, still_listed, with_fingerprints_from
 from keelhaul.settings.recovery import with_all_limits_of
-from keelhaul.settings.release_0_6 import (
-    former_amounts,
-    removed_servers,
-    storable,
-    storing_removed_servers,
-)
 from keelhaul.settings.schema import Entries, HashedKey, Settings
 from keelhaul.settings.secrets import normalized
 
@@ -45,18 +39,19 @@ def first_settings(
 ) -> Settings:
     """A cluster that was recovered without its settings has lost the day's spending too."""
     nothing = Entries((), entries.retention_s)
-    empty = Settings(0, cluster, salt, nothing, is_spending_suspended=was_recovered)
+    empty = Settings(
+        0, cluster, salt, nothing, is_spending_suspended=was_recovered, has_fingerprints=True
+    )
     entries = normalized(entries)
     return _changed(empty, replace(entries, models=with_ids(empty, entries.models)))
 
 
 def with_fingerprints_of(settings: Settings, file: Entries) -> Settings:
-    """For when no machine of release 0.6.0 can join any more. No entry changes its meaning."""
-    if settings.is_past_0_6:
+    """Release 0.6.0 stored none. No entry changes its meaning."""
+    if settings.has_fingerprints:
         return settings
     entries = with_fingerprints_from(file.models, settings.entries)
-    settings = replace(settings, entries=entries, is_past_0_6=True)
-    return storing_removed_servers(settings, removed_servers(settings))
+    return replace(settings, entries=entries, has_fingerprints=True)
 
 
 def applied(
@@ -161,12 +156,12 @@ def _as_known_from(own: Sequence[Model], settings: Settings) -> Settings:
 def _changed(settings: Settings, entries: Entries, own: Sequence[Model] = ()) -> Settings:
     """The models of `entries` have their ids."""
     ids = {model.name: model.id for model in entries.models}
-    entries = storable(settings, normalized(entries))
+    entries = normalized(entries)
     if not differences(settings.entries, entries):
         return settings
     models = tuple(replace(model, id=ids[model.name]) for model in entries.models)
     gone = [m.context_tokens for m in settings.entries.models if m.id not in ids.values()]
-    if gone and settings.is_past_0_6:
+    if gone:
         most = max(settings.removed_context_tokens, *gone)
         settings = replace(settings, removed_context_tokens=most)
     return replace(
@@ -175,7 +170,6 @@ def _changed(settings: Settings, entries: Entries, own: Sequence[Model] = ()) ->
         entries=replace(entries, models=models),
         removed_keys=settings.removed_keys.union(settings.entries.keys).difference(entries.keys),
         former_models=former_models(_as_known_from(own, settings), models),
-        former_amounts=former_amounts(settings, replace(entries, models=models)),
     )
 
 

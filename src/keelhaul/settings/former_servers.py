@@ -6,10 +6,11 @@ altogether. A pool that a reload shrank may grow again by a reload, since that i
 
 from collections.abc import Iterable, Iterator, Sequence
 
+from msgspec.structs import replace
+
 from keelhaul.config.schema import Model
 from keelhaul.settings.model_identity import locations
 from keelhaul.settings.queries import base_of, has_server, servers_lost_by_query
-from keelhaul.settings.release_0_6 import removed_servers, storing_removed_servers
 from keelhaul.settings.schema import Settings
 
 
@@ -26,7 +27,7 @@ def with_removed_servers(
             known.update(servers_lost_by_query(old, model))
             yield from ((model.id, each) for each in known - _listed(model, known))
 
-    return storing_removed_servers(applied, frozenset(removed()))
+    return replace(applied, removed_servers=frozenset(removed()))
 
 
 def has_former_servers(settings: Settings, held: Model, wanted: Model) -> bool:
@@ -42,7 +43,7 @@ def has_former_servers(settings: Settings, held: Model, wanted: Model) -> bool:
 
 
 def _removed_from(settings: Settings, model: Model) -> set[str]:
-    return {server for its_id, server in removed_servers(settings) if its_id == model.id}
+    return {server for its_id, server in settings.removed_servers if its_id == model.id}
 
 
 def _listed(model: Model, servers: set[str]) -> set[str]:

@@ -18,7 +18,7 @@ from keelhaul.settings.queries import base_of
 from keelhaul.settings.schema import KnownModel, Settings
 
 _FORMER_LOCATIONS = 32
-# Release 0.6.0 counts its ids up from 1, and never gets this far.
+# Release 0.6.0 counted its ids up from 1, and never got this far.
 _LOWEST_ID = 1 << 32
 
 

@@ -50,12 +50,6 @@ def only_fingerprints(queries: Mapping[str, str]) -> dict[str, str]:
     return {name: each if _FINGERPRINT.fullmatch(each) else "" for name, each in queries.items()}
 
 
-def without_fingerprints(entries: Entries) -> Entries:
-    """As release 0.6.0 writes them."""
-    models = (replace(each, queries=dict.fromkeys(each.queries, "")) for each in entries.models)
-    return replace(entries, models=tuple(models))
-
-
 def with_fingerprints_from(own: Sequence[Model], entries: Entries) -> Entries:
     """Fills in those that are missing, from the `own` entries that list the same servers."""
     known = {(model.name, model.servers, *model.queries): model.queries for model in own}

@@ -13,8 +13,7 @@ from keelhaul.jobs.trials import Trial
 
 # The name of their document in the first partition's log.
 SETTINGS = "settings"
-# Release 0.6.0 refuses the field `vouched_for`, but keeps and ignores an amount with such a name.
-_VOUCHED = "vouched for "
+_VOUCHED, _SERVER = "vouched for ", "server "
 
 
 class HashedKey(Section, frozen=True):
@@ -64,22 +63,17 @@ class Settings(Section, frozen=True):
     entries: Entries
     # Keys that were removed or given another tenant, which only `keelhaul apply` undoes.
     removed_keys: frozenset[HashedKey] = frozenset()
-    # Only release 0.6.0 uses this, and needs it again if the cluster is rolled back.
-    last_model_id: int = 0
     # Removed models, and what the others were before each change, to know them in older files.
     former_models: tuple[KnownModel, ...] = ()
     # Oldest first.
     issued_keys: tuple[IssuedKey, ...] = ()
     # A recovered log may lack some of the day's spending, so paid models wait for `keelhaul apply`.
     is_spending_suspended: bool = False
-    # Also only for that release: replaced budgets and prices, as a model's id, a field and a value.
-    former_amounts: tuple[tuple[int, str, float], ...] = ()
-    # Whether no machine can run 0.6.0, which drops fingerprints and cannot read `vouched_for`.
-    is_past_0_6: bool = False
-    # A model's id, and an address that `keelhaul apply` took from it. Until `is_past_0_6`,
-    # these are among the `former_amounts`.
+    # False if they date from 0.6.0, until a node has filled the fingerprints in from its file.
+    has_fingerprints: bool = msgspec.field(default=False, name="is_past_0_6")
+    # A model's id, and an address that `keelhaul apply` took from it.
     removed_servers: frozenset[tuple[int, str]] = frozenset()
-    # The most context of any model that was removed. Set only once `is_past_0_6`.
+    # The most context of any model that was removed.
     removed_context_tokens: int = 0
 
     @property
@@ -88,40 +82,42 @@ class Settings(Section, frozen=True):
         return self.is_spending_suspended
 
 
+class _Stored(Settings, frozen=True):
+    """With the fields that only 0.6.0 and 0.7.0 wrote."""
+
+    last_model_id: int = 0
+    # A model's id, a name and a value. Until its upgrade was finalized, 0.7.0 kept `vouched_for`
+    # and `removed_servers` among these.
+    former_amounts: tuple[tuple[int, str, float], ...] = ()
+
+
 def with_vouching(entries: Entries, doubts: Callable[[Model], Iterable[Doubt]]) -> Entries:
     models = (replace(model, vouched_for=tuple(doubts(model))) for model in entries.models)
     return replace(entries, models=tuple(models))
 
 
-def _with_vouching_as_amounts(settings: Settings) -> Settings:
-    models = settings.entries.models
-    # They come last, since that release drops the first of a full list.
-    vouched = [(model.id, _VOUCHED + doubt, 0.0) for model in models for doubt in model.vouched_for]
-    entries = with_vouching(settings.entries, lambda model: ())
-    return replace(settings, entries=entries, former_amounts=(*settings.former_amounts, *vouched))
-
-
-def _with_vouching_from_amounts(settings: Settings) -> Settings:
-    doubts = {_VOUCHED + doubt: doubt for doubt in get_args(Doubt)}
-    vouched: dict[int, list[Doubt]] = {}
-    for its_id, name, _ in settings.former_amounts:
-        if name in doubts:
-            vouched.setdefault(its_id, []).append(doubts[name])
-    entries = with_vouching(settings.entries, lambda model: vouched.get(model.id, ()))
-    others = tuple(each for each in settings.former_amounts if each[1] not in doubts)
-    return replace(settings, entries=entries, former_amounts=others)
-
-
 def pack(value: object) -> bytes:
-    if isinstance(value, Settings) and not value.is_past_0_6:
-        value = _with_vouching_as_amounts(value)
     # JSON, since a workflow's steps are JSON everywhere else.
     return compress(msgspec.json.encode(value))
 
 
 def unpack_settings(body: bytes) -> Settings:
-    settings = msgspec.json.decode(decompress(body), type=Settings)
-    return settings if settings.is_past_0_6 else _with_vouching_from_amounts(settings)
+    stored = msgspec.json.decode(decompress(body), type=_Stored)
+    settings = Settings(**{name: getattr(stored, name) for name in Settings.__struct_fields__})
+    return _with_amounts(settings, stored.former_amounts) if stored.former_amounts else settings
+
+
+def _with_amounts(settings: Settings, amounts: Iterable[tuple[int, str, float]]) -> Settings:
+    doubts = {_VOUCHED + doubt: doubt for doubt in get_args(Doubt)}
+    vouched: dict[int, list[Doubt]] = {}
+    removed = set(settings.removed_servers)
+    for its_id, name, _ in amounts:
+        if name in doubts:
+            vouched.setdefault(its_id, []).append(doubts[name])
+        elif name.startswith(_SERVER):
+            removed.add((its_id, name.removeprefix(_SERVER)))
+    entries = with_vouching(settings.entries, lambda model: vouched.get(model.id, ()))
+    return replace(settings, entries=entries, removed_servers=frozenset(removed))
 
 
 def is_same(first: object, second: object) -> bool:

@@ -14,7 +14,7 @@ from xxhash import xxh3_64_digest
 
 from keelhaul.storage.errors import Damaged, FolderInUse, UnknownFormat
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 OLDEST_FORMAT_VERSION = 1
 # What file systems put in an empty volume.
 SYSTEM_NAMES = frozenset({"lost+found", ".snapshot", ".zfs"})

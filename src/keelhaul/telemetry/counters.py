@@ -42,7 +42,7 @@ class Counters(msgspec.Struct):
     # sent on to another machine by one that starts or stops.
     background_jobs_failed: int = 0
     others_turned_away: int = 0
-    # The second again, by error code. Release 0.6.0 reports only the total.
+    # The second again, by error code.
     others_refused: dict[str, int] = {}
     # Normal jobs that were cancelled when they were already past their deadline.
     jobs_cancelled_late: int = 0

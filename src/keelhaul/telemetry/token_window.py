@@ -36,12 +36,12 @@ class UsageNews(msgspec.Struct, frozen=True, array_like=True):
     position: Position
     # With their ages: those that the asker lacks, or all if it has another leader's window.
     batches: list[tuple[float, ByTenant]]
-    # The one copy that the leader's window goes on from. Release 0.6.0 may list earlier ones first.
+    # The one copy that the leader's window goes on from.
     inherited: list[Position]
     # Whether the latest readings are still to come, in the next batch.
     is_gathering: bool
-    # By process: its last reading in the window. It is None from a leader of release 0.6.0.
-    counted: dict[int, int] | None = None
+    # By process: its last reading in the window.
+    counted: dict[int, int]
 
 
 class Readings(msgspec.Struct, frozen=True, array_like=True):
@@ -84,7 +84,7 @@ class TokenWindow:
         if news.position[0] != self.position[0]:
             self._batches.clear()
             self._totals.clear()
-        self.position, self.counted = news.position, dict(news.counted or {})
+        self.position, self.counted = news.position, dict(news.counted)
         for age_s, used in news.batches:
             self._insert(now - age_s, used)
         self._expire(now)
@@ -129,12 +129,6 @@ class LeadersWindow:
                 if reading.number > last:
                     self._heard[readings.process] = reading.number, now
                     self._gather(now, reading.age_s, reading.used)
-        return self._news(now, known)
-
-    def hear_sum(self, now: float, known: Position, used: ByTenant) -> UsageNews:
-        """A process of release 0.6.0 gives neither numbers nor ages."""
-        if used:
-            self._gather(now, 0.0, used)
         return self._news(now, known)
 
     def _is_better_start(self, name: int, batches: int) -> bool:
@@ -192,15 +186,8 @@ class Meter:
 
     def hear(self, now: float, sent: Readings, news: UsageNews) -> None:
         """`news` answers the report that was `sent`."""
-        if news.counted is None:
-            # Release 0.6.0 has added them up, and no later window could say that it has them.
-            numbers = {reading.number for reading in sent.lacking}
-            last = max(numbers, default=self.copy.counted.get(self._process, 0))
-            self._readings = deque(each for each in self._readings if each.number > last)
-            self._is_ahead = False
-        else:
-            is_new = news.position[0] != self.copy.position[0]
-            is_fuller = self.copy.position[1] > news.inherited[-1][1]
-            self._is_ahead = is_new and is_fuller and sent.copy is None
+        is_new = news.position[0] != self.copy.position[0]
+        is_fuller = self.copy.position[1] > news.inherited[-1][1]
+        self._is_ahead = is_new and is_fuller and sent.copy is None
         if not self._is_ahead:
             self.copy.take(now, news)

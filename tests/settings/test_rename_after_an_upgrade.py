@@ -1,4 +1,4 @@
-"""Before `finalize`, steps follow a model whose servers differ only in their queries."""
+"""After an upgrade from 0.6.0, steps follow a model whose servers differ only in their queries."""
 
 import pytest
 from support.model_servers import chats, model
@@ -16,7 +16,7 @@ pytestmark = [
 ]
 
 
-def run(tmp_path, change, command, *, finalizes=False):
+def run(tmp_path, change, command):
     with Site(tmp_path) as m:
         gateway, small = m.add_server(), model("small", m.add_server())
         urls = tuple(f"{gateway.url}?replica={n}" for n in range(2))
@@ -28,8 +28,6 @@ def run(tmp_path, change, command, *, finalizes=False):
         m.start("n1", command=command)
         m.wait_ready("n1")
         at = "--url", m.url("n1"), "--key", OPERATOR.token
-        if finalizes:
-            assert m.run("finalize", *at).returncode == 0
         steps = [
             {"instruction": text, "models": ["large"]} for text in ("Think 7 s.", "Think 0 s.")
         ]
@@ -44,12 +42,8 @@ def run(tmp_path, change, command, *, finalizes=False):
         assert ended["status"] == "completed", ended["error"]
 
 
-def test_steps_follow_a_rename_before_finalize(tmp_path, change):
+def test_steps_follow_a_rename(tmp_path, change):
     run(tmp_path, change, KEELHAUL)
-
-
-def test_control_after_finalize(tmp_path, change):
-    run(tmp_path, change, KEELHAUL, finalizes=True)
 
 
 def test_control_on_0_6_0(tmp_path, change):
