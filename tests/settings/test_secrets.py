@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from keelhaul.config.schema import Config, Key, Model
-from keelhaul.settings.changes import applied, first_settings, with_fingerprints_of
+from keelhaul.settings.changes import applied, first_settings
 from keelhaul.settings.keys import digest_of
 from keelhaul.settings.secrets import (
     declared,
@@ -21,7 +21,7 @@ A, B = "http://a/v1", "http://b/v1"
 def committed_from(first, *later):
     """The settings after these lists of models."""
     entries = declared(Config((), first), b"salt")
-    settings = with_fingerprints_of(first_settings(b"", b"salt", entries), entries)
+    settings = first_settings(b"", b"salt", entries)
     for models in later:
         settings = applied(settings, declared(Config((), models), b"salt"), shorten_retention=False)
     return settings
@@ -128,7 +128,10 @@ def test_servers_that_differ_in_their_queries_are_found_in_an_older_file(own, wa
 
 def test_with_no_fingerprints_a_list_of_another_length_is_not_used():
     settings = first_settings(b"", b"salt", declared(Config((), (deployments("bc"),)), b"salt"))
-    assert not any(settings.entries.models[0].queries.values())
+    # As release 0.6.0 stored it.
+    (model,) = settings.entries.models
+    model = replace(model, queries=dict.fromkeys(model.queries, ""))
+    settings = replace(settings, entries=replace(settings.entries, models=(model,)))
     for own, count in ("abc", 0), ("bc", 2):
         (model,) = in_force(settings, Config((), (deployments(own),))).models
         assert len(usable(model).servers) == count

@@ -141,7 +141,7 @@ def test_a_backup_from_before_an_upgrade_is_a_way_back_whichever_release_made_it
         run_as(machines, ["n1"])
         machines.kill("n1")
         machines.start("n1", command=release(version))
-        assert machines.children["n1"].wait(30) == 1 and "disk format 4" in machines.log("n1")
+        assert machines.children["n1"].wait(30) == 1 and "disk format 5" in machines.log("n1")
         for how in {}, {"command": release(version)}:
             machines.kill("n1")
             shutil.rmtree(data)

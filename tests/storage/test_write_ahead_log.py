@@ -220,7 +220,7 @@ def test_a_crash_straight_after_a_repair_does_not_hide_the_damage(tmp_path, segm
 def test_a_newer_format_is_refused_and_left_alone(tmp_path, segments, monkeypatch):
     before = {path: path.read_bytes() for path in tmp_path.iterdir()}
     monkeypatch.setattr(files, "FORMAT_VERSION", 0)
-    with pytest.raises(UnknownFormat, match="format 4"):
+    with pytest.raises(UnknownFormat, match="format 5"):
         opened(tmp_path)
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before
 
