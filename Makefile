@@ -58,7 +58,7 @@ simulate: install
 
 install: $(INSTALLED)
 
-$(INSTALLED): pyproject.toml uv.lock src/keelhaul/backends/_runs.c | $(UV)
+$(INSTALLED): pyproject.toml uv.lock src/keelhaul/backends/_inlet.c | $(UV)
 	UV_PROJECT_ENVIRONMENT=$(VENV) $(UV) sync --frozen --inexact
 	touch $@
 

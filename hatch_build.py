@@ -1,4 +1,4 @@
-"""Compiles the one module in C, if this machine can. Keelhaul runs without it, a little slower."""
+"""Compiles the one module in C, if this machine can. Keelhaul runs without it, more slowly."""
 
 import os
 import shlex
@@ -7,8 +7,8 @@ import sysconfig
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
-SOURCE = "src/keelhaul/backends/_runs.c"
-MODULE = "src/keelhaul/backends/_runs.abi3.so"
+SOURCE = "src/keelhaul/backends/_inlet.c"
+MODULE = "src/keelhaul/backends/_inlet.abi3.so"
 
 
 class CompileModule(BuildHookInterface):

@@ -53,9 +53,9 @@ async def test_a_simulated_model_calls_the_tool_that_it_must(harness, pool, choi
 
 async def test_a_simulated_server_can_be_read_in_batches(harness, monkeypatch):
     """It must confirm `Connection: close` as real ones do, or benchmarks time the wrong path."""
-    reads, receive = [], Connection.data_received
+    reads, receive = [], Connection.receive
     monkeypatch.setattr(batching, "CONNECTION_COST_READS", -1000)
-    monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
+    monkeypatch.setattr(Connection, "receive", lambda *a: reads.append(receive(*a)))
     with LocalPool(PoolSpec.sized(3, servers_per_process=3, tokens_per_chunk=1)) as slow:
         tokens = [(await harness.run(slow.spec.urls()[0])).output_tokens for _ in range(3)]
     assert len(reads) < sum(tokens) / 4

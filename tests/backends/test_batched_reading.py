@@ -20,7 +20,7 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import batching, relays, stream, sweeps
+from keelhaul.backends import batching, poller, relays, stream, sweeps
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.connection import Connection
 from keelhaul.routing.interface import Fault
@@ -88,8 +88,8 @@ def batched_tls(monkeypatch, tls):
 async def test_a_tls_stream_shows_progress_and_is_whole_after_few_reads(
     harness, batched_tls, monkeypatch
 ):
-    reads, receive = [], Connection.data_received
-    monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
+    reads, receive = [], Connection.receive
+    monkeypatch.setattr(Connection, "receive", lambda *a: reads.append(receive(*a)))
     more, burst = asyncio.Event(), framed(b"".join(map(delta, BURST)))
     script = [CLOSING_HEAD, *tokens(100), more, burst, ENDING, CLOSE]
     async with ScriptedServer(script, ssl=batched_tls) as server:
@@ -158,8 +158,8 @@ async def test_a_server_that_lingers_before_closing_is_no_longer_batched(
 async def test_a_server_that_does_not_confirm_is_judged_by_what_it_does(
     harness, batched, monkeypatch, last, closes
 ):
-    reads, receive = [], Connection.data_received
-    monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
+    reads, receive = [], Connection.receive
+    monkeypatch.setattr(Connection, "receive", lambda *a: reads.append(receive(*a)))
     monkeypatch.setattr(batching, "LATE_CLOSES_IN_A_ROW", 1)
     monkeypatch.setattr(stream, "CLOSING_S", 0.4)
     async with ScriptedServer([HEAD, *tokens(60), ENDING, last]) as server:
@@ -234,3 +234,28 @@ async def test_text_gathers_for_longer_only_while_cpu_is_short(monkeypatch):
         watched._relay_later()
         periods_ms.append(round(1000 * watched.period_s))
     assert periods_ms == [45, 90, 90, 45, 90, 45]
+
+
+@pytest.mark.parametrize("paced_from", [0, 1000])
+async def test_the_router_sees_the_reply_and_its_keep_alives(harness, monkeypatch, paced_from):
+    monkeypatch.setattr(sweeps, "SWEEP_S", 0.02)
+    monkeypatch.setattr(poller, "PACED_FROM_CONNECTIONS", paced_from)
+    ping, steps = framed(b": ping\n\n"), [asyncio.Event() for _ in range(4)]
+    script = [HEAD, steps[0], ping, steps[1], *tokens(9), steps[2], 0.01, ping, steps[3], ENDING]
+    async with ScriptedServer(script) as server:
+        attempt = harness.send(server.url)
+        await until(lambda: attempt.replied_at)
+        assert attempt.kept_alive_at is None
+        steps[0].set()
+        await until(lambda: attempt.kept_alive_at)
+        assert attempt.last_heard_at is None
+        steps[1].set()
+        await until(lambda: attempt.streamed_chars == len(text(9)))
+        heard_at = attempt.last_heard_at
+        steps[2].set()
+        await until(lambda: attempt.kept_alive_at > heard_at)
+        assert attempt.last_heard_at == heard_at
+        steps[3].set()
+        assert (await harness.outcome(attempt)).text == text(9)
+        assert (await harness.run(server.url)).text == text(9)
+        assert server.accepted == 1

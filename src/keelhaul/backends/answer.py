@@ -2,9 +2,9 @@
 
 import math
 
-from msgspec import UNSET
+from msgspec import UNSET, json
 
-from keelhaul.backends import checks, runs
+from keelhaul.backends import checks
 from keelhaul.backends.chunks import (
     CallFragment,
     Chunk,
@@ -16,7 +16,9 @@ from keelhaul.backends.chunks import (
 )
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream
+from keelhaul.backends.envelopes import Envelope, envelope_of_last
 from keelhaul.backends.faults import AttemptError, stream_error
+from keelhaul.backends.inlet import IS_NATIVE, Inlet
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
 from keelhaul.backends.reasoning import USUAL_TAG
@@ -46,8 +48,7 @@ _NO_ENDINGS = ("null", "none")
 _LOOP_CHECK_GROWTH = 1.5
 # Enough for a stream's opening, its reasoning and its content. Some have no two events alike.
 _ENVELOPE_TRIES = 6
-# Learning an envelope costs more than a stream of a few long events could gain.
-ENVELOPE_FROM_EVENTS, _LONG_EVENT_CHARS = 16, 32
+_decode_text = json.Decoder(str).decode
 
 
 def passes_limit(tokens: int, prompt: Prompt) -> bool:
@@ -79,8 +80,8 @@ class Answer:
         self._pieces: list[str] = []
         # How many more events had text than there are pieces of content and of reasoning.
         self._joined_events = 0
-        self._envelope: runs.Envelope | None = None
-        self._envelope_tries = _ENVELOPE_TRIES if runs.IS_NATIVE else 0
+        self._envelope: Envelope | None = None
+        self._envelope_tries = _ENVELOPE_TRIES if IS_NATIVE else 0
         # The pieces joined, once the stream has ended.
         self._content = ""
         self._reasoning: list[str] = []
@@ -141,20 +142,22 @@ class Answer:
         """In a field of its own, which shows that the server parses the model's text."""
         return bool(self._reasoning)
 
-    def read(self, buffer: bytearray, *, stop_loops: bool = False) -> None:
-        """Consume the whole events in `buffer`. Raises AttemptError."""
-        has_run = self._envelope and not self.done and self._read_run(self._envelope, buffer)
+    def read(
+        self, buffer: bytearray, inlet: Inlet | None = None, *, stop_loops: bool = False
+    ) -> None:
+        """Consume the inlet's run, and then the whole events in `buffer`. Raises AttemptError."""
+        if inlet is not None and inlet.chars:
+            self._add_run(*inlet.take_run())
         if buffer:
-            self._read_events(buffer, learns=not has_run)
+            self._read_events(buffer, inlet)
         # Once the model has ended the text, the check at its end decides.
         if stop_loops and self._loop_check_at <= self.chars != self._chars_at_first_finish:
             self._stop_if_looping()
 
-    def _read_run(self, envelope: runs.Envelope, buffer: bytearray) -> bool:
-        text, count = envelope.take_run(buffer)
-        if not count:
-            return False
-        if envelope.is_reasoning:
+    def _add_run(self, quoted: bytes, count: int) -> None:
+        assert self._envelope is not None
+        text = _decode_text(quoted)
+        if self._envelope.is_reasoning:
             self._reasoning.append(text)
             self._reasoning_chars += len(text)
         else:
@@ -164,9 +167,8 @@ class Answer:
         self._joined_events += count - 1
         if self.chars > MAX_OUTPUT_BYTES:
             self._check_size(self.chars - self._reasoning_chars)
-        return True
 
-    def _read_events(self, buffer: bytearray, *, learns: bool) -> None:
+    def _read_events(self, buffer: bytearray, inlet: Inlet | None) -> None:
         events = take_events(buffer)
         if len(buffer) > MAX_EVENT_BYTES:
             raise AttemptError(Fault.UNUSABLE, f"one event passed {MAX_EVENT_BYTES >> 20} MiB")
@@ -180,14 +182,23 @@ class Answer:
                 self._refuse_developer()
         chars = self.chars
         self._add(chunks)
-        learns &= self.chunk_count >= max(ENVELOPE_FROM_EVENTS, self.chars // _LONG_EVENT_CHARS)
-        if learns and self._envelope_tries and self.chars > chars and not self.done:
-            self._envelope_tries -= 1
-            self._envelope = runs.Envelope.of_last(events) or self._envelope
+        if inlet is not None:
+            self._update_envelope(inlet, events if self.chars > chars else None)
 
-    def read_last(self, buffer: bytearray) -> None:
+    def _update_envelope(self, inlet: Inlet, events_with_text: bytearray | None) -> None:
+        if self.done or self._ending is not None:
+            # What follows an ending may show that it was none, so each such event is judged.
+            inlet.expect()
+        elif events_with_text and self._envelope_tries and not self._has_logprobs:
+            envelope = envelope_of_last(events_with_text)
+            self._envelope_tries -= envelope is None or envelope != self._envelope
+            if envelope is not None:
+                self._envelope = envelope
+                inlet.expect(envelope.before, envelope.after)
+
+    def read_last(self, buffer: bytearray, inlet: Inlet | None = None) -> None:
         """As `read`, at the end of the stream, where the last event may lack its blank line."""
-        self.read(buffer)
+        self.read(buffer, inlet)
         if buffer and not self.done:
             buffer += b"\n\n"
             self.read(buffer)

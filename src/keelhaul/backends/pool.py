@@ -4,11 +4,14 @@ import asyncio
 import contextlib
 import functools
 import ssl
+from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from keelhaul.backends.connection import Connection, SecureConnection
-from keelhaul.eventloop.lookups import connect_to_any, look_up
+from keelhaul.backends.connection import Connection
+from keelhaul.backends.poller import Poller
+from keelhaul.backends.tls import Tls
+from keelhaul.eventloop.lookups import look_up
 
 # Idle connections are dropped before model servers close them, which is after 5 s. Expiry is
 # checked each second.
@@ -72,7 +75,7 @@ class ConnectionPool:
         self.loop = asyncio.get_running_loop()
         self._idle: dict[Origin, list[tuple[float, Connection]]] = {}
         self._addresses: dict[Origin, tuple[float, str]] = {}
-        self._connecting_ahead: dict[Origin, asyncio.Task[None]] = {}
+        self._poller = Poller(self.loop)
         self._expiry: asyncio.TimerHandle | None = None
 
     @functools.cached_property
@@ -82,10 +85,11 @@ class ConnectionPool:
     def take(self, origin: Origin) -> Connection | None:
         """Takes the one that has been idle longest, so that spares stay open for a burst."""
         idle = self._idle.get(origin)
-        while idle:
-            _, connection = idle.pop(0)
-            if connection.is_open:
-                return connection
+        while idle and not idle[0][1].is_open:
+            del idle[0]
+        for place, (_, connection) in enumerate(idle or ()):
+            if connection.is_open and connection.is_established:
+                return self._idle[origin].pop(place)[1]
         return None
 
     def newest(self, origin: Origin) -> Connection | None:
@@ -96,35 +100,52 @@ class ConnectionPool:
         """Raises OSError."""
         now = self.loop.time()
         fresh_until, address = self._addresses.get(origin, (0.0, ""))
+        if now < fresh_until:
+            return await self._connect_to(origin, address)
+        *others, last = await look_up(origin.host)
+        for address in others:
+            try:
+                return await self._connect_to(origin, address)
+            except ssl.SSLError:
+                raise
+            except OSError:
+                continue
+        return await self._connect_to(origin, last)
+
+    async def _connect_to(self, origin: Origin, address: str) -> Connection:
+        outcome: asyncio.Future[Exception | None] = self.loop.create_future()
+        connection = None
         try:
-            transport, connection = await connect_to_any(
-                lambda: (SecureConnection if origin.secure else Connection)(self.loop),
-                [address] if now < fresh_until else await look_up(origin.host),
-                origin.port,
-                host=origin.host,
-                tls=self._tls if origin.secure else None,
-            )
+            connection = self._open(origin, address, functools.partial(_settle, outcome))
+            if (error := await outcome) is not None:
+                raise error
         except BaseException:
             self._addresses.pop(origin, None)
+            if connection is not None:
+                connection.close()
             raise
-        if now >= fresh_until and connection.is_open:
+        if (now := self.loop.time()) >= self._addresses.get(origin, (0.0, ""))[0]:
             if len(self._addresses) >= MAX_ROUTES:
                 self._addresses.clear()
-            if (peer := transport.get_extra_info("peername")) and "%" not in origin.host:
-                self._addresses[origin] = (now + ADDRESS_KEPT_S, peer[0])
+            self._addresses[origin] = now + ADDRESS_KEPT_S, address
         return connection
+
+    def _open(
+        self,
+        origin: Origin,
+        address: str,
+        on_connected: Callable[[Exception | None], None] | None = None,
+    ) -> Connection:
+        tls = Tls(self._tls, origin.host) if origin.secure else None
+        return Connection(self._poller, address, origin.port, tls, on_connected)
 
     def connect_ahead(self, origin: Origin) -> None:
         """Have a connection ready, so that the next request need not wait for a handshake."""
-        if not self._idle.get(origin) and origin not in self._connecting_ahead:
-            self._connecting_ahead[origin] = self.loop.create_task(self._connect_idle(origin))
-
-    async def _connect_idle(self, origin: Origin) -> None:
-        # A failure is left for the next request to meet and report.
-        with contextlib.suppress(OSError, ValueError):
-            async with asyncio.timeout(IDLE_S):
-                self.keep(origin, await self.connect(origin))
-        del self._connecting_ahead[origin]
+        fresh_until, address = self._addresses.get(origin, (0.0, ""))
+        if not self._idle.get(origin) and self.loop.time() < fresh_until:
+            # A failure is left for the next request to meet and report.
+            with contextlib.suppress(OSError):
+                self.keep(origin, self._open(origin, address))
 
     def keep(self, origin: Origin, connection: Connection) -> None:
         idle = self._idle.setdefault(origin, [])
@@ -136,8 +157,6 @@ class ConnectionPool:
             self._expiry = self.loop.call_later(1, self._expire)
 
     def close(self) -> None:
-        for connecting in self._connecting_ahead.values():
-            connecting.cancel()
         if self._expiry is not None:
             self._expiry.cancel()
         self._drop_older_than(float("inf"))
@@ -152,3 +171,8 @@ class ConnectionPool:
                 idle.pop(0)[1].close()
             if not idle:
                 del self._idle[origin]
+
+
+def _settle(outcome: asyncio.Future[Exception | None], error: Exception | None) -> None:
+    if not outcome.cancelled():
+        outcome.set_result(error)

@@ -24,8 +24,8 @@ MAX_ERROR_BYTES = 16 << 10
 # Once the outcome is known, how long to wait for the rest: `[DONE]`, or an error's body.
 TAIL_S = 1.0
 TOKEN_GAP_S = 0.8
-# A watched stream that gave text this lately needs no sweep.
-_RELAYED_S = 0.05
+# A sweep only counts a shorter run of a stream that nobody watches, and leaves it in the inlet.
+_UNREAD_CHARS = 2048
 
 Outcome = Completion | AttemptError
 
@@ -135,30 +135,39 @@ class Stream(Exchange):
             if on:
                 self._read_lazily(self.connection)
             else:
-                self.connection.stop_batching()
+                self.connection.read_eagerly()
+                self._pool.loop.call_soon(self.catch_up)
 
     def catch_up(self) -> None:
         if (connection := self.connection) is not None:
-            connection.fetch_held()
-            if connection.body and self.connection is connection:
+            connection.fetch_held(self._pool.loop.time())
+            if (connection.inlet.chars or connection.body) and self.connection is connection:
                 self.on_body()
 
     def sweep(self, now: float) -> None:
-        """Decode what has gathered, and end a request that gets no further."""
+        """Bring the attempt up to date, and end a request that gets no further."""
         if (connection := self.connection) is not None:
-            if self.draft and now - (self.attempt.last_heard_at or 0.0) < _RELAYED_S:
-                return
-            chars = self._answer.chars
+            chars, inlet = self._chars, connection.inlet
             connection.collect(now)
-            if connection.body and self.connection is connection:
+            if self.connection is not connection:
+                return
+            if connection.body or (
+                inlet.chars and (self.draft or self._listed or inlet.chars > _UNREAD_CHARS)
+            ):
                 self.on_body()
-            if self._answer.chars > chars and not self._answer.done:
+            elif (counted := self._answer.chars + inlet.chars) > chars:
+                attempt = self.attempt
+                self._chars = counted
+                attempt.streamed_chars = max(counted, attempt.streamed_chars + 1)
+                attempt.last_heard_at = inlet.heard_at
+            if self._chars > chars and not self._answer.done:
                 return
         connection, answer = self.connection, self._answer
         if connection is None:
             if self._connecting is not None and now - self._sent_at > CONNECT_TIMEOUT_S:
                 self.on_unreachable("timed out")
         elif connection.status == 200:
+            self.attempt.replied_at = self.attempt.replied_at or connection.heard_at
             if answer.done or (answer.has_ended and now - connection.heard_at > TAIL_S):
                 self.on_response(connection, None)
             elif self.interval and answer.chars and now - connection.heard_at > OVERDUE_S:
@@ -174,7 +183,9 @@ class Stream(Exchange):
         assert connection is not None
         if connection.status == 200:
             try:
-                self._answer.read(connection.body, stop_loops=self.attempt.stop_loops)
+                self._answer.read(
+                    connection.body, connection.inlet, stop_loops=self.attempt.stop_loops
+                )
                 self._require_sound_source()
             except AttemptError as error:
                 self._end(error)
@@ -200,9 +211,9 @@ class Stream(Exchange):
     def _completion(self, connection: Connection, cause: str | None) -> Completion:
         """A stream ends properly with its closing events, or else with its HTTP body."""
         if cause is None:
-            self._answer.read_last(connection.body)
+            self._answer.read_last(connection.body, connection.inlet)
         else:
-            self._answer.read(connection.body)
+            self._answer.read(connection.body, connection.inlet)
         self._require_sound_source()
         self._note_progress(connection)
         if cause is not None and not self._answer.has_ended:
@@ -234,6 +245,7 @@ class Stream(Exchange):
 
     def _note_progress(self, connection: Connection) -> None:
         attempt, chars = self.attempt, self._answer.chars
+        attempt.replied_at = attempt.replied_at or connection.heard_at
         if chars > self._chars or self._has_held_tokens(connection):
             self._chars, attempt.streamed_chars = chars, max(chars, attempt.streamed_chars + 1)
             model_id = self._answer.model_id
@@ -248,8 +260,10 @@ class Stream(Exchange):
                     self._pool.connect_ahead(self._origin)
                 if self._gathers:
                     self._read_lazily(connection)
-            if self.draft is not None:
-                self._answer.show(self.draft)
+        elif connection.heard_at != attempt.last_heard_at:
+            attempt.kept_alive_at = connection.heard_at
+        if self.draft is not None and chars:
+            self._answer.show(self.draft)
 
     def _has_held_tokens(self, connection: Connection) -> bool:
         """A parser may hold a call back until it is whole, and send an empty chunk for each token.
@@ -275,10 +289,12 @@ class Stream(Exchange):
 
     def _read_lazily(self, connection: Connection) -> None:
         """Only the first token needs an exact time."""
-        connection.eager = False
-        if self._asks_to_close and self.connection is not None:
+        if self.connection is None:
+            return
+        if self._asks_to_close:
             closes = self._batching.closed_promptly(self.attempt.server)
             connection.batch(known_to_close=closes and not self._origin.secure)
+        connection.read_lazily()
 
     def _observe_pace(self, connection: Connection, completion: Completion) -> None:
         attempt, model, events = self.attempt, self.model.name, self._answer.chunk_count

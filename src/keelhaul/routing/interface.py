@@ -123,6 +123,9 @@ class Attempt:
     streamed_chars: int = 0
     first_heard_at: float | None = None
     last_heard_at: float | None = None
+    # Likewise: when the server answered 200, and when it last sent bytes that were no progress.
+    replied_at: float | None = field(default=None, kw_only=True)
+    kept_alive_at: float | None = field(default=None, kw_only=True)
     # The step that its task had at hand when this was made.
     inputs: Inputs = field(init=False, repr=False)
     # The model as it was then, with its key, since a reload may give its name to another.

@@ -1,0 +1,3 @@
+from keelhaul.backends.inlet import PlainInlet
+
+Inlet = PlainInlet

@@ -1,0 +1,55 @@
+"""Where a connection's bytes come in. `Inlet` is the type in C, if this machine compiled it.
+
+While an inlet is *skimming*, it may take whole HTTP chunks itself and add their data to the body.
+Events that fit the envelope which it expects are not added there: their text joins its *run*, which
+comes before anything in the body. It returns all other bytes, for the parser of HTTP.
+
+An inlet may take as little as it likes, so `PlainInlet` takes nothing and gives the same answers.
+"""
+
+import os
+
+HIGH_WATER_BYTES = 64 << 10
+READ_BYTES = 256 << 10
+
+
+class PlainInlet:
+    __slots__ = ("chars", "fd", "heard_at", "is_skimming")
+
+    def __init__(self, fd: int, body: bytearray) -> None:
+        self.fd = fd
+        # Set only while the next byte to come is the first of a chunk.
+        self.is_skimming = False
+        self.heard_at = 0.0
+        # The code points in the run.
+        self.chars = 0
+
+    def read(self, now: float) -> bytes | None:
+        """Feeds itself what the socket has. Raises EOFError at its end, or OSError."""
+        try:
+            data = os.read(self.fd, READ_BYTES)
+        except BlockingIOError:
+            return None
+        if not data:
+            raise EOFError
+        return self.feed(data, now)
+
+    def feed(self, data: bytes, now: float) -> bytes | None:
+        """The bytes that it did not take. None if it took all, and holds under the high water."""
+        self.heard_at = now
+        return data
+
+    def expect(self, *envelope: bytes) -> None:
+        """Takes an envelope's `before` and `after`, or nothing to expect none."""
+
+    def take_run(self) -> tuple[bytes, int]:
+        """Removes the run, and returns it as a valid JSON string, with its count of events."""
+        return b'""', 0
+
+
+try:
+    from keelhaul.backends._inlet import Inlet as Inlet
+except ImportError:
+    Inlet = PlainInlet  # type: ignore[misc]
+
+IS_NATIVE = Inlet is not PlainInlet
