@@ -15,6 +15,8 @@ from keelhaul_bench.agents.traffic import SESSIONS, SYSTEM_TOKENS, TOOLS_TOKENS,
 
 _CHAT = "chat"
 _TOOLS = 12
+# A simulated output begins with a marker, which is no longer than this.
+_MARKER_CHARS = 48
 
 
 def distinct_text(label: str, chars: float, nonce: int = 0) -> str:
@@ -66,10 +68,11 @@ class Conversation:
         if not work.is_conversation:
             return replace(whole, input=self._added_text())
         tools = _tools(whole.tenant, self._chars_per_token) if self._is_agent else None
+        models = (work.adapter,) if work.adapter else None
         request = replace(
             whole,
             input="",
-            steps=(StepRequest(kind=_CHAT, tools=tools),),
+            steps=(StepRequest(kind=_CHAT, tools=tools, models=models),),
             workflow="auto",
             messages=(*self._start, *self._with_added_text()),
             live=True,
@@ -104,8 +107,14 @@ class Conversation:
         return *history, Message("user", self._added_text())
 
     def _added_text(self) -> str:
-        question = "" if self.turn else self.work.request.input
-        chars = self.work.steps[self.turn].added_tokens * self._chars_per_token - len(question)
-        if question and chars <= 0:
-            return question
-        return distinct_text(f"{self.name}/{self.turn}", chars, self.turn) + question
+        """It ends with the markers that tell a simulated server what is asked of it."""
+        work, step, ending = self.work, self.work.steps[self.turn], ""
+        if step.restarts:
+            # As a summary would, this keeps the question and how the work stands.
+            ending = self._history[-1].text[:_MARKER_CHARS]
+        if step.restarts or not self.turn:
+            ending += work.request.input
+        asked = [self.turn] if work.is_conversation else range(len(work.steps))
+        ending += "".join(work.ask(index).marker() for index in asked)
+        chars = step.added_tokens * self._chars_per_token - len(ending)
+        return distinct_text(f"{self.name}/{self.turn}", chars, self.turn) + ending

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
 
-from keelhaul.config.schema import Model
+from keelhaul.config.schema import with_adapters_filled_in
 from keelhaul.routing.interface import (
     TICK_S,
     Attempt,
@@ -20,7 +20,9 @@ from keelhaul.routing.interface import (
     Fail,
     Failure,
     Fault,
+    Gauges,
     Probe,
+    ReadGauges,
     Router,
     Send,
     Task,
@@ -39,6 +41,7 @@ from keelhaul_bench.routing.engine import COMMIT_S, NETWORK_S
 CLIENT_RETRIES = 2
 # Between its first token and its end, a stream's progress is this many ticks old at most.
 _TICKS_PER_READ = 4
+_CONTROL_PROMPT = [(0, 20)]
 
 
 @dataclass(eq=False)
@@ -106,15 +109,8 @@ class Engine:
 
     def run(self) -> None:
         """Until all measured work has ended or passed its deadline."""
-        models = [
-            Model(
-                name=fleet.name,
-                servers=tuple(fleet.urls),
-                slots=fleet.hardware.slots,
-                context_tokens=CONTEXT_TOKENS,
-            )
-            for fleet in self.world.fleets
-        ]
+        urls = {fleet.name: fleet.urls for fleet in self.world.fleets}
+        models = with_adapters_filled_in(self.world.models(urls))
         self.router.hold(0.0, models, {url: m.slots for m in models for url in m.servers})
         for arrival in self.arrivals:
             self.at(arrival.at_s, self._arrive, arrival)
@@ -137,6 +133,8 @@ class Engine:
                 self._remove(action.attempt)
             elif isinstance(action, Probe):
                 self.at(self.now + NETWORK_S, self._probe, action.server)
+            elif isinstance(action, ReadGauges):
+                self.at(self.now + NETWORK_S, self._read_gauges, self.servers[action.server])
             elif isinstance(action, Fail):
                 self._call_failed(self._calls[action.task.id][0], Fate.FAILED)
 
@@ -230,13 +228,13 @@ class Engine:
         nth, lives = client.tries[step, model], client.history[step]
         client.tries[step, model] += 1
         self.attempts += client.arrival.is_measured
-        outcome, reasoning = traffic.attempt(
-            self.world, client.arrival.work, step, model, lives, nth
-        )
-        if outcome.tokens > attempt.max_tokens:
-            outcome = Outcome(attempt.max_tokens, "length", False, 0, None)
-        prompt = [(0, 20)] if attempt.is_control else self._tokenizer.segments(attempt.inputs)
-        request = Request(prompt, outcome.tokens, min(reasoning, outcome.tokens))
+        work, base = client.arrival.work, self.world.base
+        outcome = work.ask(step).attempt(base, work.truth, model, lives, nth, attempt.max_tokens)
+        adapter = attempt.model if attempt.model in server.fleet.adapters else None
+        prompt = self._tokenizer.segments(attempt.inputs, adapter)
+        if attempt.is_control:
+            prompt, outcome.reasoning_tokens = _CONTROL_PROMPT, 0
+        request = Request(prompt, outcome.tokens, outcome.reasoning_tokens, adapter)
         hidden = request.reasoning_tokens if server.fleet.hides_reasoning else 0
         stream = Stream(client, attempt, server, request, step, outcome, 0, hidden)
         self._open[attempt] = server.streams[request] = stream
@@ -311,8 +309,7 @@ class Engine:
         if client.arrival.is_measured:
             self.prompt_tokens += request.prompt_tokens
             self.cached_tokens += request.cached_tokens
-        is_whole = outcome.finish_reason == "stop"
-        calls = is_whole and work.kind == traffic.SESSIONS and stream.step + 1 < len(work.steps)
+        calls = outcome.finish_reason == "stop" and work.ask(stream.step).calls_tool
         completion = Completion(
             text,
             "tool_calls" if calls else outcome.finish_reason,
@@ -327,6 +324,19 @@ class Engine:
 
     def _probe(self, url: str) -> None:
         self.router.probed(self.now, url, True)
+
+    def _read_gauges(self, server: Server) -> None:
+        self._advance(server)
+        scheduler, hardware, gauges = server.scheduler, server.fleet.hardware, Gauges()
+        if server.fleet.publishes:
+            gauges = Gauges(
+                kv_tokens=hardware.kv_tokens,
+                running=len(scheduler.running),
+                waiting=len(scheduler.waiting),
+                progress=scheduler.prompt_tokens + int(scheduler.generated_tokens),
+                adapter_slots=hardware.adapter_slots if server.fleet.adapters else None,
+            )
+        self.router.gauged(self.now, server.url, gauges)
 
     # Time
 

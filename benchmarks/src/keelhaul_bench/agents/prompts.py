@@ -17,7 +17,7 @@ class Tokenizer:
         # By tenant, whose sessions all have the same tools.
         self._tools: dict[str | None, str] = {}
 
-    def segments(self, inputs: Inputs) -> list[Segment]:
+    def segments(self, inputs: Inputs, adapter: str | None) -> list[Segment]:
         """Tools come first, as in most chat templates."""
         request, texts = inputs.request, list[str]()
         if tools := inputs.step.tools:
@@ -26,7 +26,7 @@ class Tokenizer:
             texts.append(self._tools[request.tenant])
         texts += [message.text for message in request.messages or ()]
         texts += [request.input, *[each.output for each in inputs.earlier], inputs.step.instruction]
-        segments, key = [], 0
+        segments, key = [], hash(adapter or "")
         for text in texts:
             tokens = math.ceil(len(text) / self._chars_per_token)
             while tokens > 0:

@@ -12,8 +12,8 @@ from keelhaul.routing.interface import (
     Send,
     Task,
 )
+from keelhaul.sim.world.asks import LONGEST_OUTPUT_TOKENS
 from keelhaul_bench.agents.rules import Rule
-from keelhaul_bench.agents.traffic import LONGEST_OUTPUT_TOKENS
 
 
 class Proxy:

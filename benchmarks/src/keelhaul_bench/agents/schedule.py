@@ -31,7 +31,7 @@ class Arrival:
 
 @dataclass(frozen=True)
 class Schedule:
-    # In order. They go on for as long as measured work may need, so that it meets a busy pool.
+    # In order. More come before and after those that are measured, so that these meet a busy pool.
     arrivals: list[Arrival]
     # By model: the share of the load that its servers could carry alone.
     could_carry: list[float]

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.request import DEFAULT_TIMEOUT_S, JobRequest
 from keelhaul.sim.world import Kind, Traffic, steps_of
-from keelhaul.sim.world.truth import JobTruth, Outcome, Pairing
+from keelhaul.sim.world.asks import LONGEST_OUTPUT_TOKENS, Ask
+from keelhaul.sim.world.truth import JobTruth, Pairing
 from keelhaul_bench.agents.worlds import AgentWorld, Fleet
 
 SESSIONS, REASONING, SHORT = KINDS = "sessions", "reasoning", "short"
 # About 1 MB. An agent that would pass it cuts its history short.
 LONGEST_PROMPT_TOKENS = 250_000
-LONGEST_OUTPUT_TOKENS = 60_000
 # A client hangs up once its work has taken this many times its deadline.
 PATIENCE = 1.5
 # What all of a tenant's sessions begin with: the tools, and then the system prompt.
@@ -27,6 +27,8 @@ TOOLS_TOKENS, SYSTEM_TOKENS = 6000, 4000
 _MOST_TURNS = 60
 # Mistakes matter so much less in a short chat than in a job's decisive step.
 _CHAT_HARM = 0.5
+# Of short chats, in a world with adapters.
+_ADAPTED_SHARE = 0.3
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +55,8 @@ class Work:
     # Its tenant and its first question. Unless it is a conversation, it is sent as it is.
     request: JobRequest
     is_conversation: bool
+    # An adapter of the weakest model, if it must run on one.
+    adapter: str | None = None
     deadline_s: float = field(init=False)
     states_deadline: bool = field(init=False)
     has_session_id: bool = field(init=False)
@@ -60,6 +64,11 @@ class Work:
     @property
     def shared_tokens(self) -> int:
         return TOOLS_TOKENS + SYSTEM_TOKENS if self.kind == SESSIONS else 0
+
+    def ask(self, index: int) -> Ask:
+        step, is_last = self.steps[index], index + 1 == len(self.steps)
+        calls_tool = self.kind == SESSIONS and not is_last
+        return Ask(index, step.kind, step.output_tokens, step.reasoning_share, calls_tool)
 
 
 class Clients:
@@ -84,6 +93,9 @@ class Clients:
         else:
             steps = self._chat() if is_conversation else self._ordinary(request, job.truth)
         work = Work(self._kind, job.truth, steps, request, is_conversation)
+        adapters = self._world.fleets[0].adapters
+        if adapters and self._kind == SHORT and is_conversation and rng.random() < _ADAPTED_SHARE:
+            work.adapter = rng.choices(adapters, [1 / (1 + n) for n in range(len(adapters))])[0]
         work.deadline_s = self._deadline_s(work)
         work.has_session_id = (
             is_conversation and len(steps) > 1 and rng.random() < habits.session_ids
@@ -189,18 +201,3 @@ def server_seconds(work: Work, fleet: Fleet) -> float:
         total_s += hardware.prefill_stall * step.added_tokens / hardware.prefill_tokens_per_s
         total_s += decoding_s / batch + step.pause_s * held / hardware.kv_tokens
     return total_s
-
-
-def attempt(
-    world: AgentWorld, work: Work, index: int, model: int, lives: int, nth: int
-) -> tuple[Outcome, int]:
-    """The nth try at a step on a model, if no limit cuts it, and how much of it is reasoning.
-
-    It turns out the same under every router.
-    """
-    step = work.steps[index]
-    outcome = Pairing(world.base, work.truth, index, step.kind, model).attempt(lives, nth)
-    noise = Random(hash((work.truth.seed, index, model, nth))).gauss(0, 0.15)
-    tokens = step.output_tokens * world.base.models[model].verbosity * math.exp(noise)
-    outcome.tokens = max(8, min(round(tokens), LONGEST_OUTPUT_TOKENS))
-    return outcome, int(outcome.tokens * step.reasoning_share)

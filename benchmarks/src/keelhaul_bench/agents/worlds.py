@@ -5,9 +5,11 @@ everything that a router was tuned on.
 """
 
 import math
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from random import Random
 
+from keelhaul.config.schema import Model
 from keelhaul.sim.kv import Hardware
 from keelhaul.sim.world import Kind, ModelSpec, World
 from keelhaul.sim.world.random_worlds import random_world
@@ -27,6 +29,11 @@ class Fleet:
     hardware: Hardware
     # Whether its servers send nothing while the model reasons.
     hides_reasoning: bool
+    # Whether they send comments while they have nothing else to send, and whether they have gauges.
+    sends_keep_alives: bool
+    publishes: bool
+    # The most popular is first.
+    adapters: tuple[str, ...] = ()
 
     @property
     def urls(self) -> list[str]:
@@ -63,6 +70,23 @@ class AgentWorld:
     turn: Kind
     # As a share of what the pool could carry if every conversation kept its cache.
     load: float
+
+    def models(self, urls: Mapping[str, Sequence[str]]) -> list[Model]:
+        """As an operator would list them, given each model's servers."""
+        models = [
+            Model(
+                name=fleet.name,
+                servers=tuple(urls[fleet.name]),
+                slots=fleet.hardware.slots,
+                context_tokens=CONTEXT_TOKENS,
+            )
+            for fleet in self.fleets
+        ]
+        return models + [
+            Model(name=adapter, base=fleet.name)
+            for fleet in self.fleets
+            for adapter in fleet.adapters
+        ]
 
 
 class _Ranges(Random):
@@ -113,9 +137,11 @@ def _fleets(rng: _Ranges, names: list[str], servers: int) -> tuple[Fleet, ...]:
     # vLLM reads a prompt in chunks between tokens. SGLang reads it first.
     stall = rng.choice((0.5, 0.8, 0.9, 1.0))
     more_servers, hidden = rng.choice((0.7, 1, 1, 1.5)), rng.choice((0, 0.5, 1))
+    keeps_alive, publishes = rng.random() < 0.4, rng.random() < 0.8
+    adapter_count, adapter_load_s = rng.choice((0, 0, 0, 20)), rng.between(0.2, 1)
     weakness = [(len(names) - 1 - n) / max(len(names) - 1, 1) for n in range(len(names))]
     shares = [more_servers**each for each in weakness]
-    fleets = []
+    fleets: list[Fleet] = []
     for name, weak, share in zip(names, weakness, shares, strict=True):
         own_ms = token_ms / slower**weak
         hardware = Hardware(
@@ -126,7 +152,11 @@ def _fleets(rng: _Ranges, names: list[str], servers: int) -> tuple[Fleet, ...]:
             token_ms_per_request=own_ms / 100,
             token_ms_per_million_held=0.6 * own_ms,
             prefill_stall=stall,
+            adapter_load_s=adapter_load_s,
         )
         count = max(2, round(servers * share / sum(shares)))
-        fleets.append(Fleet(name, count, hardware, hides_reasoning=rng.random() < hidden))
+        adapters = tuple(f"adapter-{n}" for n in range(0 if fleets else adapter_count))
+        fleets.append(
+            Fleet(name, count, hardware, rng.random() < hidden, keeps_alive, publishes, adapters)
+        )
     return tuple(fleets)

@@ -127,11 +127,17 @@ class Released:
                     actions.append(interface.Fail(task, action.code, action.message))
                 case "Probe":
                     actions.append(interface.Probe(action.model, action.server))
+                case "ReadGauges":
+                    actions.append(interface.ReadGauges(action.model, action.server))
         return actions
 
 
 class Recent(Released):
     """A router that knows sessions and tools, and is given every field that it has."""
+
+    def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
+        make = self._old.config.schema.Model
+        self._router.hold(now, [make(**_fields(m, make.__struct_fields__)) for m in models], slots)
 
     def _request(self, asked: JobRequest) -> Any:
         # Its messages are today's own, since copying them for each turn would take most of a run.

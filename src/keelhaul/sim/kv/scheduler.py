@@ -77,7 +77,9 @@ class Scheduler:
         self.running: list[Request] = []
         # When `advance` next has something to do.
         self.next_event_at = math.inf
-        self.read_tokens = self.busy_slot_s = 0.0
+        # As in vLLM's counters, a prompt counts whole, once it has been read.
+        self.prompt_tokens = 0
+        self.generated_tokens = self.busy_slot_s = 0.0
         self.preemptions = self.adapter_loads = 0
         # The least recently used is first.
         self.adapters: OrderedDict[str, None] = OrderedDict()
@@ -141,7 +143,9 @@ class Scheduler:
         seconds, self._at = now - self._at, now
         self.busy_slot_s += seconds * len(self.running)
         self._count += seconds * self._tokens_per_s
-        self._output_tokens += seconds * self._tokens_per_s * len(self._decoding)
+        written = seconds * self._tokens_per_s * len(self._decoding)
+        self._output_tokens += written
+        self.generated_tokens += written
         if self._reading:
             read = seconds * self._speed * self.hardware.prefill_tokens_per_s
             self._reading[0].unread_tokens -= read
@@ -150,6 +154,8 @@ class Scheduler:
     def _handle_events(self) -> None:
         if self._reading and self._reading[0].unread_tokens < 0.5:
             request = self._reading.popleft()
+            self.prompt_tokens += request.prompt_tokens
+            self.generated_tokens += 1
             # Reading a prompt also gives the next token.
             request.unread_tokens, request.decodes_from = 0.0, self._count
             request.written_before += 1
@@ -238,7 +244,6 @@ class Scheduler:
         if not request.has_started:
             request.has_started, request.cached_tokens = True, cached
         unread = request.prompt_tokens - cached + request.written_before
-        self.read_tokens += unread
         # Even a prompt that is wholly cached takes one step of the batch.
         other_s = load_s + self.hardware.token_ms / 1000
         request.unread_tokens = unread + other_s * self.hardware.prefill_tokens_per_s

@@ -6,6 +6,7 @@ It keeps a learning router honest; it is no secret from a person who reads this 
 
 import re
 import struct
+from collections.abc import Iterator
 from hashlib import blake2b
 from typing import Any
 
@@ -26,7 +27,15 @@ class Marker:
 
     def last_in(self, text: str) -> tuple[Any, ...] | None:
         """The fields of the last marker in the text, unless there is none or it was altered."""
-        found = self._pattern.match(text, max(0, text.rfind(f"[{self._label} ")))
+        return next(self.from_last_in(text), None)
+
+    def from_last_in(self, text: str) -> Iterator[tuple[Any, ...] | None]:
+        """As `last_in`, and then the same for each earlier marker."""
+        end = len(text)
+        while (end := text.rfind(f"[{self._label} ", 0, end)) >= 0:
+            yield self._open(self._pattern.match(text, end))
+
+    def _open(self, found: re.Match[str] | None) -> tuple[Any, ...] | None:
         if found is None:
             return None
         sealed = bytes.fromhex(found[1])
@@ -48,3 +57,6 @@ def _mask(tag: bytes, content: bytes) -> bytes:
 JOB = Marker("ticket", "<QhhB")
 # step, model, the job's lives, tokens, checksum of the prompt, nonce
 OUTPUT = Marker("draft", "<BBBIII")
+# step, its usual tokens, the part of them that is reasoning, its difficulty, harm and repair (these
+# four in thousandths), whether it ends in a tool call
+ASK = Marker("ask", "<BIHhHH?")

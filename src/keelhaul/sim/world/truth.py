@@ -38,6 +38,8 @@ class Outcome:
     score: float | None
     # Only a replay of recorded outputs has this.
     text: str | None = None
+    # The part of `tokens` that comes before the text.
+    reasoning_tokens: int = 0
 
 
 @cache
