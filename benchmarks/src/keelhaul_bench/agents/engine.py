@@ -27,7 +27,7 @@ from keelhaul.routing.interface import (
     Send,
     Task,
 )
-from keelhaul.sim.kv import Request, Scheduler
+from keelhaul.sim.kv import KEEP_ALIVE_S, Request, Scheduler
 from keelhaul.sim.world.truth import Outcome
 from keelhaul_bench.agents import traffic
 from keelhaul_bench.agents.conversations import Conversation, distinct_text, tool_call
@@ -241,6 +241,8 @@ class Engine:
         if request.prompt_tokens + attempt.max_tokens > CONTEXT_TOKENS:
             self.at(self.now + NETWORK_S, self._turn_away, stream)
         else:
+            if hasattr(attempt, "replied_at"):
+                attempt.replied_at = self.now
             server.scheduler.add(self.now, request)
             self._set_alarm(server)
 
@@ -285,6 +287,7 @@ class Engine:
         """Show an attempt's progress, as the reader of a real stream would."""
         written = stream.server.scheduler.written(stream.request)
         if (tokens := written - stream.hidden_tokens) <= stream.sent_tokens:
+            self._keep_alive(stream)
             return
         attempt, client, stream.sent_tokens = stream.attempt, stream.client, tokens
         attempt.streamed_chars = int(tokens * self.world.habits.chars_per_token)
@@ -297,6 +300,14 @@ class Engine:
                 client.arrival.first_tokens_s.append(self.now - client.asked_at)
             if attempt.task.streaming is None and written > stream.request.reasoning_tokens:
                 attempt.task.streaming = attempt
+
+    def _keep_alive(self, stream: Stream) -> None:
+        attempt = stream.attempt
+        # The attempts of 0.7.0 have no such field.
+        if stream.server.fleet.sends_keep_alives and hasattr(attempt, "kept_alive_at"):
+            quiet_s = self.now - (attempt.kept_alive_at or attempt.started_at)
+            if min(quiet_s, attempt.silent_s(self.now)) >= KEEP_ALIVE_S:
+                attempt.kept_alive_at = self.now
 
     def _finish(self, stream: Stream) -> None:
         attempt, client, request = stream.attempt, stream.client, stream.request

@@ -171,7 +171,7 @@ class Clients:
         return 2.0 + slack * busy_s + sum(step.pause_s for step in work.steps)
 
 
-def _prompt_tokens(work: Work) -> list[float]:
+def prompt_tokens(work: Work) -> list[float]:
     """Each step's, if every output has its usual length."""
     sizes, prompt = [], float(work.shared_tokens)
     for step in work.steps:
@@ -187,14 +187,14 @@ def _idle_server_s(work: Work, fleet: Fleet) -> list[float]:
     return [
         step.added_tokens / hardware.prefill_tokens_per_s
         + step.output_tokens * hardware.token_s(1, prompt + step.output_tokens / 2)
-        for step, prompt in zip(work.steps, _prompt_tokens(work), strict=True)
+        for step, prompt in zip(work.steps, prompt_tokens(work), strict=True)
     ]
 
 
 def server_seconds(work: Work, fleet: Fleet) -> float:
     """How much of a full server the work takes, if it keeps its cache through its pauses."""
     hardware, total_s = fleet.hardware, 0.0
-    for step, prompt in zip(work.steps, _prompt_tokens(work), strict=True):
+    for step, prompt in zip(work.steps, prompt_tokens(work), strict=True):
         held = prompt - work.shared_tokens + step.output_tokens / 2 + 1
         batch = min(hardware.slots, hardware.kv_tokens / held)
         decoding_s = step.output_tokens * hardware.token_s(batch, batch * held)

@@ -18,6 +18,7 @@ CONTEXT_TOKENS = 320_000
 # The held-out worlds' ranges reach this factor further at both ends.
 _HELD_OUT_REACH = 1.25
 _FIRST_HELD_OUT_WORLD = 7000
+_ADAPTERS = 20
 
 
 @dataclass(frozen=True)
@@ -98,7 +99,7 @@ class _Ranges(Random):
 
 
 def agent_world(number: int, servers: int, *, is_held_out: bool = False) -> AgentWorld:
-    """Even numbers have scores. One world in six has a single model."""
+    """Even numbers have scores. A sixth have a single model, and a third have adapters."""
     rng = _Ranges(f"agents {is_held_out} {number}")
     rng.reach = _HELD_OUT_REACH if is_held_out else 1.0
     base = random_world(number + _FIRST_HELD_OUT_WORLD * is_held_out)
@@ -118,7 +119,7 @@ def agent_world(number: int, servers: int, *, is_held_out: bool = False) -> Agen
         chars_per_token=rng.uniform(3.3, 4.3),
     )
     turn = Kind("turn", 260, rng.gauss(0, 0.2), harm=rng.between(0.03, 0.12))
-    fleets = _fleets(rng, [model.name for model in models], servers)
+    fleets = _fleets(rng, [model.name for model in models], servers, _ADAPTERS * (number % 3 == 1))
     return AgentWorld(base, fleets, habits, turn, load=rng.between(0.45, 0.95))
 
 
@@ -130,7 +131,7 @@ def _models(base: World, count: int) -> tuple[ModelSpec, ...]:
     return tuple(replace(model, context_tokens=CONTEXT_TOKENS) for model in models)
 
 
-def _fleets(rng: _Ranges, names: list[str], servers: int) -> tuple[Fleet, ...]:
+def _fleets(rng: _Ranges, names: list[str], servers: int, adapter_count: int) -> tuple[Fleet, ...]:
     token_ms, slower = rng.between(10, 20), rng.between(1.2, 2.5)
     prefill, memory = rng.between(8000, 25_000), rng.between(450_000, 1_000_000)
     slots, roomier = rng.choice((32, 64, 64, 128)), rng.between(1, 1.5)
@@ -138,7 +139,7 @@ def _fleets(rng: _Ranges, names: list[str], servers: int) -> tuple[Fleet, ...]:
     stall = rng.choice((0.5, 0.8, 0.9, 1.0))
     more_servers, hidden = rng.choice((0.7, 1, 1, 1.5)), rng.choice((0, 0.5, 1))
     keeps_alive, publishes = rng.random() < 0.4, rng.random() < 0.8
-    adapter_count, adapter_load_s = rng.choice((0, 0, 0, 20)), rng.between(0.2, 1)
+    adapter_load_s = rng.between(0.2, 1)
     weakness = [(len(names) - 1 - n) / max(len(names) - 1, 1) for n in range(len(names))]
     shares = [more_servers**each for each in weakness]
     fleets: list[Fleet] = []

@@ -1,0 +1,67 @@
+"""The `agents` rows: their traffic, their rival rules, and that a run repeats exactly."""
+
+from collections import Counter
+
+import msgspec
+import pytest
+
+from keelhaul.jobs.messages import Message
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul_bench.agents import traffic
+from keelhaul_bench.agents.rules import CacheAware, Sticky, Tuning
+from keelhaul_bench.agents.trial import AgentTrial
+from keelhaul_bench.agents.worlds import agent_world
+
+SERVERS = {"small": ["s0", "s1"], "large": ["l0", "l1"]}
+ONE_MODEL = {"large": ["l0", "l1", "l2"]}
+
+
+def ask(rule, *texts):
+    messages = tuple(Message("user", text) for text in texts)
+    return rule.open(0, JobRequest(steps=(StepRequest(),), messages=messages), texts)
+
+
+def test_the_split_fills_the_strongest_model_first():
+    rule = Sticky(SERVERS, [1.0, 0.5], Tuning(fill=0.8))
+    assert Counter(ask(rule, f"{n}")[0] for n in range(100)) == {"large": 40, "small": 60}
+
+
+def test_the_plain_rule_spreads_conversations_and_never_moves_one():
+    rule = Sticky(ONE_MODEL, [1.0], Tuning())
+    homes = [ask(rule, f"{n}")[1] for n in range(3)]
+    assert len(set(homes)) == 3
+    assert {ask(rule, "0", f"turn {n}")[1] for n in range(100)} == {homes[0]}
+
+
+def test_cache_aware_follows_a_long_enough_prefix_until_the_loads_are_uneven():
+    tuning = Tuning(cache_threshold=0.5, balance_abs_threshold=4, balance_rel_threshold=1.5)
+    rule, shared = CacheAware(ONE_MODEL, [1.0], tuning), "x" * 100
+    first = ask(rule, shared, "a")[1]
+    assert [ask(rule, shared, f"{n}")[1] == first for n in range(5)] == [True] * 4 + [False]
+    rule = CacheAware(ONE_MODEL, [1.0], tuning)
+    assert ask(rule, shared, "a")[1] != ask(rule, shared, "b" * 101)[1]
+
+
+def test_sessions_grow_to_a_megabyte_and_reasoning_to_its_limit():
+    def sample(kind):
+        clients = traffic.Clients(agent_world(0, 9), kind, 1)
+        return [clients.next_work() for _ in range(500)]
+
+    prompts = [size for work in sample("sessions") for size in traffic.prompt_tokens(work)]
+    assert 240_000 < max(prompts) <= 250_100
+    assert max(step.output_tokens for work in sample("reasoning") for step in work.steps) == 60_000
+
+
+def test_no_held_out_world_is_an_open_one():
+    worlds = [agent_world(n, 9, is_held_out=out) for n in range(12) for out in (False, True)]
+    assert len({world.base.name for world in worlds}) == len({w.habits for w in worlds}) == 24
+
+
+@pytest.mark.parametrize("router", ["ours", "sticky", "cache-aware"])
+def test_a_mixed_run_settles_every_job_and_repeats_exactly(router):
+    trial = AgentTrial(agent_world(1, 6), traffic.KINDS, length=0.05)
+    first, second = (msgspec.structs.replace(trial.run(router), cpu_s=0) for _ in range(2))
+    assert first == second and first.offered > 10 and first.cached_share > 0.3
+    assert first.miss == pytest.approx(
+        first.wrong + first.late + first.refused + first.failed, abs=0.001
+    )
