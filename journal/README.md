@@ -76,6 +76,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 
 ## Jobs and the API
 
+- [A tool call in the middle of a job](tools-in-the-middle.md)
 - [The HTTP layer](http-api.md)
 - [Agent jobs](agent-jobs.md)
 - [Parallel steps: ids, progress and branches](job-progress-and-branches.md)

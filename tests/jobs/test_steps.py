@@ -141,7 +141,7 @@ def test_a_default_prompt_leaves_skipped_steps_out():
 
 def test_tool_results_directly_follow_the_calls_that_they_answer():
     steps = [{}, {}, {"output": ""}, *[{"output": "", "tool_call_id": id} for id in "ba"], {}]
-    results = [done("Plan"), done("", calls="abc"), done("Note"), done("B"), done("A")]
+    results = [done("Plan"), done("", calls="ab"), done("Note"), done("B"), done("A")]
     again = [done("Once more", calls="a"), done("A2")]
     request = job(*steps, {"output": "", "tool_call_id": "a"}, {})
     messages = sent(request, *results, *again)

@@ -10,6 +10,7 @@ from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.prompt import Prompt, step_messages
 from keelhaul.jobs.inputs import StepRejectedError
 from keelhaul.jobs.messages import FunctionCall, Message, ToolCall
+from keelhaul.jobs.open_calls import ToolResult
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
@@ -55,8 +56,8 @@ def told(job, *results, **last):
 
 @pytest.mark.parametrize(
     "callers",
-    [[A, B], [A, {"name": "b"}], [A | {"for_each": {"items": [1, 2, 3]}}], [A | LOOP]],
-    ids=["parallel", "chain", "items", "rounds"],
+    [[A, B], [A | {"for_each": {"items": [1, 2, 3]}}]],
+    ids=["parallel", "items"],
 )
 def test_calls_to_which_a_server_gave_one_id_each_get_their_own_result(callers):
     job = begin(*callers)
@@ -67,6 +68,15 @@ def test_calls_to_which_a_server_gave_one_id_each_get_their_own_result(callers):
     results[0]["needs"] = [caller["name"] for caller in callers]
     expected = {step: str(step) for step in job.outputs}
     assert told(job, *results) == expected
+
+
+@pytest.mark.parametrize("callers", [[A, {"name": "b"}], [A | LOOP]], ids=["chain", "rounds"])
+def test_the_same_for_calls_that_follow_one_another(callers):
+    job = begin(*callers)
+    job.commit(0, job.with_own_call_ids(0, calling(0)))
+    (step,) = job.answer([ToolResult("call_0", "First")])
+    job.commit(step, output := job.with_own_call_ids(step, calling(step)))
+    assert told(job, result("Second", output.tool_calls[0].id)) == {0: "First", step: "Second"}
 
 
 def test_a_stored_job_whose_parallel_calls_share_an_id_goes_by_each_results_needs():

@@ -1,4 +1,4 @@
-"""Adding steps to an open job."""
+"""Adding to a job that has begun: steps if it is open, and the results of its tool calls."""
 
 import msgspec
 from aiohttp import web
@@ -9,7 +9,7 @@ from keelhaul.api.jobs import check_models
 from keelhaul.api.parsing import decode_body, decode_query
 from keelhaul.api.shapes import AppendQuery
 from keelhaul.api.submitting import all_rounds
-from keelhaul.jobs.bodies import AppendBody
+from keelhaul.jobs.bodies import AppendBody, ToolResultsBody
 from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import MAX_STEPS_IN_ALL
 
@@ -39,6 +39,14 @@ async def append(call: Call) -> web.Response:
             if found.from_step + len(found.steps) <= wanted.after:
                 raise
         job = await call.service.append(call.id, tenant, wanted, from_step)
+    return replies.encoded(call.shown(job).json)
+
+
+async def post_results(call: Call) -> web.Response:
+    from_step = decode_query(call.http.query, AppendQuery).from_step
+    posted = decode_body(await call.body(), ToolResultsBody)
+    async with all_rounds(call.taken_s):
+        job = await call.service.post_results(call.id, call.tenant, posted.results, from_step)
     return replies.encoded(call.shown(job).json)
 
 

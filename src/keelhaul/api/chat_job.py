@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call, is_proxy_in_doubt
 from keelhaul.api.chat_request import ChatRequest, decode_chat, to_earlier_job, to_job
+from keelhaul.api.continuing import continued
 from keelhaul.api.jobs import check_image_models, check_models
 from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.protocols import ClientProtocol, Fields
@@ -35,10 +36,12 @@ class Submitted(NamedTuple):
     chat: ChatRequest
     request: JobRequest
     job: Rendered
+    # 0 unless it goes on with the job of an earlier chat. See `chat_turns`.
+    turn: int = 0
 
 
 async def submit_chat(
-    call: Call, protocol: ClientProtocol, given: Fields, key: str | None
+    call: Call, protocol: ClientProtocol, given: Fields, key: str | None, *, may_continue: bool
 ) -> Submitted:
     digest = digest_body(protocol.name, given) if key or call.proxy_key() else None
     fields = protocol.as_chat(given)
@@ -52,6 +55,8 @@ async def submit_chat(
         refusal = problem.with_traceback(None)
     else:
         call.need_room_to_wait()
+        if may_continue and (earlier := await continued(call, request, is_keyed=key is not None)):
+            return Submitted(chat, request, *earlier)
         if key is None:
             return Submitted(chat, request, await _submit_keyless(call, request))
         try:

@@ -7,6 +7,7 @@ from typing import Any, Literal, Protocol
 
 import msgspec
 
+from keelhaul.api.chat_turns import asked_in
 from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
@@ -36,7 +37,7 @@ class CompletionDetails(msgspec.Struct, frozen=True):
 
 
 class Usage(msgspec.Struct, omit_defaults=True):
-    """The servers' own counts, summed over the committed steps."""
+    """The servers' own counts, summed over the steps that were committed for this request."""
 
     prompt_tokens: int
     completion_tokens: int
@@ -100,11 +101,13 @@ class Outcome:
     stop_sequence: str | None = None
 
     @classmethod
-    def of(cls, job: Job, prompts: Sequence[PromptSize]) -> "Outcome":
+    def of(cls, job: Job, prompts: Sequence[PromptSize], turn: int = 0) -> "Outcome":
         """The calls of a skipped step's stand-in are found only with `job.request`."""
-        answer, usage = _answering_step(job), _usage(job, prompts)
-        text = job.output or ""
-        if answer is None:
+        text, usage = job.output or "", _usage(job, prompts, turn)
+        if (asked := asked_in(job, turn)) is not None:
+            calls = tuple(asked.calls.values())
+            return cls(asked.text, calls, asked.is_cut, usage, asked.reasoning)
+        if (answer := _answering_step(job)) is None:
             return cls(text, (), job.truncated, usage)
         calls = answer.tool_calls or ()
         if answer.finish_reason == "length" and not answer.cut_after_calls:
@@ -145,13 +148,13 @@ def _answering_step(job: Job) -> CompletedStep | None:
     return part if isinstance(part, CompletedStep) else None
 
 
-def _usage(job: Job, prompts: Sequence[PromptSize]) -> Usage:
+def _usage(job: Job, prompts: Sequence[PromptSize], turn: int) -> Usage:
     read = written = cached = reasoned = 0
     named = {step.name or "": len(getattr(step, "output", "")) for step in job.steps}
     # A repeat may get a job with more steps than the workflow has now.
     sized = zip(job.steps, chain(prompts, repeat(prompts[-1])), strict=False)
     for step, prompt in [(part, size) for whole, size in sized for part in parts_of(whole)]:
-        if not isinstance(step, CompletedStep) or step.model is None:
+        if not isinstance(step, CompletedStep) or step.model is None or step.turn != turn:
             continue
         if step.prompt_tokens:
             read += step.prompt_tokens

@@ -25,7 +25,7 @@ from keelhaul.jobs.request import (
     output_index,
 )
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
-from keelhaul.jobs.steps import runs_once, stand_ins
+from keelhaul.jobs.steps import follows_every_wait, runs_once, stand_ins
 from keelhaul.jobs.tool_choice import ToolChoice
 
 _TYPED_OPTIONS = ("temperature", "top_p", "stop", "seed", "presence_penalty", "frequency_penalty")
@@ -138,7 +138,7 @@ def to_job(
         **fields,
         messages=chat.messages,
         tenant=tenant,
-        live=is_live and runs_once(steps, place),
+        live=is_live and runs_once(steps, place) and follows_every_wait(steps, place),
         metadata=chat.metadata or {},
         prompt_cache_key=(chat.prompt_cache_key or chat.user or "")[:MAX_LABEL_CHARS] or None,
     )

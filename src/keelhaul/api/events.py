@@ -26,12 +26,22 @@ _PAUSE_S = 0.2
 _NO_VERSION = 1 << 62
 
 
+class _Rest(msgspec.Struct):
+    waiting: bool
+
+
 async def next_change(
     call: Call, job_id: str, after_version: int = _NO_VERSION, from_step: int = 0
 ) -> Rendered | None:
     """The job once it has ended or passed that version, or None when a heartbeat is due."""
     job = await read_patiently(call, job_id, limits.HEARTBEAT_S, after_version, from_step=from_step)
     return job if job.ended or job.version > after_version else None
+
+
+async def next_rest(call: Call, job_id: str) -> Rendered | None:
+    """The job once it has ended or waits for its client, or None when a heartbeat is due."""
+    job = await read_patiently(call, job_id, limits.HEARTBEAT_S)
+    return job if job.ended or msgspec.json.decode(job.json, type=_Rest).waiting else None
 
 
 async def read_patiently(

@@ -66,7 +66,7 @@ from keelhaul.api.shapes import (
     TagQuery,
     WantedKey,
 )
-from keelhaul.jobs.bodies import AppendBody, JobBody
+from keelhaul.jobs.bodies import AppendBody, JobBody, ToolResultsBody
 from keelhaul.jobs.spans import Timing
 from keelhaul.jobs.view import Job
 from keelhaul.planning.plan import Plan, PlanQuery, TrafficQuery
@@ -101,6 +101,9 @@ ROUTES = (
           headers=("Last-Event-ID",), query=EventsQuery, media="text/event-stream"),
     Route("POST", "/v1/jobs/{id}/steps", appending.append, "tenant", "Add steps to an open job",
           query=AppendQuery, body=AppendBody, reply=Job, refusals=(409, 429, 504)),
+    Route("POST", "/v1/jobs/{id}/tool_results", appending.post_results, "tenant",
+          "Give a job the results of its tool calls",
+          query=AppendQuery, body=ToolResultsBody, reply=Job, refusals=(409, 429, 504)),
     Route("POST", "/v1/jobs/{id}/cancel", jobs.cancel, "tenant", "Cancel a job",
           reply=Job, refusals=(504,)),
     Route("POST", "/v1/jobs/{id}/feedback", jobs.feedback, "tenant", "Say if a job was right",

@@ -107,7 +107,10 @@ def headline(job: Job) -> str:
         line += f", {job.duration_s:.1f} s" + (" (late)" if isinstance(job.late_s, float) else "")
     if calls := job.steps and getattr(job.steps[job.output_index], "tool_calls", None):
         line += f", calling {', '.join(call.function.name for call in calls)}"
-    if job.waiting:
+    if job.tool_calls:
+        names = ", ".join(dict.fromkeys(call.function.name for call in job.tool_calls))
+        line += f", waiting for the results of {names}"
+    elif job.waiting:
         line += ", waiting for more"
     if job.truncated:
         line += ", truncated at a step's max_tokens"

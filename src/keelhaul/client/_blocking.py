@@ -65,6 +65,7 @@ class Client:
     run = _blocking(AsyncClient.run)
     submit = _blocking(AsyncClient.submit)
     append = _blocking(AsyncClient.append)
+    post_results = _blocking(AsyncClient.post_results)
     get = _blocking(AsyncClient.get)
     timing = _blocking(AsyncClient.timing)
     wait = _blocking(AsyncClient.wait)

@@ -12,9 +12,9 @@ from keelhaul.executor.audience import Audience
 from keelhaul.jobs.facts import untimed_facts
 from keelhaul.jobs.history import JobState, unpacked_bytes, with_append
 from keelhaul.jobs.ledger import acceptance, setbacks
-from keelhaul.jobs.packing import pack_result, repack_history
+from keelhaul.jobs.packing import pack_result, repack_history, unpack_tool_results
 from keelhaul.jobs.progress import JobProgress
-from keelhaul.jobs.records import Appended, Entry, RetrySpent, StepDone, Summary
+from keelhaul.jobs.records import Addition, Answered, Appended, Entry, RetrySpent, StepDone, Summary
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sizes import MAX_SHOWN_BYTES, shown_bytes
@@ -69,8 +69,8 @@ class RunningJob:
     history: list[Entry]
     progress: JobProgress
     is_background: bool
-    # From its acceptance until each append, by the index of the append's first step.
-    appends: dict[int, float] = field(default_factory=dict)
+    # From its acceptance until its deadline last began to count. See `lateness.due_from_s`.
+    appended_after_s: float = 0.0
     item_turns: dict[int, float] = field(default_factory=dict)
     handout: int = 0
     # When it, or its latest append, reached this executor.
@@ -112,9 +112,9 @@ class RunningJob:
         run.request_bytes = unpacked_bytes(record)
         if len(history) > 1:
             for entry in history:
-                if isinstance(entry.record, Appended):
-                    run.appends[entry.record.after] = entry.time_s - job.accepted_s
+                if isinstance(entry.record, Addition):
                     run.request_bytes += unpacked_bytes(entry.record)
+            run.appended_after_s = job.appended_after_s
             progress.request = _due_later(progress.request, job.appended_after_s)
             run.inherited = setbacks(history)
             run.shown_bytes = sum(
@@ -136,8 +136,8 @@ class RunningJob:
         return self.accepted_at + self.request.time_limits_s[0]
 
     @property
-    def appended_after_s(self) -> float:
-        return next(reversed(self.appends.values()), 0.0)
+    def version(self) -> int:
+        return 1 + len(fingerprints(self.history))
 
     @property
     def obstacle(self) -> str:
@@ -189,7 +189,6 @@ class RunningJob:
                 run=self,
                 ready_s=now - self.accepted_at,
                 appended_after_s=self.appended_after_s,
-                appends=self.appends,
                 item_turns=self.item_turns,
             )
             if (spent := self.inherited.pop(step, None)) is not None:
@@ -264,14 +263,19 @@ class RunningJob:
         branch.known_prompt_tokens = branch.metered_prompt_tokens = 0
         return branch
 
-    def extend(self, record: Appended, after_s: float) -> None:
-        """The append was committed, this long after the job's acceptance."""
-        if record.after == len(self.request.steps) and self.request.open:
-            self.history.append(Entry(0, 0.0, record))
-            self.request_bytes += unpacked_bytes(record)
-            request = _due_later(with_append(self.request, record), after_s - self.appended_after_s)
-            self.appends = self.appends | {record.after: after_s}
-            self.unstarted += self.progress.extend(request)
+    def extend(self, record: Addition, after_s: float) -> None:
+        """The record was committed. The deadline now counts from so long after acceptance."""
+        request, calls = self.request, self.progress.calls
+        if isinstance(record, Appended) and record.after == len(request.steps) and request.open:
+            request = with_append(request, record)
+        elif isinstance(record, Answered) and calls is not None and record.after == calls.turns:
+            self.unstarted += self.progress.answer(unpack_tool_results(record.body))
+        else:
+            return
+        self.history.append(Entry(0, 0.0, record))
+        self.request_bytes += unpacked_bytes(record)
+        self.unstarted += self.progress.extend(_due_later(request, after_s - self.appended_after_s))
+        self.appended_after_s = after_s
 
     def may_move(self, stalled: int = 0) -> bool:
         """Whether another executor could take it and lose no work, but for `stalled` requests."""

@@ -137,6 +137,8 @@ class JobPath:
             case requests.Extend():
                 append = msgspec.json.decode(request.json, type=AllowedAppend)
                 return await self.front.append(request.job, append)
+            case requests.PostResults():
+                return await self.front.post_results(request.job, request.results)
             case requests.Forward():
                 # Its sender keeps the time limit and the doubt.
                 return await self._caller.call(request.request, object, in_time(), once=True)

@@ -51,6 +51,7 @@ from keelhaul.gateway.traffic import Traced, TrafficSampler, pool_of
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
 from keelhaul.jobs.full_disks import gravest, stops_only_new_jobs
+from keelhaul.jobs.open_calls import ToolResult
 from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.problem import OUTGROWN, Problem, in_doubt, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
@@ -268,6 +269,13 @@ class NodeService(Generic[_Worker]):
         return await self._ask(
             partition, requests.Extend(job, msgspec.json.encode(allowed)), Rendered
         )
+
+    async def post_results(
+        self, job_id: str, tenant: str | None, results: Sequence[ToolResult], from_step: int = 0
+    ) -> Rendered:
+        partition, job = self._locate(job_id, tenant)
+        job = msgspec.structs.replace(job, from_step=from_step)
+        return await self._ask(partition, requests.PostResults(job, results), Rendered)
 
     async def cancel(
         self,

@@ -11,6 +11,7 @@ from msgspec import UNSET, Meta
 from msgspec.structs import force_setattr
 
 from keelhaul.jobs.messages import FunctionCall, ImagePart, ImageUrl, Message, TextPart, ToolCall
+from keelhaul.jobs.open_calls import ToolResult
 from keelhaul.jobs.request import (
     DEFAULT_KIND,
     MAX_ITEMS,
@@ -199,6 +200,16 @@ class JobBody(JobFields, frozen=True, forbid_unknown_fields=True):
 
 class TrialBody(Trial, frozen=True, forbid_unknown_fields=True):
     pass
+
+
+class ToolResultBody(ToolResult, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class ToolResultsBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Results for any of the calls that a job's committed steps have made."""
+
+    results: Annotated[tuple[ToolResultBody, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]
 
 
 class AppendBody(Append, frozen=True, forbid_unknown_fields=True):

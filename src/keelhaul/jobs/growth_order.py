@@ -40,7 +40,7 @@ class _Place:
 
 
 class GrowthOrder:
-    """The unfinished jobs that were submitted open. The one that was appended to last is first."""
+    """The unfinished jobs that their clients may add to. The one that grew last is first."""
 
     def __init__(self) -> None:
         self._places: dict[bytes, _Place] = {}
@@ -67,7 +67,9 @@ class GrowthOrder:
                 del self._lines[line]
 
     def standing(self, key_hash: bytes, clock_s: float) -> Standing:
-        place = self._places[key_hash]
+        if (place := self._places.get(key_hash)) is None:
+            # Results may be posted to a job that has yet to wait for any.
+            return Standing()
         of_all, of_tenant = (self._front(line, FIRST_JOBS, FIRST_BYTES) for line in place.lines)
         leading = self._front(place.lines[1], LEADING_JOBS, LEADING_BYTES)
         is_any_idle = any(clock_s - each.appended_s > _IDLE_S for each in of_tenant.values())

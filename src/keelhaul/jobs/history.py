@@ -16,14 +16,15 @@ from keelhaul.jobs.packing import (
     unpack_request,
     unpack_result,
     unpack_steps,
+    unpack_tool_results,
 )
 from keelhaul.jobs.problem import unreadable
 from keelhaul.jobs.progress import JobProgress
-from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, StepDone
+from keelhaul.jobs.records import Accepted, Answered, Appended, Entry, Failed, Record, StepDone
 from keelhaul.jobs.request import JobFields, JobRequest
 from keelhaul.jobs.result import SKIPPED
 from keelhaul.jobs.row import LOST, Row
-from keelhaul.jobs.shown_steps import add_item_texts, shown_step, shown_steps
+from keelhaul.jobs.shown_steps import add_item_texts, awaited_calls, shown_step, shown_steps
 from keelhaul.jobs.template import INPUT
 from keelhaul.jobs.view import (
     Job,
@@ -71,10 +72,11 @@ class JobState:
     # On the shard's clock.
     accepted_s: float = 0.0
     changed_s: float = 0.0
-    # From its acceptance until its last append, after which its deadline counts afresh.
+    # From its acceptance until its last append or results, after which its deadline counts afresh.
     appended_after_s: float = 0.0
     late_s: float = 0.0
-    appends: int = 0
+    # Its appends, and its posts of tools' results.
+    additions: int = 0
     truncated: bool = False
     error: JobError | None = None
     # Its first feedback, which is not among its records.
@@ -119,7 +121,10 @@ class JobState:
                 self.error = JobError(record.code, record.message)
             elif isinstance(record, Appended):
                 progress.extend(with_append(self.request, record))
-                self.appends += 1
+                self.additions += 1
+            elif isinstance(record, Answered):
+                progress.answer(unpack_tool_results(record.body))
+                self.additions += 1
         self.entries, self.changed_s = len(history), history[-1].time_s
         self.appended_after_s = due_from_s(history) - self.accepted_s
         if self.ended:
@@ -148,11 +153,12 @@ class JobState:
 
     @property
     def waiting(self) -> bool:
-        return self.request.open and self.progress.is_complete and self.error is None
+        awaits_steps = self.request.open and self.progress.is_complete
+        return (awaits_steps or self.progress.awaits_results) and self.error is None
 
     @property
     def version(self) -> int:
-        return 1 + len(self.progress.outputs) + self.appends + (self.error is not None)
+        return 1 + len(self.progress.outputs) + self.additions + (self.error is not None)
 
     def render(self, *, with_request: bool = False, from_step: int = 0) -> Rendered:
         """Steps before `from_step` are left out, up to the first that is pending."""
@@ -185,6 +191,9 @@ class JobState:
             late_s=math.ceil(1000 * self.late_s) / 1000 or msgspec.UNSET,
             output_from=request.output_from or msgspec.UNSET,
         )
+        if progress.calls is not None:
+            job.tool_calls = (not ended and awaited_calls(progress)) or msgspec.UNSET
+            job.tool_results = list(progress.calls.posted.values()) or msgspec.UNSET
         if with_request:
             add_item_texts(progress, job.steps, first)
             submitted = self.submitted

@@ -42,7 +42,7 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
     items: Items | None = None
     # What is wrong with its `tool_call_id`.
     call_objection: str | None = None
-    # With `skip_if`: its job's.
+    # Its job's, if it has a `skip_if` whose `use` can stand in for it.
     parsed: JsonOutputs | None = None
 
     @property
@@ -85,8 +85,9 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
         return StepResult(step.output, "", None, 0, "stop", 0)
 
     def is_skipped(self) -> bool:
-        test = self.step.skip_if
-        return test is not None and holds(test, self._text(test.step), self.parsed or JsonOutputs())
+        if (test := self.step.skip_if) is None or self.parsed is None:
+            return False
+        return holds(test, self._text(test.step), self.parsed)
 
     def skipped_result(self) -> StepResult:
         assert self.step.skip_if is not None

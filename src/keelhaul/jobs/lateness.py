@@ -1,17 +1,17 @@
 """When a job is late, for reports, routing and all that shows a job."""
 
-from keelhaul.jobs.records import Appended, Entry
+from keelhaul.jobs.records import Answered, Appended, Entry
 
 
 def due_from_s(history: list[Entry]) -> float:
-    """When its deadline began to count: at its acceptance, or afresh at its last append.
+    """When its deadline began to count: at its acceptance, or at the last append or results.
 
     A bare close is an append too, since the job has only waited for its client until then.
     """
-    if getattr(history[0].record, "open_steps", 0):
-        for entry in reversed(history):
-            if isinstance(entry.record, Appended):
-                return entry.time_s
+    for entry in reversed(history):
+        record = entry.record
+        if type(record) is Appended or (type(record) is Answered and record.restarts_deadline):
+            return entry.time_s
     return history[0].time_s
 
 

@@ -22,6 +22,7 @@ from keelhaul.jobs.packing import (
 from keelhaul.jobs.records import (
     ENTRY_OVERHEAD_BYTES,
     Accepted,
+    Answered,
     Appended,
     BucketRecord,
     Deleted,
@@ -35,6 +36,7 @@ from keelhaul.jobs.records import (
     SessionSaved,
     StepDone,
     Summary,
+    Waiting,
     ends_job,
 )
 from keelhaul.jobs.row import Row
@@ -76,19 +78,23 @@ class History(list[Entry]):
     __slots__ = (
         "_done",
         "_workflow",
+        "answers",
         "appends",
         "is_background",
         "is_blank",
+        "may_grow",
         "next_step",
         "nonce",
         "size",
-        "was_open",
     )
 
     def __init__(self, first: Entry, job: Accepted) -> None:
         self.append(first)
         self.nonce, self.size = job.nonce, ENTRY_OVERHEAD_BYTES + len(job.body)
-        self.is_background, self.was_open = job.is_background, job.open_steps > 0
+        self.is_background = job.is_background
+        # Whether it was submitted open, or has since waited for the results of tools or had some.
+        self.may_grow = job.open_steps > 0
+        self.answers: tuple[Answered, ...] = ()
         self.is_blank = job.body == BLANK
         self.appends: tuple[Appended, ...] = ()
         # Most jobs commit their steps in order. Once one does not, it has a set, and this is -1.
@@ -111,6 +117,10 @@ class History(list[Entry]):
         self.is_blank |= is_blank(entry)
         if isinstance(record := entry.record, Appended):
             self.appends += (record,)
+        elif isinstance(record, Answered):
+            self.answers, self.may_grow = (*self.answers, record), True
+        elif isinstance(record, Waiting):
+            self.may_grow = True
         elif not isinstance(record, StepDone):
             return
         elif record.step == self.next_step:
@@ -163,7 +173,7 @@ class Ledger:
             if history.is_background:
                 self._count_background(history, history, 1)
         self.growth_order = GrowthOrder()
-        for history in sorted([h for h in self.live.values() if h.was_open], key=due_from_s):
+        for history in sorted([h for h in self.live.values() if h.may_grow], key=due_from_s):
             self._count_growth(acceptance(history), history)
         # Every row past index `rows_after` is here. Earlier ones are only in the archive.
         self.rows_after = image.rows_after
@@ -194,7 +204,7 @@ class Ledger:
                 and record.step == history.next_step
                 and record.nonce == history.nonce
                 and record.body != BLANK
-                and not (history.is_background or history.was_open)
+                and not (history.is_background or history.may_grow)
             ):
                 history.append(entry)
                 history.next_step += 1
@@ -221,16 +231,17 @@ class Ledger:
                     self._count_background(begun, begun, 1)
                 if record.open_steps:
                     self._count_growth(record, begun)
-        elif isinstance(record, (StepDone, RetrySpent, Failed, Appended)):
+        elif isinstance(record, (StepDone, RetrySpent, Failed, Appended, Answered, Waiting)):
             history = self.live.get(record.key_hash)
             if not history or not _comes_next(record, history):
                 return
+            was_counted = history.may_grow
             history.add(entry)
             self.live_bytes += entry.size
             if history.is_background:
                 self._count_background(history, [entry], 1)
-            if history.was_open:
-                self._count_growth(acceptance(history), [entry])
+            if history.may_grow:
+                self._count_growth(acceptance(history), [entry] if was_counted else history)
             if ends_job(record):
                 self._end(index, record.key_hash)
         elif isinstance(record, Deleted):
@@ -326,7 +337,7 @@ class Ledger:
                 self._call_ends.add(key_hash, end.time_s)
         if job.is_background:
             self._count_background(history, history, -1)
-        if history.was_open:
+        if history.may_grow:
             self.growth_order.remove(key_hash)
         if history.is_blank:
             return
@@ -375,7 +386,7 @@ class Ledger:
         for entry in entries:
             if entry.record is job:
                 self.growth_order.add(job.key_hash, job.tenant, job.is_background)
-            elif isinstance(entry.record, Appended):
+            elif isinstance(entry.record, (Appended, Answered)):
                 self.growth_order.note_append(job.key_hash, entry.time_s)
             self.growth_order.grow(job.key_hash, held_bytes(entry.record))
 
@@ -420,15 +431,20 @@ def open_steps(history: list[Entry]) -> int:
     return acceptance(history).open_steps
 
 
+def awaits_results(history: list[Entry]) -> bool:
+    """Whether a job that has not ended can run nothing until a tool call has its result."""
+    return type(history[-1].record) is Waiting
+
+
 def is_waiting(history: list[Entry]) -> bool:
-    """Whether a job that has not ended is open and has done all its steps."""
+    """Whether a job that has not ended waits for its client: for results, or for more steps."""
     steps = open_steps(history)
-    return steps > 0 and steps == finished_steps(history)
+    return awaits_results(history) or (steps > 0 and steps == finished_steps(history))
 
 
 def live_version(history: History) -> int:
     """The version of a job that has not ended."""
-    return 1 + len(history.done) + len(appends(history))
+    return 1 + len(history.done) + len(history.appends) + len(history.answers)
 
 
 def setbacks(history: list[Entry]) -> dict[StepId, RetrySpent]:
@@ -449,7 +465,9 @@ def setbacks(history: list[Entry]) -> dict[StepId, RetrySpent]:
     return found
 
 
-def _comes_next(record: StepDone | RetrySpent | Failed | Appended, history: History) -> bool:
+def _comes_next(
+    record: StepDone | RetrySpent | Failed | Appended | Answered | Waiting, history: History
+) -> bool:
     """False for a record that is repeated, late or about another job."""
     if record.nonce and record.nonce != history.nonce:
         return False
@@ -459,6 +477,8 @@ def _comes_next(record: StepDone | RetrySpent | Failed | Appended, history: Hist
         return record.step not in history.done
     if isinstance(record, Appended):
         return record.after == open_steps(history) != 0
+    if isinstance(record, Answered):
+        return record.after == len(history.answers)
     if isinstance(record, RetrySpent) and record.nonce:
         own = [entry for entry in history if getattr(entry.record, "step", None) == record.step]
         known = setbacks(own).get(record.step)

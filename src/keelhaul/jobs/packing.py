@@ -9,6 +9,7 @@ those on and store them unread, also when the job ends.
 """
 
 import struct
+from collections.abc import Sequence
 from contextlib import suppress
 from itertools import starmap
 from typing import Any
@@ -21,7 +22,8 @@ from msgspec.structs import astuple, replace
 from keelhaul.jobs import format_1
 from keelhaul.jobs.compression import compress, compress_harder, decompress
 from keelhaul.jobs.messages import Message, ToolCall
-from keelhaul.jobs.records import Accepted, Appended, Entry, StepDone
+from keelhaul.jobs.open_calls import ToolResult
+from keelhaul.jobs.records import Accepted, Addition, Entry, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, Decision, Option, StepResult
 
@@ -170,6 +172,14 @@ def unpack_steps(body: bytes) -> tuple[StepRequest, ...]:
     return msgspec.json.decode(expand(body), type=tuple[StepRequest, ...])
 
 
+def pack_tool_results(results: Sequence[ToolResult]) -> bytes:
+    return compress(_to_json(results))
+
+
+def unpack_tool_results(body: bytes) -> list[ToolResult]:
+    return msgspec.json.decode(expand(body), type=list[ToolResult])
+
+
 def pack_result(result: StepResult) -> bytes:
     """Fields go by position, so a new one must come last in its class and have a default."""
     if result.finish_reason == SKIPPED:
@@ -227,7 +237,7 @@ def repack_history(history: list[Entry]) -> bytes | None:
                     )
                 else:
                     record = replace(record, body=expand(body))
-            is_timed = isinstance(record, Appended)
+            is_timed = isinstance(record, Addition)
             entries.append(Entry(0, entry.time_s if is_timed else 0.0, record))
     except zstandard.ZstdError:
         # The job is being failed for this very record, and that must still work.

@@ -12,9 +12,11 @@ from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.inputs import Inputs, ToolAnswer
 from keelhaul.jobs.items import Items, items_of
 from keelhaul.jobs.json_outputs import JsonOutputs
+from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.open_calls import OpenCalls, ToolResult
 from keelhaul.jobs.request import MAX_PARTS, JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
-from keelhaul.jobs.step_ids import StepId, index_of, item_id, round_id, round_of
+from keelhaul.jobs.step_ids import StepId, index_of, item_id, item_of, round_id, round_of
 from keelhaul.jobs.steps import Objection
 from keelhaul.jobs.tool_results import ToolResults
 
@@ -23,9 +25,10 @@ _NO_NAMES: Mapping[str, str] = {}
 
 
 class JobProgress:
-    """All of it follows from the request and the order of the commits, in whatever process.
+    """All of it follows from the request and the order of the records, in whatever process.
 
     A step is finished once it, or all its items, or its loop's last round, is committed.
+    A step that sees a tool call with no result is held: it is not ready until the result comes.
     """
 
     __slots__ = (
@@ -33,17 +36,20 @@ class JobProgress:
         "_claimed_ids",
         "_done",
         "_found_items",
+        "_held",
         "_items",
         "_items_left",
         "_names",
         "_parsed",
         "_parts",
         "_ready",
+        "calls",
         "finished",
         "graph",
         "is_chain",
         "outputs",
         "request",
+        "turn_of",
     )
 
     def __init__(self, request: JobRequest, outputs: Iterable[StepResult] = ()) -> None:
@@ -72,6 +78,12 @@ class JobProgress:
         # By a tool call's id: what has committed it, and what an executor has chosen it for.
         self._callers: dict[str, list[StepId]] = {}
         self._claimed_ids: dict[str, StepId] = {}
+        # None until a step has called a tool, which most jobs never do.
+        self.calls: OpenCalls | None = None
+        # The steps and rounds that would be ready, but for a call with no result.
+        self._held: dict[StepId, None] = {}
+        # For what was committed after results were posted: how many posts came before it.
+        self.turn_of: dict[StepId, int] = {}
         self.request = _NO_REQUEST
         self.extend(request)
         for output in outputs:
@@ -94,10 +106,31 @@ class JobProgress:
             return len(self.finished)
         return (self._done ^ (self._done + 1)).bit_length() - 1
 
+    @property
+    def awaits_results(self) -> bool:
+        """Whether nothing more can run until a tool call has its result."""
+        return bool(self._held) and not (self._ready or any(self._items_left.values()))
+
+    def awaited_calls(self) -> list[tuple[StepId, ToolCall]]:
+        """The calls with no result that a step which has yet to run would see, with their makers.
+
+        A call that one of the job's own steps is about to answer is left out.
+        """
+        if self.calls is None:
+            return []
+        steps, seen = self.request.steps, 0
+        for index in range(len(steps)):
+            seen |= 0 if index in self.finished else self._sees(index)
+        answered = {step.tool_call_id for step in steps}
+        found = {c.id: (s, c) for s, c in self.calls.lacking(seen) if c.id not in answered}
+        for held in self._held:
+            found |= {c.id: (s, c) for s, c in self.calls.lacking(self._sees(index_of(held)))}
+        return sorted(found.values(), key=lambda each: (index_of(each[0]), each[0]))
+
     def ready(self) -> list[StepId]:
-        """What is not committed, though all that it needs is."""
+        """What is not committed, though all that it needs is, the results of tools included."""
         if self.is_chain:
-            return [] if self.is_complete else [len(self.finished)]
+            return [] if self.is_complete or self._held else [len(self.finished)]
         items = (
             item
             for index, left in self._items_left.items()
@@ -113,6 +146,11 @@ class JobProgress:
 
     def items(self, index: int) -> Sequence[str] | None:
         """Those of a step with `for_each`, if they are known and it can have them."""
+        source = (asked := self.request.steps[index].for_each) and asked.step
+        calls = None if index in self._items else self.calls
+        if source and calls and any(calls.lacking(1 << self.graph.places[source])):
+            # A result that is yet to be posted will change what its source's name stands for.
+            return None
         items = self._find_items(index)
         return None if items is None or items.objection else items.texts
 
@@ -142,21 +180,25 @@ class JobProgress:
         if self.is_chain:
             seen, earlier = range(index), list(self.finished.values())[:index]
             if has_names:
-                named = {s.name: r.output for s, r in zip(steps, earlier, strict=False) if s.name}
+                names = [each.name for each in steps[:index]]
+                named = {name: self._text(i, earlier[i]) for i, name in enumerate(names) if name}
         else:
             seen = self._seen(step)
             earlier = [self.outputs[each] for each in seen]
             named = self._named(step, self._names_in(index)) if has_names else named
+        answers: Sequence[ToolAnswer] = ()
+        if self.calls is not None:
+            earlier, answers = self._with_results(seen, self.calls)
         return Inputs(
             self.request,
             step,
             asked,
             earlier,
-            self._answers(seen) if self._callers else (),
+            answers,
             named,
             self._items[index] if asked.for_each is not None else None,
             None if asked.tool_call_id is None else self._tool_results().objection(index),
-            None if asked.skip_if is None else self._parsed,
+            self._parsed if self._has_a_stand_in(asked) else None,
         )
 
     def skipped_result(self, step: StepId) -> StepResult:
@@ -179,6 +221,9 @@ class JobProgress:
         graph, known = self.graph_for_append(), self.request.steps
         for step in more:
             graph.add(step)
+        for place, step in enumerate(more):
+            if cause := self._objection_to_a_result_step(step, graph.sees[len(known) + place]):
+                return place, Objection("tool_call_id", cause)
         results = ToolResults([*known, *more], graph, self.finished, self._callers)
         for place, step in enumerate(more):
             cause = results.objection(len(known) + place)
@@ -211,11 +256,11 @@ class JobProgress:
 
     def commit(self, step: StepId, result: StepResult) -> list[StepId]:
         """Returns what has become ready."""
-        for call in result.tool_calls or ():
-            self._callers.setdefault(call.id, []).append(step)
+        if result.tool_calls or self.calls is not None:
+            self._note_calls(step, result)
         if self.is_chain:
             self.outputs[step] = self.finished[step] = result
-            return [step + 1] if step + 1 < len(self.request.steps) else []
+            return self._start(step + 1) if step + 1 < len(self.request.steps) else []
         index, finishes = index_of(step), self._finishes(step, result)
         self.outputs[step] = result
         self._ready.pop(step, None)
@@ -225,25 +270,35 @@ class JobProgress:
             for each in finishes:
                 self.finished[each] = result if step == each == finishes[0] else self._whole(each)
                 self._done |= 1 << each
-            return self._start(self.graph.followers[index])
+            return self._start_those_due(self.graph.followers[index])
         if (loop := self.graph.loops.get(index)) is None:
             return []
         turn = round_of(step)
         then = round_id(index + 1, turn) if index + 1 in loop else round_id(loop[0], turn + 1)
-        self._ready[then] = None
-        return [then]
+        return self._start(then)
+
+    def answer(self, results: Iterable[ToolResult]) -> list[StepId]:
+        """Take the results of one post. Returns what has become ready."""
+        assert self.calls is not None, "results are committed only for calls that were"
+        self.calls.post(results)
+        return self._start_held()
+
+    def has_call(self, call_id: str) -> bool:
+        return call_id in self._callers
 
     def extend(self, request: JobRequest) -> list[StepId]:
         """Take the request as an append has left it. Returns what has become ready."""
         steps, known = request.steps, len(self.request.steps)
         self.request = request
         if self.is_chain and not any(step.shapes_a_graph for step in steps[known:]):
-            return [known] if len(self.finished) == known < len(steps) else []
+            is_due = len(self.finished) == known < len(steps)
+            return self._start(known) if is_due else self._start_held()
         if self.is_chain:
             self.is_chain, self._done = False, (1 << len(self.finished)) - 1
-            self._ready = {len(self.finished): None} if len(self.finished) < known else {}
+            is_running = len(self.finished) < known and not self._held
+            self._ready = {len(self.finished): None} if is_running else {}
         self.whole_graph()
-        return self._start(range(known, len(steps)))
+        return self._start_held() + self._start_those_due(range(known, len(steps)))
 
     def whole_graph(self) -> Graph:
         """With all its steps, even if they are a chain."""
@@ -259,34 +314,113 @@ class JobProgress:
     def _tool_results(self) -> ToolResults:
         return ToolResults(self.request.steps, self.whole_graph(), self.finished, self._callers)
 
-    def _answers(self, seen: Sequence[StepId]) -> list[ToolAnswer]:
-        results, answers = self._tool_results(), []
-        places = {step: place for place, step in enumerate(seen)}
-        for step, place in places.items():
+    def _note_calls(self, step: StepId, result: StepResult) -> None:
+        calls = self.calls = self.calls or OpenCalls()
+        index = index_of(step)
+        if (held := step if item_of(step) is None else index) in self._held:
+            # Releases before 0.8.0 ran it without the result, and their jobs must still be read.
+            del self._held[held]
+            self._make_ready(held)
+        for call in result.tool_calls or ():
+            self._callers.setdefault(call.id, []).append(step)
+        if result.tool_calls:
+            calls.add(step, result.tool_calls)
+        call_id = self.request.steps[index].tool_call_id
+        if call_id is not None and result.finish_reason != SKIPPED:
+            calls.note_answering_step(index, call_id)
+        if calls.turns:
+            self.turn_of[step] = calls.turns
+
+    def _with_results(
+        self, seen: Sequence[StepId], calls: OpenCalls
+    ) -> tuple[list[StepResult], list[ToolAnswer]]:
+        """The outputs that a step sees, each followed by the results that were posted for it."""
+        results, earlier, answers = self._tool_results(), list[StepResult](), list[ToolAnswer]()
+        places: dict[StepId, int] = {}
+        for step in seen:
+            places[step] = len(earlier)
+            earlier.append(output := self.outputs[step])
             call_id = self.request.steps[index_of(step)].tool_call_id
-            if call_id is not None and self.outputs[step].finish_reason != SKIPPED:
+            if call_id is not None and output.finish_reason != SKIPPED:
                 caller = results.caller(step)
                 assert caller is not None, "a result is committed only if its step sees the call"
-                answers.append(ToolAnswer(places[caller], call_id, place))
-        return answers
+                answers.append(ToolAnswer(places[caller], call_id, places[step]))
+            for posted in calls.results_for(output):
+                answers.append(ToolAnswer(places[step], posted.tool_call_id, len(earlier)))
+                earlier.append(StepResult(posted.output, "", None, 0, "stop", 0))
+        return earlier, answers
+
+    def _text(self, index: int, result: StepResult) -> str:
+        """What the step's name stands for, if this is its latest result."""
+        if self.calls is None or not self.calls.posted:
+            return result.output
+        if index in self._items_left:
+            items = [self.calls.text_of(self.outputs[item]) for item in self._parts_of(index)]
+            return msgspec.json.encode(items).decode()
+        return self.calls.text_of(result)
+
+    def _has_a_stand_in(self, step: StepRequest) -> bool:
+        """An output that only led to a tool's result answers nothing, so it stands in for none."""
+        if step.skip_if is None or self.calls is None or not self.calls.posted:
+            return step.skip_if is not None
+        index = self.whole_graph().places[step.skip_if.use]
+        parts = self.rounds(index)[-1:] or map(self.outputs.get, self._parts_of(index))
+        return not any(self.calls.results_for(part) for part in parts if part is not None)
+
+    def _objection_to_a_result_step(self, step: StepRequest, sees: int) -> str | None:
+        if step.tool_call_id is None or self.calls is None:
+            return None
+        if step.tool_call_id in self.calls.posted:
+            return "names a call whose result has been posted"
+        for index in map(index_of, self._held):
+            is_stuck = sees >> index & 1 and self.request.steps[index].output is None
+            lacking = self.calls.lacking(self._sees(index)) if is_stuck else ()
+            if any(call.id == step.tool_call_id for _, call in lacking):
+                return "names a call that an earlier step waits for. Post it to `tool_results`"
+        return None
 
     def _may_be_skipped(self, step: StepRequest, graph: Graph) -> bool:
         if step.skip_if is None:
             return False
-        tested = self.finished.get(graph.places[step.skip_if.step])
-        return tested is None or holds(step.skip_if, tested.output, self._parsed)
+        tested = self.finished.get(index := graph.places[step.skip_if.step])
+        return tested is None or holds(step.skip_if, self._text(index, tested), self._parsed)
 
-    def _start(self, candidates: Iterable[int]) -> list[StepId]:
-        ready: list[StepId] = []
-        for index in candidates:
-            if not self.graph.waits_for[index] & ~self._done:
-                is_plain = self.request.steps[index].for_each is None
-                if is_plain or not self._starts_items(index):
-                    self._ready[index] = None
-                    ready.append(index)
-                else:
-                    ready += self._parts_of(index)
-        return ready
+    def _start_those_due(self, candidates: Iterable[int]) -> list[StepId]:
+        due = [index for index in candidates if not self.graph.waits_for[index] & ~self._done]
+        return [each for index in due for each in self._start(index)]
+
+    def _start_held(self) -> list[StepId]:
+        held, self._held = self._held, {}
+        return [each for step in held for each in self._start(step)]
+
+    def _start(self, step: StepId) -> list[StepId]:
+        """Every step and round passes here once all that it needs is committed."""
+        if self.calls is not None and self._lacks_a_result(index_of(step), self.calls):
+            self._held[step] = None
+            return []
+        return self._make_ready(step)
+
+    def _lacks_a_result(self, index: int, calls: OpenCalls) -> bool:
+        steps = self.request.steps
+        if steps[index].output is not None and any(each.tool_call_id for each in steps[index:]):
+            # The client's own text brings a result, or leads up to a step that does.
+            return False
+        return any(calls.lacking(self._sees(index)))
+
+    def _sees(self, index: int) -> int:
+        """The set of steps whose outputs it sees, which in a loop includes the earlier rounds."""
+        if self.is_chain:
+            return (1 << index) - 1
+        loop = self.graph.loops.get(index, range(0))
+        return self.graph.sees[index] | (1 << loop.stop) - (1 << loop.start)
+
+    def _make_ready(self, step: StepId) -> list[StepId]:
+        if self.is_chain:
+            return [step]
+        if self.request.steps[index_of(step)].for_each is None or not self._starts_items(step):
+            self._ready[step] = None
+            return [step]
+        return self._parts_of(step)
 
     def _starts_items(self, index: int) -> bool:
         """False if it has none to run, and is to be settled as a whole, without a server."""
@@ -308,8 +442,9 @@ class JobProgress:
             if asked.step is None:
                 self._items[index] = items_of(asked, "", self._parsed)
             elif (source := self.finished.get(self.graph.places[asked.step])) is not None:
-                if (place := (source.output, asked.field)) not in self._found_items:
-                    self._found_items[place] = items_of(asked, source.output, self._parsed)
+                text = self._text(self.graph.places[asked.step], source)
+                if (place := (text, asked.field)) not in self._found_items:
+                    self._found_items[place] = items_of(asked, text, self._parsed)
                 self._items[index] = self._found_items[place]
         return self._items.get(index)
 
@@ -363,7 +498,8 @@ class JobProgress:
         asked = self.request.steps[index_of(step)]
         assert asked.skip_if is not None
         named = self._named(step, (asked.skip_if.step, asked.skip_if.use))
-        return Inputs(self.request, step, asked, (), (), named, parsed=self._parsed)
+        parsed = self._parsed if self._has_a_stand_in(asked) else None
+        return Inputs(self.request, step, asked, (), (), named, parsed=parsed)
 
     def _names_in(self, index: int) -> set[str]:
         """A prompt may be megabytes, so it is not read again for each item and round."""
@@ -386,7 +522,7 @@ class JobProgress:
             elif graph.sees[own_loop.start] >> each & 1:
                 latest[each] = self.finished.get(each)
         return {
-            name: result.output if result else ""
+            name: self._text(each, result) if result else ""
             for each, result in latest.items()
             if (name := steps[each].name)
         }

@@ -131,6 +131,31 @@ class Appended(_Record, frozen=True, tag=7):
     models: ModelList = ()
 
 
+class Answered(_Record, frozen=True, tag=40):
+    """Results of tool calls, for a job to which `after` such posts had been made."""
+
+    key_hash: bytes
+    nonce: str
+    after: int
+    body: bytes
+    # False for a session's call, which is due when its session is.
+    restarts_deadline: bool = True
+
+
+class Waiting(_Record, frozen=True, tag=41):
+    """Nothing of the job can run until results are posted. It holds until the job's next record.
+
+    Readers work that out from the job's text. This tells those who leave the text packed.
+    """
+
+    key_hash: bytes
+    nonce: str
+
+
+# What a client adds to a job that has begun.
+Addition = Appended | Answered
+
+
 class Deleted(_Record, frozen=True, tag=5):
     key_hash: bytes
     # The index of the row that it deletes. 0 before format 4.
@@ -298,6 +323,8 @@ Record = (
     | RetrySpent
     | Failed
     | Appended
+    | Answered
+    | Waiting
     | Deleted
     | Labelled
     | SessionSaved

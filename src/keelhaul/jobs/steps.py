@@ -66,10 +66,28 @@ def output_objection(output_from: str | None, steps: Sequence[StepRequest]) -> O
 
 def runs_once(steps: Sequence[StepRequest], index: int) -> bool:
     """Whether the step has neither items nor rounds."""
+    return steps[index].for_each is None and index not in _graph_of(steps).loops
+
+
+def early_callers(steps: Sequence[StepRequest]) -> list[int]:
+    """The steps whose tool calls would make the job wait, since a step or a round follows them."""
+    if not any(step.tools for step in steps):
+        return []
+    graph = _graph_of(steps)
+    followed = {*graph.loops, *[each for n in range(len(steps)) for each in graph.seen_by(n)]}
+    return [index for index in sorted(followed) if steps[index].tools]
+
+
+def follows_every_wait(steps: Sequence[StepRequest], index: int) -> bool:
+    """Whether the job is sure not to wait for a tool's result once this step has started."""
+    return not (callers := early_callers(steps)) or {*callers} <= {*_graph_of(steps).seen_by(index)}
+
+
+def _graph_of(steps: Sequence[StepRequest]) -> Graph:
     graph = Graph()
     for step in steps:
         graph.add(step)
-    return steps[index].for_each is None and index not in graph.loops
+    return graph
 
 
 def stand_ins(steps: Sequence[StepRequest], index: int) -> Iterator[int]:

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from keelhaul.jobs.history import JobState
-from keelhaul.jobs.records import Appended, Entry, Failed, StepDone
+from keelhaul.jobs.records import Addition, Appended, Entry, Failed, StepDone, Waiting
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.spans import ACTIVITIES, Activity, Span, Timing, Unsettled, flattened
 from keelhaul.jobs.step_ids import index_of
@@ -67,18 +67,20 @@ def _with_pauses_as_failed(flat: list[Span]) -> Iterator[Span]:
 
 
 def _waits_for_the_client(history: list[Entry], job: JobState, total_s: float) -> Iterator[Span]:
-    finished, since_s = 0, 0.0
+    finished, since_s, awaits_results = 0, 0.0, False
     for entry in history:
         record, at_s = entry.record, entry.time_s - job.accepted_s
         if isinstance(record, StepDone):
             # An ended job does not keep the times of its outputs' entries.
             spans = _spans_of(0, job.progress.outputs[record.step])
             finished, since_s = record.finished_steps, max([since_s, *(s.to_s for s in spans)])
-        elif isinstance(record, Appended):
-            if finished == record.after:
+        elif isinstance(record, Waiting):
+            awaits_results = True
+        elif isinstance(record, Addition):
+            if awaits_results or (isinstance(record, Appended) and finished == record.after):
                 yield Span("client", since_s, at_s)
-            since_s = at_s
-    if job.request.open and job.progress.is_complete:
+            since_s, awaits_results = at_s, False
+    if (job.request.open and job.progress.is_complete) or job.progress.awaits_results:
         yield Span("client", since_s, total_s)
 
 

@@ -6,6 +6,7 @@ from typing import Any, ClassVar, Literal
 import msgspec
 
 from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.open_calls import PostedResult
 from keelhaul.jobs.request import Priority, output_index
 from keelhaul.jobs.result import Decision
 
@@ -52,6 +53,8 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_de
     rounds: "list[Step] | None" = None
     exhausted: bool = False
     item: str | None = None
+    # How many posts of tools' results came before it was committed.
+    turn: int = 0
 
     status: ClassVar[Literal["completed"]] = "completed"
 
@@ -101,6 +104,16 @@ class Draft(msgspec.Struct, omit_defaults=True):
     round: int = 0
 
 
+class AwaitedCall(ToolCall, frozen=True, kw_only=True):
+    """A call whose result the job needs, and the step, item and round that made it, from 0."""
+
+    step: int
+    item: int | None = None
+    round: int = 0
+    # The step's `max_tokens` may have cut its arguments, so it must not be run as it stands.
+    cut: bool = False
+
+
 class JobError(msgspec.Struct, frozen=True):
     code: str
     message: str
@@ -123,7 +136,8 @@ class Job(msgspec.Struct):
     duration_s: float | None
     # Whether any step's output stopped at its `max_tokens`.
     truncated: bool = False
-    # Whether it is open and has done all its steps.
+    # Whether nothing runs until its client acts: by posting results for `tool_calls`, or else by
+    # appending to an open job that has done all its steps.
     waiting: bool = False
     tags: tuple[str, ...] = ()
     priority: Priority = "normal"
@@ -141,6 +155,9 @@ class Job(msgspec.Struct):
     from_step: int | msgspec.UnsetType = msgspec.UNSET
     # Of those steps. A cluster that was restored from a backup may have run them again.
     earlier_crc: int | msgspec.UnsetType = msgspec.UNSET
+    # Only if there are any: the calls whose results later steps need, and the results so far.
+    tool_calls: list[AwaitedCall] | msgspec.UnsetType = msgspec.UNSET
+    tool_results: list[PostedResult] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def output_index(self) -> int:

@@ -7,7 +7,8 @@ from collections.abc import Callable
 
 from keelhaul.consensus.membership import count_of_term, first_term_of
 from keelhaul.consensus.status import ReplicaStatus
-from keelhaul.jobs.records import Appended, Entry, StepDone
+from keelhaul.jobs.ledger import History
+from keelhaul.jobs.records import Addition, Appended, Entry, StepDone
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.drafts import Subscriber
 from keelhaul.leader.executors import Attached, Executors
@@ -103,8 +104,8 @@ class Handout:
         if job.stage is ACCEPTED and not claim.records:
             self.tell_committed(job, 0)
         for entry in missed:
-            if isinstance(entry.record, Appended):
-                self.tell_appended(job, entry.record, entry.time_s - self._history(job)[0].time_s)
+            if isinstance(entry.record, Addition):
+                self.tell_appended(job, entry.record, job.appended_after_s)
             elif isinstance(entry.record, StepDone):
                 self.tell_committed(job, entry.record.attempt)
 
@@ -135,7 +136,7 @@ class Handout:
             committed = Committed(job.record.key_hash, job.nonce, attempt)
             self.executors.outbox[job.executor].append(committed)
 
-    def tell_appended(self, job: LiveJob, record: Appended, after_s: float) -> None:
+    def tell_appended(self, job: LiveJob, record: Addition, after_s: float) -> None:
         if job.executor is None:
             self.queue(job)
         else:
@@ -192,7 +193,8 @@ class Handout:
         waiting, self._ran_at = self._waiting, now
         while waiting and self._may_hand_out():
             if _needs_executor(job := waiting[0][2]):
-                last = self.executors.if_not_full(job.last_executor) if job.is_open else None
+                goes_on = job.is_open or bool(self._history(job).answers)
+                last = self.executors.if_not_full(job.last_executor) if goes_on else None
                 if (executor := last or self.executors.emptiest()) is None:
                     return
                 self._assign(now, job, executor)
@@ -254,7 +256,7 @@ class Handout:
             job.executor, job.is_unasked = None, False
             self.queue(job, first=True)
 
-    def _history(self, job: LiveJob) -> list[Entry]:
+    def _history(self, job: LiveJob) -> History:
         return self._replica.shards[job.shard].ledger.live[job.record.key_hash]
 
     def _missed(self, claim: Claim, job: LiveJob) -> list[Entry] | None:
@@ -266,14 +268,14 @@ class Handout:
             return None
         if claim.handout == job.handout and job.executor is not None:
             return None
-        history = self._history(job) if job.stage is ACCEPTED else []
+        history: list[Entry] = self._history(job) if job.stage is ACCEPTED else []
         known = set(claim.records)
         if (job.ending and not job.outputs) or not known <= set(fingerprints(history)):
             return None
         missed = [
             entry
             for entry in history
-            if isinstance(entry.record, (StepDone, Appended))
+            if isinstance(entry.record, StepDone | Addition)
             and fingerprint(entry.record) not in known
         ]
         outputs = [entry.record for entry in missed if isinstance(entry.record, StepDone)]
@@ -306,5 +308,4 @@ def _background_fill(executor: Attached) -> float:
 def _needs_executor(job: LiveJob) -> bool:
     """A job is queued again once an output or an append that is on its way is committed."""
     is_idle = job.executor is None and not job.outputs and not job.appending
-    is_waiting = job.is_open and job.finished_steps == job.total_steps
-    return is_idle and not is_waiting and job.stage is ACCEPTED and not job.ending
+    return is_idle and not job.is_waiting and job.stage is ACCEPTED and not job.ending

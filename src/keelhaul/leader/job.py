@@ -5,7 +5,7 @@ import enum
 import msgspec
 
 from keelhaul.jobs.packing import expanded_bytes, unpack_head
-from keelhaul.jobs.records import Accepted, Appended, RetrySpent
+from keelhaul.jobs.records import Accepted, Addition, Appended, RetrySpent
 from keelhaul.jobs.spans import Unsettled
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.leader.drafts import Subscriptions
@@ -72,7 +72,9 @@ class LiveJob(msgspec.Struct, eq=False):
     # Both count appends that are only proposed.
     total_steps: int = 0
     is_open: bool = False
-    # Appends on their way through the log.
+    # It can run nothing until a tool call has its result. This too counts what is only proposed.
+    awaits_results: bool = False
+    # Appends and posts of results on their way through the log.
     appending: int = 0
     # From its acceptance until its last append. See `lateness.due_from_s`.
     appended_after_s: float = 0.0
@@ -85,15 +87,22 @@ class LiveJob(msgspec.Struct, eq=False):
     def due_at(self) -> float:
         return self.accepted_at + self.appended_after_s + self.deadline_s
 
+    @property
+    def is_waiting(self) -> bool:
+        """Whether it waits for its client, for the results of tools or for more steps."""
+        return self.awaits_results or (self.is_open and self.proposed_steps == self.total_steps)
+
     def overdue_s(self, now: float) -> float:
-        """How long it has been late. An open job that waits for its client is not."""
-        is_waiting = self.is_open and self.proposed_steps == self.total_steps
-        is_timed = self.stage is ACCEPTED and not (is_waiting or self.record.is_background)
+        """How long it has been late. A job that waits for its client is not."""
+        is_timed = self.stage is ACCEPTED and not (self.is_waiting or self.record.is_background)
         return max(now - self.due_at, 0.0) if is_timed else 0.0
 
-    def note_append(self, record: Appended, after_s: float) -> None:
-        self.total_steps, self.is_open = record.after + record.count, not record.close
-        self.appended_after_s = after_s
+    def note_append(self, record: Addition, after_s: float) -> None:
+        self.awaits_results = False
+        if isinstance(record, Appended):
+            self.total_steps, self.is_open = record.after + record.count, not record.close
+        if isinstance(record, Appended) or record.restarts_deadline:
+            self.appended_after_s = after_s
 
     @classmethod
     def of(cls, record: Accepted, shard: int, accepted_at: float, stage: JobStage) -> "LiveJob":

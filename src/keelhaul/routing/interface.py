@@ -47,8 +47,6 @@ class Task:
     inherited_failures: int = 0
     # From its acceptance until its last append. The request's `deadline_s` includes this.
     appended_after_s: float = field(default=0.0, kw_only=True)
-    # The same for each append, by the index of its first step.
-    appends: Mapping[int, float] = field(default_factory=dict, kw_only=True)
     # What its failures have shown, here or elsewhere. The router writes it.
     memo: bytes = field(default=b"", kw_only=True)
     # The crashes of servers under the current step, here or elsewhere. The router adds to them.

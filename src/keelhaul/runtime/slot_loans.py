@@ -90,8 +90,7 @@ class SlotLoans:
         jobs = sum(
             generation_of_id(job.record.job_id) <= parents
             for job in self._leader.jobs.values()
-            if not job.record.is_background
-            and not (job.is_open and job.proposed_steps == job.total_steps)
+            if not job.record.is_background and not job.is_waiting
         )
         slots = sum(model.slots * len(model.servers) for model in self._config().models)
         steps = min(_STEPS, _STEPS * jobs * parents // max(slots, 1))

@@ -26,7 +26,7 @@ from keelhaul.backends.client import ModelClient
 from keelhaul.config.addresses import without_queries
 from keelhaul.config.schema import Model
 from keelhaul.jobs.packing import unpack_head
-from keelhaul.jobs.records import Accepted, Appended, Failed, StepDone
+from keelhaul.jobs.records import Accepted, Addition, Answered, Appended, Failed, StepDone
 from keelhaul.jobs.step_ids import index_of
 from keelhaul.leader.job import LiveJob
 from keelhaul.routing.interface import Attempt, Completion, Failure
@@ -85,7 +85,7 @@ class Spans:
         flusher.start()
         flusher.join(_FLUSH_S)
 
-    def committed(self, job: LiveJob, record: Accepted | StepDone | Failed | Appended) -> None:
+    def committed(self, job: LiveJob, record: Accepted | StepDone | Failed | Addition) -> None:
         """Call before the leader updates `job` for the record."""
         now_ns, accepted = time.time_ns(), job.record
         began_ns = min(now_ns, int(accepted.created_at * 1e9))
@@ -110,7 +110,9 @@ class Spans:
                 place.step_began_ns = now_ns - int(1e9 * output.took_s)
             self._record("step", place, step, place.step_began_ns, facts, error)
             place.step_began_ns = now_ns
-        elif isinstance(record, Appended) and job.finished_steps == record.after:
+        elif isinstance(record, Answered) or (
+            isinstance(record, Appended) and job.finished_steps == record.after
+        ):
             place.step_began_ns = now_ns
         if error or (isinstance(record, StepDone | Appended) and record.last):
             facts = {"keelhaul.tenant": accepted.tenant, "keelhaul.workflow": accepted.workflow}

@@ -1,0 +1,301 @@
+"""A tool call in the middle of a job is answered before later steps run."""
+
+import json
+import uuid
+
+import anthropic
+import msgspec
+import openai
+import pytest
+from support.model_servers import chats
+from support.scripted_server import DONE, delta, finish, streamed, usage
+from support.site import ACME, NODES, ZETA, Site, bearer
+from support.waiting import within
+
+from keelhaul.api.call_ids import job_named_by, own_call_id
+from keelhaul.client import ApiError, Client, Step
+from keelhaul.config.schema import Workflow
+
+TOOL = {"type": "function", "function": {"name": "run_tests", "parameters": {"type": "object"}}}
+PLAN, VERDICT = {"instruction": "PLAN"}, {"instruction": "VERDICT"}
+TEST = {"instruction": "TEST", "tools": [TOOL]}
+FAILED = "3 tests failed"
+REVISE = VERDICT | {"skip_if": {"step": "check", "starts_with": "PASS", "use": "solve"}}
+WORKFLOWS = {
+    "review": {"steps": [PLAN, TEST, VERDICT]},
+    "brief": {"steps": [TEST | {"max_tokens": 10}, VERDICT]},
+    "twice": {"steps": [TEST, TEST, VERDICT]},
+    "wide": {
+        "steps": [
+            TEST | {"name": "a", "for_each": {"items": ["x", "y"]}},
+            TEST | {"name": "b", "needs": []},
+            VERDICT | {"needs": ["a", "b"]},
+        ]
+    },
+    "loop": {
+        "steps": [
+            TEST | {"name": "a"},
+            VERDICT | {"repeat": {"from": "a", "until": {"starts_with": "Approve"}, "max": 3}},
+        ]
+    },
+    "revised": {
+        "steps": [
+            {"name": "solve", "instruction": "SOLVE"},
+            {"name": "check", "instruction": "CHECK"},
+            REVISE,
+        ]
+    },
+    "checked": {
+        "steps": [{"name": "solve", "instruction": "SOLVE"}, {"instruction": "CHECK"}],
+        "output_from": "solve",
+    },
+}
+
+
+def reviewer(body):
+    """It gives every call the same id, as some servers do."""
+    results = [each["content"] for each in body["messages"] if each["role"] == "tool"]
+    asked = json.dumps(body["messages"][-1])
+    if "TEST" in asked or ("SOLVE" in asked and not results):
+        function = {"name": "run_tests", "arguments": '{"all": true}'}
+        call = delta("Testing.", tool_calls=[{"index": 0, "id": "call_0", "function": function}])
+        ending = "length" if body["max_tokens"] == 10 else "tool_calls"
+        return streamed(call, finish(ending), usage(10, 100), DONE)
+    verdict = "Reject." if results[-1:] == [FAILED] else "Approve."
+    text = "Read it." if "PLAN" in asked else "PASS" if "CHECK" in asked else verdict
+    return streamed(delta(text), finish(), usage(10, 100), DONE)
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    models = {"only": {"slots": 64, "side_requests": False}}
+    with Site(tmp_path_factory.mktemp("site"), answer=reviewer, models=models) as site:
+        listed = [fields | {"name": name} for name, fields in WORKFLOWS.items()]
+        site.form(workflows=msgspec.convert(listed, tuple[Workflow, ...]))
+        yield site
+
+
+pytestmark = pytest.mark.xdist_group("tools_in_the_middle")
+
+
+class Chat:
+    """One conversation, whose requests go to the nodes in turn."""
+
+    def __init__(self, site, model, stream=False, **options):
+        self.site, self.stream, self.options = site, stream, {"model": model, **options}
+        self.question, self.requests = f"Review {uuid.uuid4().hex}.", 0
+        self.history = [{"role": "user", "content": self.question}]
+
+    def url(self):
+        self.requests += 1
+        return self.site.url(NODES[self.requests % len(NODES)])
+
+    def ask(self, key=ACME, **options):
+        """Sets `reply`, `text` and `calls`, and adds the answer to the history."""
+        with openai.OpenAI(base_url=f"{self.url()}/v1", api_key=key.token) as client:
+            asked = self.options | {"messages": self.history} | options
+            if self.stream:
+                with client.chat.completions.stream(**asked) as stream:
+                    self.reply = stream.get_final_completion()
+            else:
+                self.reply = client.chat.completions.create(**asked)
+        message = self.reply.choices[0].message
+        self.text, self.calls = message.content, [call.id for call in message.tool_calls or ()]
+        self.history.append(message.model_dump(exclude_none=True))
+        return self
+
+    def tell(self, result):
+        self.history += [{"role": "tool", "tool_call_id": c, "content": result} for c in self.calls]
+        return self
+
+    def runs(self, instruction):
+        (server,) = self.site.servers.values()
+        sent = [each.body["messages"][-1] for each in chats(server, self.question)]
+        return sum(instruction in json.dumps(last) for last in sent)
+
+
+class Response(Chat):
+    def ask(self):
+        with openai.OpenAI(base_url=f"{self.url()}/v1", api_key=ACME.token) as client:
+            if self.stream:
+                with client.responses.stream(input=self.history, **self.options) as stream:
+                    self.reply = stream.get_final_response()
+            else:
+                self.reply = client.responses.create(input=self.history, **self.options)
+        self.text = self.reply.output_text
+        self.calls = [item.call_id for item in self.reply.output if item.type == "function_call"]
+        self.history += [item.model_dump(exclude_none=True) for item in self.reply.output]
+        return self
+
+    def tell(self, result):
+        item = {"type": "function_call_output", "output": result}
+        self.history += [item | {"call_id": each} for each in self.calls]
+        return self
+
+
+class Message(Chat):
+    def ask(self):
+        with anthropic.Anthropic(base_url=self.url(), api_key=ACME.token) as client:
+            asked = self.options | {"messages": self.history, "max_tokens": 100}
+            if self.stream:
+                with client.messages.stream(**asked) as stream:
+                    self.reply = stream.get_final_message()
+            else:
+                self.reply = client.messages.create(**asked)
+        blocks = self.reply.content
+        self.text = "".join(block.text for block in blocks if block.type == "text")
+        self.calls = [block.id for block in blocks if block.type == "tool_use"]
+        self.history.append({"role": "assistant", "content": blocks})
+        return self
+
+    def tell(self, result):
+        block = {"type": "tool_result", "content": result}
+        blocks = [block | {"tool_use_id": each} for each in self.calls]
+        self.history.append({"role": "user", "content": blocks})
+        return self
+
+
+def job_of(site, job_id):
+    return site.call("n1", f"/v1/jobs/{job_id}", headers=bearer(ACME))[1]
+
+
+def test_a_job_shows_what_it_waits_for_and_goes_on_once_all_results_are_posted(site):
+    with Client([site.url(node) for node in NODES], key=ACME.token) as client:
+        job = client.run("Review a.py", workflow="wide")
+        assert (job.status, job.waiting, job.output) == ("in_progress", True, None)
+        assert [(call.step, call.item) for call in job.tool_calls] == [(0, 0), (0, 1), (1, None)]
+        first, *others = [call.id for call in job.tool_calls]
+        for _ in range(2):
+            partly = client.post_results(job.id, {first: "Fine."})
+            assert partly.waiting and partly.version == job.version + 1
+        for results, status in ({first: "Other."}, 409), ({"unknown": "Fine."}, 422):
+            with pytest.raises(ApiError) as refusal:
+                client.post_results(job.id, results)
+            assert refusal.value.status == status
+        body = {"results": [{"tool_call_id": others[0], "output": "Forged."}]}
+        path = f"/v1/jobs/{job.id}/tool_results"
+        assert site.call("n2", path, body, headers=bearer(ZETA))[0] == 404
+        client.post_results(job.id, dict.fromkeys(others, FAILED))
+        job = client.wait(job.id)
+        assert job.output == "Reject." and not job.tool_calls
+        assert [result.turn for result in job.tool_results] == [1, 2, 2]
+        assert client.post_results(job.id, {first: "Fine."}).output == "Reject."
+
+
+@pytest.mark.parametrize("priority", ["normal", "background"])
+def test_an_open_job_takes_a_result_for_a_step_that_was_appended_without_one(site, priority):
+    with Client(site.url("n2"), key=ACME.token) as client:
+        job = client.run("Review a.py", [TEST], open=True, priority=priority)
+        job = client.wait(client.append(job, [Step("VERDICT")], close=True).id)
+        client.post_results(job.id, {job.tool_calls[0].id: FAILED})
+        assert client.wait(job.id).output == "Reject."
+
+
+def test_a_job_whose_result_never_comes_times_out_and_says_why(site):
+    job = site.run_job(job={"steps": [TEST, VERDICT], "timeout_s": 3})
+    assert job["error"]["code"] == "timed_out" and "tool calls" in job["error"]["message"]
+
+
+@pytest.mark.parametrize("stream", [False, True], ids=["whole", "streamed"])
+@pytest.mark.parametrize("protocol", [Chat, Response, Message])
+def test_the_caller_gets_the_call_and_its_next_request_goes_on_with_the_job(site, protocol, stream):
+    chat = protocol(site, "review", stream).ask()
+    job_id = chat.reply.id
+    assert (chat.text, len(chat.calls)) == ("Testing.", 1)
+    assert (chat.tell(FAILED).ask().text, chat.calls, chat.reply.id) == ("Reject.", [], job_id)
+    assert (chat.runs("PLAN"), chat.runs("TEST"), chat.runs("VERDICT")) == (1, 1, 1)
+
+
+def test_parallel_calls_come_in_one_reply(site):
+    chat = Chat(site, "wide").ask()
+    assert len(set(chat.calls)) == 3
+    assert (chat.tell(FAILED).ask().text, chat.runs("TEST")) == ("Reject.", 3)
+
+
+def test_a_loop_asks_in_each_round(site):
+    chat = Chat(site, "loop", stream=True).ask().tell(FAILED).ask()
+    assert (chat.tell("All pass.").ask().text, chat.runs("TEST")) == ("Approve.", 2)
+
+
+def test_a_sessions_calls_go_on_with_one_job(site):
+    headers = {"Keelhaul-Session": uuid.uuid4().hex, "Keelhaul-Deadline": "600"}
+    chat = Chat(site, "review", extra_headers=headers).ask().tell(FAILED).ask()
+    assert (chat.text, chat.runs("PLAN")) == ("Reject.", 1)
+
+
+def test_a_repeat_gets_its_own_turns_reply_and_each_token_is_counted_once(site):
+    chat, key = Chat(site, "twice"), {"Idempotency-Key": uuid.uuid4().hex}
+    first = chat.ask(extra_headers=key).reply
+    second = chat.tell("All pass.").ask().reply
+    third = chat.tell(FAILED).ask().reply
+    assert [reply.usage.completion_tokens for reply in (first, second, third)] == [10, 10, 10]
+    whole = chat.history
+    for length, reply, headers in (1, first, key), (3, second, {}), (5, third, {}):
+        chat.history = whole[:length]
+        assert chat.ask(extra_headers=headers).reply == reply
+    assert chat.runs("TEST") == 2
+
+
+@pytest.mark.parametrize(
+    "change", ["tenant", "question", "arguments", "option", "remark", "result"]
+)
+def test_any_other_request_starts_a_new_job(site, change):
+    chat, options = Chat(site, "review").ask().tell(FAILED), {}
+    job_id, (question, call, result) = chat.reply.id, chat.history
+    match change:
+        case "tenant":
+            options = {"key": ZETA}
+        case "question":
+            question["content"] += " And b.py."
+        case "arguments":
+            call["tool_calls"][0]["function"]["arguments"] = '{"all": false}'
+        case "option":
+            options = {"temperature": 0.5}
+        case "remark":
+            chat.history.append({"role": "user", "content": "Hurry."})
+        case "result":
+            chat.ask().history.pop()
+            result["content"] = "All pass."
+    assert chat.ask(**options).reply.id != job_id
+    assert job_of(site, job_id)["waiting"] is (change != "result")
+
+
+def test_results_for_a_cancelled_job_start_a_new_one(site):
+    chat = Chat(site, "review").ask()
+    job_id = chat.reply.id
+    site.call("n1", f"/v1/jobs/{job_id}/cancel", method="POST", headers=bearer(ACME))
+    assert chat.tell(FAILED).ask().reply.id != job_id
+
+
+@pytest.mark.parametrize("workflow", ["revised", "checked"])
+def test_a_call_of_the_callers_own_tool_is_followed_by_a_real_answer(site, workflow):
+    chat = Chat(
+        site,
+        workflow,
+        stream=True,
+        tools=[TOOL | {"function": {"name": "run_tests", "strict": True}}],
+    )
+    assert chat.ask().calls
+    assert (chat.tell(FAILED).ask().text, chat.calls) == ("Reject.", [])
+
+
+def test_a_cut_call_is_not_handed_over_and_no_verdict_is_given(site):
+    chat = Chat(site, "brief")
+    assert (chat.ask().reply.choices[0].finish_reason, chat.calls) == ("length", [])
+    assert job_of(site, chat.reply.id)["tool_calls"][0]["cut"] and not chat.runs("VERDICT")
+
+
+def test_a_conversation_goes_on_after_every_node_was_killed(site):
+    chat = Chat(site, "twice").ask().tell("All pass.").ask()
+    site.kill(*NODES)
+    site.start(*NODES)
+    site.wait_ready(*NODES)
+    assert within(10, lambda: job_of(site, chat.reply.id).get("waiting"))
+    assert (chat.tell(FAILED).ask().text, chat.runs("TEST")) == ("Reject.", 2)
+
+
+@pytest.mark.parametrize("generation", ["", "01", "ff"])
+def test_a_calls_id_names_its_job_within_the_length_that_openai_takes(generation):
+    job_id = f"job_{'0f' * 16}{generation}00c0ffee"
+    call_id = own_call_id(job_id, "call_0")
+    assert job_named_by(call_id) == job_id and len(call_id) == 40
