@@ -166,6 +166,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [The tails of twelve nodes: a short cycle and a spare worker](short-cycle-and-a-spare-worker.md)
 - [The figures of release 0.6.0](performance-of-0.6.0.md)
 - [Five of twelve nodes killed, with one worker each](one-worker-nodes.md)
+- [Leases on chats, and failures that outlast a leader](leases-on-chats.md)
 
 ## Benchmarks and checks
 

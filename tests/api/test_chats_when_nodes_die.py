@@ -37,7 +37,6 @@ def hang_up_on_a_chat(m, node="n1"):
 # The kill must come within 2 s of the hang-up, which needs quiet cores.
 @pytest.mark.heavy
 @pytest.mark.idle
-@open_bug("K46", "runs on for nobody")
 @pytest.mark.parametrize("nodes", [1, 3])
 def test_a_chat_is_cancelled_though_every_node_dies_soon_after_the_hang_up(tmp_path, nodes):
     """docs/api.md: "A chat with no `Idempotency-Key` is cancelled when its caller hangs up"."""

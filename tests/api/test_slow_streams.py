@@ -73,30 +73,24 @@ async def test_a_reader_that_is_behind_when_the_job_completes_gets_it_all(api, d
     assert events[-1]["type"] == "response.completed"
 
 
-async def test_a_chat_whose_caller_hangs_up_in_an_outage_is_cancelled_after_it(api, monkeypatch):
-    cancel, refusals = api.service.cancel, [unavailable("Cut off."), outcome_unknown()]
+async def test_a_chat_whose_caller_hangs_up_in_an_outage_is_left_to_its_lease(api, monkeypatch):
+    async def cancel_in_the_outage(*_):
+        raise unavailable("Cut off.")
 
-    async def cancel_after_the_outage(*arguments, **options):
-        if refusals:
-            raise refusals.pop()
-        return await cancel(*arguments, **options)
-
-    monkeypatch.setattr(api.service, "cancel", cancel_after_the_outage)
+    monkeypatch.setattr(api.service, "cancel", cancel_in_the_outage)
     _, writer = await api.connect(HEAD + BODY)
-    await until(lambda: api.server.shared.waiting)
+    await until(lambda: api.service.attended)
     writer.close()
-    await until(lambda: api.service.jobs["job_0000"].status == "failed")
+    await until(lambda: not api.service.attended)
+    assert api.service.requests["job_0000"].attended
 
 
-async def test_so_is_one_whose_caller_hangs_up_while_its_submit_is_in_doubt(api):
-    api.service.submit_gate = asyncio.Event()
-    api.service.refusals = [outcome_unknown(), *[unavailable("Cut off.")] * 2]
-    _, writer = await api.connect(HEAD + BODY)
-    await until(lambda: api.service.submit_gate._waiters)
+async def test_so_is_one_whose_submit_is_in_doubt(api):
+    api.service.refusals = [outcome_unknown()]
+    reader, writer = await api.connect(HEAD + BODY)
+    assert b" 504 " in await reader.readline()
     writer.close()
-    await writer.wait_closed()
-    api.service.submit_gate.set()
-    await until(lambda: [job.status for job in api.service.jobs.values()] == ["failed"])
+    assert api.service.requests["job_0000"].attended and not api.service.attended
 
 
 async def test_a_stream_with_no_room_for_its_answer_names_its_job(api):

@@ -13,7 +13,7 @@ from support.scripted_server import until
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.gateway import draft_feed
 from keelhaul.gateway.draft_feed import DraftFeed
-from keelhaul.gateway.leader_drafts import LeaderDrafts
+from keelhaul.gateway.leader_requests import LeaderRequests
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.drafts import (
@@ -32,7 +32,9 @@ class Stage:
     def __init__(self):
         self.partition = ScriptedPartition()
         self.executor = self.partition.add_executor(is_runner=False)
-        self.leading = LeaderDrafts(self.partition.leader, self.partition.pump)
+        self.leading = LeaderRequests(
+            self.partition.replica, self.partition.leader, *[None] * 4, self.partition.pump, None
+        )
         self.term = 1
         self.feed = DraftFeed(self.ask, lambda: (HERE, self.term), CpuQueue())
         self.loss, self.asked, self.draws = 0.0, 0, random.Random(1)
@@ -42,7 +44,7 @@ class Stage:
         self.asked += 1
         if self.draws.random() < self.loss:
             raise unavailable("Lost.")
-        self.leading.subscribe(subscribe)
+        await self.leading.serve(subscribe)
         self.deliver()
 
     def deliver(self):

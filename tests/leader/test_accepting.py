@@ -15,8 +15,7 @@ from keelhaul.jobs.packing import pack_result
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import StepDone
 from keelhaul.jobs.result import StepResult
-from keelhaul.leader.drafts import Addressee, Subscriber
-from keelhaul.peers.requests import Accept, Cancel, Erase, Label, Read, Subscribe, WantedDrafts
+from keelhaul.peers.requests import Accept, Cancel, Erase, Label, Read
 from keelhaul.routing.interface import Refusal
 
 
@@ -145,21 +144,6 @@ async def test_a_refusal_answers_all_who_waited_with_its_key_and_no_later_caller
     *refusals, later = calls.result()
     assert [getattr(refusal, "code", None) for refusal in refusals] == ["busy"] * 20
     assert later[0] == accept.record.job_id
-
-
-async def test_a_new_leader_lets_a_chats_repeat_speak_before_it_cancels(alone, monkeypatch):
-    monkeypatch.setattr("keelhaul.gateway.leader_drafts._AWAITED_S", 1.0)
-    _, key_hash, job_id = job = await alone.accept("Why?")
-    cancelling = asyncio.create_task(alone.requests.serve(Cancel(*job, unless_awaited=True)))
-    while not cancelling.done():
-        await asyncio.sleep(0.05)
-        await alone.requests.serve(
-            Subscribe(
-                [WantedDrafts(Subscriber(Addressee("n", 0, "n"), 0), key_hash, job_id, None, True)]
-            )
-        )
-    await cancelling
-    assert alone.jobs.live(0, key_hash) is not None
 
 
 @pytest.mark.parametrize("code", ["not_ended", "key_ended"])

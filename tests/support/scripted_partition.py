@@ -113,8 +113,9 @@ class ScriptedPartition:
     def record(self, text="Why?", steps=1, tenant="tenant", step=None, **options):
         key_hash = self._random.randbytes(16)
         asked = (step or StepRequest(),) * steps
-        body = pack_request(JobRequest(text, asked, tenant=tenant, **options))
-        return Accepted(key_hash, new_job_id(key_hash), tenant, 0.0, body)
+        request = JobRequest(text, asked, tenant=tenant, **options)
+        job_id, body = new_job_id(key_hash), pack_request(request)
+        return Accepted(key_hash, job_id, tenant, 0.0, body, is_attended=request.attended)
 
     def submit(self, *arguments, watcher=None, **options):
         record = self.record(*arguments, **options)

@@ -19,17 +19,17 @@ from keelhaul.api.service import DrawnKey
 from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
 from keelhaul.api.submitting import find, submit_job
 from keelhaul.api.workflows import chat_workflow, no_such_model, placeholder
-from keelhaul.jobs.problem import TURNED_AWAY, Problem
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.repeated_requests import digest_body
 from keelhaul.jobs.request import DEFAULT_TENANT, MAX_LABEL_CHARS, JobRequest
 from keelhaul.jobs.view import Rendered
+from keelhaul.leader.attendance import FIRST_ATTENDANT
 
-_AGAIN_S = 1.0
 # How long a proxy has to repeat a request. It may first try a dead node for a second.
 _REPEAT_S = 2.0
-_OWN_CLAIM_S, _TRIES_PAST_OWN_CLAIM = 5.0, 6
-# How many times a job must be found absent before its last try is taken to be lost.
-_ABSENCES = 30
+_LAPSE_NOTICED_S = 1.0
+# Long enough for an election.
+_LET_GO_S = 3.0
 
 
 class Submitted(NamedTuple):
@@ -80,46 +80,34 @@ async def submit_chat(
     raise refusal
 
 
-def taking_over(call: Call, job_id: str) -> contextlib.AbstractContextManager[object]:
-    """While a proxy's repeat waits for a job, its earlier try does not cancel that."""
-    if not _is_proxys_repeat(call):
-        return contextlib.nullcontext()
-    return contextlib.closing(call.service.watch(job_id, call.tenant, awaits=True))
+def attendant_of(call: Call) -> int | None:
+    """The number under which a chat holds the lease on its job, if it needs one."""
+    if call.idempotency_key() is not None:
+        return None
+    is_repeat = is_proxy_in_doubt(call.http) and call.proxy_key()
+    return secrets.randbits(62) + 1 if is_repeat else FIRST_ATTENDANT
 
 
-def _is_proxys_repeat(call: Call) -> bool:
-    return is_proxy_in_doubt(call.http) and not call.idempotency_key() and bool(call.proxy_key())
+async def cancel_abandoned(call: Call, job_id: str, attendant: int) -> None:
+    """This only saves time. If it fails, the job is cancelled when its lease lapses."""
+    with contextlib.suppress(Problem):
+        if call.proxy_key() is None:
+            await call.service.cancel(job_id, call.tenant)
+            return
+        # A proxy's broken connection looks like a hang-up, but the proxy then repeats the request.
+        call.service.leave(job_id, attendant, _REPEAT_S)
+        with call.delaying_a_stop():
+            await call.service.read(job_id, call.tenant, _REPEAT_S + _LAPSE_NOTICED_S)
 
 
-async def cancel_abandoned(call: Call, job_id: str) -> None:
-    if call.proxy_key() is None:
-        await _cancel(call, job_id, unless_awaited=False)
-        return
-    # A proxy's broken connection looks like a hang-up, but the proxy then repeats the request.
-    with call.delaying_a_stop():
-        # The others try only once, so they must wait until a repeat's own claim has lapsed.
-        delay_s = _OWN_CLAIM_S if _is_proxys_repeat(call) else _REPEAT_S
-        until = asyncio.get_running_loop().time() + _REPEAT_S
-        with contextlib.suppress(Problem, TimeoutError):
-            async with asyncio.timeout_at(until):
-                await call.service.cancel_later(job_id, call.tenant, delay_s)
-        await asyncio.sleep(until - asyncio.get_running_loop().time())
-        await _cancel(call, job_id, unless_awaited=True)
-
-
-async def _cancel(call: Call, job_id: str, *, unless_awaited: bool) -> None:
-    """Nobody else knows of the job, so this keeps trying through a fail-over."""
-    # A repeat may meet only its own claim to the job, which soon lapses.
-    tries_left = _TRIES_PAST_OWN_CLAIM if _is_proxys_repeat(call) else 1
-    while True:
-        try:
-            job = await call.service.cancel(job_id, call.tenant, unless_awaited=unless_awaited)
-            if job.ended or not (tries_left := tries_left - 1):
-                return
-        except Problem as problem:
-            if problem.code not in TURNED_AWAY or call.shared.stopping:
-                return
-        await asyncio.sleep(_AGAIN_S)
+async def let_go(call: Call, job_id: str) -> bool:
+    """Call before telling a caller to read the job later. True if the job is sure to go on."""
+    if call.idempotency_key() is not None:
+        return True
+    with contextlib.suppress(Problem, TimeoutError), call.delaying_a_stop():
+        async with asyncio.timeout(_LET_GO_S):
+            return await call.service.let_go(job_id)
+    return False
 
 
 def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatRequest, JobRequest]:
@@ -169,18 +157,4 @@ def _earlier_jobs(call: Call, forms: list[Fields]) -> Iterator[tuple[ChatRequest
 
 async def _submit_keyless(call: Call, request: JobRequest) -> Rendered:
     key = call.proxy_key() or DrawnKey(f"chat-{secrets.token_hex(16)}")
-    try:
-        return (await submit_job(call, request, key))[0]
-    except Problem as problem:
-        if problem.code != "outcome_unknown" or not call.connection.has_hung_up():
-            raise
-    absences = 0
-    while absences < _ABSENCES and not call.shared.stopping:
-        with contextlib.suppress(Problem):
-            if (job := await find(call, request, str(key))) is not None:
-                await cancel_abandoned(call, job.id)
-                break
-            absences += 1
-        await asyncio.sleep(_AGAIN_S)
-    call.connection.abort()
-    raise ConnectionResetError
+    return (await submit_job(call, replace(request, attended=True), key))[0]

@@ -1,6 +1,6 @@
 """Which of the nodes an executor takes its orders from."""
 
-from keelhaul.leader.protocol import Invite, Notice
+from keelhaul.leader.protocol import Claim, Invite, Notice, Setback
 
 
 class Attachment:
@@ -10,6 +10,9 @@ class Attachment:
         self.node: str | None = None
         self.invite: Invite | None = None
         self.outbox: list[Notice] = []
+        # By key hash: the jobs that failed here, until a leader says that this is committed. The
+        # next leader would otherwise run them again.
+        self.failures: dict[bytes, tuple[Claim, Setback]] = {}
         self._invites: dict[str, Invite] = {}
 
     def update(self, node: str, invite: Invite | None) -> bool:
@@ -23,6 +26,10 @@ class Attachment:
         if best != before:
             self.outbox = []
         return best != before
+
+    def send_failure(self, claim: Claim, failure: Setback) -> None:
+        self.failures[claim.key_hash] = claim, failure
+        self.send(failure)
 
     def send(self, notice: Notice) -> None:
         """With no leader it is dropped, since attaching tells the next one all that it needs."""

@@ -39,6 +39,8 @@ class Branch(Task):
     pending: Output | None = None
     # The step's failed attempts and its open requests.
     failures: int = 0
+    # What the leader was last told of them, which the next leader may have to be told again.
+    spent: RetrySpent | None = None
     requests: list[Attempt] = field(default_factory=list)
     # The servers that have failed it for more than being busy or away.
     failed_on: set[str] = field(default_factory=set)
@@ -255,7 +257,7 @@ class RunningJob:
             self.unstarted.appendleft(branch.step)
         elif branch.step != NO_STEP:
             self.branches[branch.step] = branch
-        branch.result = branch.pending = None
+        branch.result = branch.pending = branch.spent = None
         branch.crashes, branch.memo = (), b""
         branch.failed_on.clear()
         branch.ready_s, branch.spans = now - self.accepted_at, ()

@@ -28,7 +28,6 @@ class Watcher:
     """One client's view of one job's drafts. It must be closed."""
 
     __slots__ = (
-        "_awaits",
         "_feed",
         "_handout",
         "_is_behind",
@@ -41,9 +40,8 @@ class Watcher:
         "number",
     )
 
-    def __init__(self, feed: "DraftFeed", number: int, job: Read, awaits: bool) -> None:
+    def __init__(self, feed: "DraftFeed", number: int, job: Read) -> None:
         self.number = number
-        self._awaits = awaits
         self._feed = feed
         self._job = job
         # It has received `_offset` code points of the attempt `_source`.
@@ -76,7 +74,7 @@ class Watcher:
 
     def wanted(self, to: Addressee) -> WantedDrafts:
         job, subscriber = self._job, Subscriber(to, self.number, self._source, self._offset)
-        return WantedDrafts(subscriber, job.key_hash, job.job_id, job.tenant, self._awaits)
+        return WantedDrafts(subscriber, job.key_hash, job.job_id, job.tenant)
 
     def follows(self, handout: int | None) -> bool:
         """False for text from an executor that has lost the job."""
@@ -134,11 +132,11 @@ class DraftFeed:
         # It runs only while there are watchers.
         self._renewing: asyncio.Task[None] | None = None
 
-    def watch(self, job: Read, *, awaits: bool = False) -> Watcher:
+    def watch(self, job: Read) -> Watcher:
         if not self._watchers:
             self._renewing = self._loop.create_task(self._keep_subscribed())
             self._renewing.add_done_callback(_drop_cancellation)
-        watcher = Watcher(self, next(self._numbers), job, awaits)
+        watcher = Watcher(self, next(self._numbers), job)
         self._watchers[watcher.number] = watcher
         self.renew(watcher)
         return watcher

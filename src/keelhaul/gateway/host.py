@@ -30,6 +30,9 @@ class Host(Partitions, Protocol):
     ) -> Awaitable[_T]:
         """Have a partition serve a request, in whichever process keeps it."""
 
+    def ask_any_node(self, number: int, request: Request, result: type[_T]) -> Awaitable[_T]:
+        """As `ask`, but it goes on while this process's node can serve no client."""
+
     async def wait_for_balances(self, within_s: float) -> None:
         """Returns once `funds` has any, or after this long."""
 

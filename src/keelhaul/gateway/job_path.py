@@ -32,7 +32,7 @@ from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.results import Results
 from keelhaul.gateway.text_window import TextWindow
 from keelhaul.gateway.traffic import read_traces
-from keelhaul.jobs.problem import TURNED_AWAY, Lag, Problem, outgrown
+from keelhaul.jobs.problem import Lag, Problem, outgrown
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import AllowedAppend, JobRequest
 from keelhaul.jobs.view import Rendered
@@ -42,7 +42,6 @@ from keelhaul.peers.calls import Calls
 from keelhaul.peers.mesh import Mesh
 
 _log = logging.getLogger(__name__)
-_AGAIN_S, _CANCEL_TRIES = 1.0, 30
 
 
 class JobPath:
@@ -67,7 +66,6 @@ class JobPath:
         # Has another node serve a request. It is given the result's type and the request's wait.
         self.pass_on: Callable[[requests.Request, type, float], Awaitable[Any]] | None = None
         self._replica = replica
-        self._late_cancels: set[asyncio.Task[None]] = set()
         self._condition = condition
         self._archived = EndedJobs(replica, archiver, mesh, calls)
         self._jobs = jobs = LocalJobs(replica, self._archived, cpu)
@@ -130,10 +128,8 @@ class JobPath:
                 return await self.front.is_taken(request.key_hash, request.generation)
             case requests.LookBack():
                 return await self.front.look_back(request.key_hash, request.generation)
-            case requests.Stop() if request.delay_s:
-                return await self._note_late_cancel(request)
             case requests.Stop():
-                return await self.front.cancel(request.job, unless_awaited=request.unless_awaited)
+                return await self.front.cancel(request.job)
             case requests.Extend():
                 append = msgspec.json.decode(request.json, type=AllowedAppend)
                 return await self.front.append(request.job, append)
@@ -202,25 +198,6 @@ class JobPath:
         commit = partial(self._leading.serve, request)
         return self.front.append_within(self._new_text, request, commit)
 
-    async def _note_late_cancel(self, stop: requests.Stop) -> None:
-        """Two nodes keep it, so that it outlives either."""
-        self._late_cancels.add(task := asyncio.create_task(self._cancel_later(stop)))
-        task.add_done_callback(self._late_cancels.remove)
-        if self.pass_on is not None and (onward := _onward(stop, 0.0)) is not None:
-            await self.pass_on(onward, object, 0.0)
-
-    async def _cancel_later(self, stop: requests.Stop) -> None:
-        """The node that asked for this may have been the leader, so it outlasts a fail-over."""
-        await asyncio.sleep(stop.delay_s)
-        for _ in range(_CANCEL_TRIES):
-            try:
-                await self.front.cancel(stop.job, unless_awaited=stop.unless_awaited)
-                return
-            except Problem as problem:
-                if problem.code not in TURNED_AWAY:
-                    return
-            await asyncio.sleep(_AGAIN_S)
-
     def handle(self, event: Event) -> None:
         self._jobs.handle(event)
 
@@ -251,8 +228,6 @@ class JobPath:
         self._review_lead()
         self.front.closing = True
         self._jobs.wake_jobs()
-        for task in self._late_cancels:
-            task.cancel()
 
 
 def _onward(request: requests.JobsRequest, began_at: float) -> requests.Request | None:

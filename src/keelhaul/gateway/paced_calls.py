@@ -43,9 +43,7 @@ async def serve_passed_on(cpu: CpuQueue, serve: _Serve, request: Request) -> Any
 
 
 def _payer(request: Request) -> Payer | None:
-    if isinstance(request, Stop):
-        return None if request.delay_s else (request.job.tenant, "changes")
-    if isinstance(request, Delete | Feedback):
+    if isinstance(request, Stop | Delete | Feedback):
         return request.job.tenant, "changes"
     if isinstance(request, ReadTiming):
         return request.job.tenant, "reads"

@@ -5,6 +5,7 @@ import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AbstractContextManager
 from functools import partial
 from itertools import chain
 from typing import Generic, TypeVar, cast
@@ -31,6 +32,7 @@ from keelhaul.config.schema import Config
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import submission
+from keelhaul.gateway.attending import Leases
 from keelhaul.gateway.budget_check import budget_refusal, needs_money
 from keelhaul.gateway.caller import RETRY_S
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
@@ -61,6 +63,7 @@ from keelhaul.jobs.spans import Timing
 from keelhaul.jobs.tag_bounds import TagBound
 from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
+from keelhaul.leader.attendance import LEASE_S
 from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.membership.waiting import Waiting
 from keelhaul.peers import requests
@@ -100,6 +103,7 @@ class NodeService(Generic[_Worker]):
         self._recall = SessionRecall(
             self._latest_ids, self._call_by_id, self._ending, self._endings_of_key
         )
+        self._leases: dict[int, Leases] = {}
         self._cpu_at_start = CpuQueue()
         self._secrets = SecretCheck(partial(self.reports, whole_cluster=True))
 
@@ -247,9 +251,9 @@ class NodeService(Generic[_Worker]):
         answer = await self._ask(partition, read, Rendered, wait_s=wait_s)
         return await unpacked(self.cpu, read, answer)
 
-    def watch(self, job_id: str, tenant: str | None, *, awaits: bool = False) -> Watcher:
+    def watch(self, job_id: str, tenant: str | None) -> Watcher:
         partition, job = self._locate(job_id, tenant)
-        return self._started().drafts(partition).watch(job, awaits=awaits)
+        return self._started().drafts(partition).watch(job)
 
     async def append(
         self, job_id: str, tenant: str | None, append: Append, from_step: int = 0
@@ -278,19 +282,30 @@ class NodeService(Generic[_Worker]):
         return await self._ask(partition, requests.PostResults(job, results), Rendered)
 
     async def cancel(
-        self,
-        job_id: str,
-        tenant: str | None,
-        *,
-        unless_awaited: bool = False,
-        through: Sequence[TagBound] = (),
+        self, job_id: str, tenant: str | None, *, through: Sequence[TagBound] = ()
     ) -> Rendered:
         partition, job = self._locate(job_id, tenant, through)
-        return await self._ask(partition, requests.Stop(job, unless_awaited), Rendered)
+        return await self._ask(partition, requests.Stop(job), Rendered)
 
-    async def cancel_later(self, job_id: str, tenant: str | None, delay_s: float) -> None:
-        partition, job = self._locate(job_id, tenant)
-        await self._ask(partition, requests.Stop(job, True, delay_s), object)
+    def attending(self, job_id: str, attendant: int) -> AbstractContextManager[None]:
+        partition, job = self._locate(job_id, None)
+        lease = requests.Lease(job.key_hash, job_id, attendant, LEASE_S)
+        return self._leases_in(partition).holding(lease)
+
+    def leave(self, job_id: str, attendant: int, after_s: float) -> None:
+        partition, job = self._locate(job_id, None)
+        self._leases_in(partition).send([requests.Lease(job.key_hash, job_id, attendant, after_s)])
+
+    async def let_go(self, job_id: str) -> bool:
+        partition, job = self._locate(job_id, None)
+        request = requests.LetGo(job.key_hash, job_id)
+        return await self._started().ask_any_node(partition, request, bool)
+
+    def _leases_in(self, partition: int) -> Leases:
+        if partition not in self._leases:
+            ask = partial(self._started().ask_any_node, partition, result=object)
+            self._leases[partition] = Leases(ask)
+        return self._leases[partition]
 
     async def timing(self, job_id: str, tenant: str | None) -> Timing:
         partition, job = self._locate(job_id, tenant)

@@ -143,4 +143,5 @@ def _record(key_hash: bytes, request: JobRequest) -> Accepted:
         request.workflow,
         objects,
         any(step.needs is not None or step.for_each for step in request.steps),
+        is_attended=request.attended,
     )

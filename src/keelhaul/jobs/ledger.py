@@ -36,6 +36,7 @@ from keelhaul.jobs.records import (
     SessionSaved,
     StepDone,
     Summary,
+    Unattended,
     Waiting,
     ends_job,
 )
@@ -49,6 +50,7 @@ from keelhaul.jobs.uploads import Uploads
 # A smaller background job counts as this size, so that the limit on bytes also limits their number.
 LEAST_BACKGROUND_BYTES = 4096
 _INDEX = attrgetter("index")
+_ADDS_TO_A_HISTORY = StepDone, RetrySpent, Failed, Appended, Answered, Waiting, Unattended
 _MAY_END = StepDone, Failed, Appended
 # A time that is further ahead came from a clock that was wrong, and must not hold for good.
 MOST_CLOCK_ERROR_S = 2 * 86_400
@@ -231,7 +233,7 @@ class Ledger:
                     self._count_background(begun, begun, 1)
                 if record.open_steps:
                     self._count_growth(record, begun)
-        elif isinstance(record, (StepDone, RetrySpent, Failed, Appended, Answered, Waiting)):
+        elif isinstance(record, _ADDS_TO_A_HISTORY):
             history = self.live.get(record.key_hash)
             if not history or not _comes_next(record, history):
                 return
@@ -433,7 +435,8 @@ def open_steps(history: list[Entry]) -> int:
 
 def awaits_results(history: list[Entry]) -> bool:
     """Whether a job that has not ended can run nothing until a tool call has its result."""
-    return type(history[-1].record) is Waiting
+    kinds = (type(entry.record) for entry in reversed(history))
+    return next(kind for kind in kinds if kind is not Unattended) is Waiting
 
 
 def is_waiting(history: list[Entry]) -> bool:
@@ -466,7 +469,8 @@ def setbacks(history: list[Entry]) -> dict[StepId, RetrySpent]:
 
 
 def _comes_next(
-    record: StepDone | RetrySpent | Failed | Appended | Answered | Waiting, history: History
+    record: StepDone | RetrySpent | Failed | Appended | Answered | Waiting | Unattended,
+    history: History,
 ) -> bool:
     """False for a record that is repeated, late or about another job."""
     if record.nonce and record.nonce != history.nonce:

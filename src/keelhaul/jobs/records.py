@@ -39,6 +39,8 @@ class Accepted(_Record, frozen=True, tag=1):
     object_bytes: int = 0
     # Whether it may fill more than one slot at a time.
     may_be_wide: bool = False
+    # See `JobRequest.attended`.
+    is_attended: bool = False
 
     @property
     def nonce(self) -> str:
@@ -104,6 +106,13 @@ class RetrySpent(_Record, frozen=True, tag=3):
         if (self.failures, len(self.crashes)) == (known.failures, len(known.crashes)):
             return self.memo != known.memo
         return self.failures > known.failures or len(self.crashes) > len(known.crashes)
+
+
+class Unattended(_Record, frozen=True, tag=30):
+    """A job that `is_attended` goes on without its request, whose caller was told the job's id."""
+
+    key_hash: bytes
+    nonce: str
 
 
 class Failed(_Record, frozen=True, tag=4):
@@ -321,6 +330,7 @@ Record = (
     Accepted
     | StepDone
     | RetrySpent
+    | Unattended
     | Failed
     | Appended
     | Answered

@@ -267,6 +267,8 @@ class JobRequest(JobFields, frozen=True):
     traceparent: str | None = None
     # Whether a client is sent the output's text as it comes, which cannot be taken back.
     live: bool = False
+    # Whether it is cancelled once no request waits for it. See `leader/attendance.py`.
+    attended: bool = False
     trial: Trial | None = None
     # For the submit and each append that names a model: the index of its first step, and the models
     # that it was accepted with. A name may mean another model by the time that the step runs.

@@ -148,12 +148,12 @@ class Worker:
             tasks.create_task(self._settings.follow(self.layout.id, self))
             tasks.create_task(self._server_ids.run())
             tasks.create_task(self._record_vitals())
-            ask_leader = partial(self._ask_any_node, 0, result=UsageNews)
+            ask_leader = partial(self.ask_any_node, 0, result=UsageNews)
             saves = self.profile.worker == 0
             tasks.create_task(
                 self._metering.run(self._tokens_used, ask_leader, tokens_file, saves=saves)
             )
-            tasks.create_task(self._spending.run(partial(self._ask_any_node, 0, result=Receipt)))
+            tasks.create_task(self._spending.run(partial(self.ask_any_node, 0, result=Receipt)))
             if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             dialled, hosted = set[int](), set[int]()
@@ -262,7 +262,7 @@ class Worker:
             request = replace(request, wait_s=wait_s)
         return await _pass_on(uplink.to_others, request, result, wait_s)
 
-    async def _ask_any_node(self, number: int, request: Request, result: type[_T]) -> _T:
+    async def ask_any_node(self, number: int, request: Request, result: type[_T]) -> _T:
         """For this process's own work, which goes on while its node can serve no client."""
         if (uplink := self.uplinks[number]).is_adrift:
             others = uplink.to_trusted if isinstance(request, LearnMembership) else uplink.to_others
@@ -359,7 +359,7 @@ class Worker:
         self._recount(known := Generations.of(self.layout.partitions, membership))
         news, others = LearnMembership(membership), range(1, known.opened)
         try:
-            return await asyncio.gather(*(self._ask_any_node(n, news, Progress) for n in others))
+            return await asyncio.gather(*(self.ask_any_node(n, news, Progress) for n in others))
         except Problem:
             return None
 

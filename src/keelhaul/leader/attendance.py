@@ -1,0 +1,48 @@
+"""Finds the chats that nobody waits for any more.
+
+A chat with no idempotency key is of use only to the request that started it, or to a proxy's repeat
+of that request. Such a request is the job's attendant, and its process renews a lease on the job.
+The leader cancels the job once every lease has lapsed, whatever became of the attendants.
+
+Leases are not replicated, and their times are on the pause-aware clock.
+"""
+
+from keelhaul.leader.job import LiveJob
+
+# Several renewals fit in a lease, and an election and a lease together take under 10 s.
+LEASE_S, RENEW_S = 7.0, 1.0
+# The number of the request that started the job. A proxy's repeat draws a positive one.
+FIRST_ATTENDANT = 0
+# Stands for the attendants that a leader has yet to hear from.
+_UNKNOWN = -1
+
+
+class Attendance:
+    def __init__(self) -> None:
+        # When each attendant's lease lapses.
+        self._leases: dict[LiveJob, dict[int, float]] = {}
+
+    def __contains__(self, job: LiveJob) -> bool:
+        return job in self._leases
+
+    def add(self, now: float, job: LiveJob, *, is_inherited: bool = False) -> None:
+        self._leases[job] = {_UNKNOWN if is_inherited else FIRST_ATTENDANT: now + LEASE_S}
+
+    def renew(self, now: float, job: LiveJob, attendant: int, for_s: float) -> None:
+        """This replaces the attendant's lease, so it can also shorten it."""
+        if (leases := self._leases.get(job)) is not None:
+            leases = {other: until for other, until in leases.items() if until > now}
+            self._leases[job] = leases | {attendant: now + for_s}
+
+    def remove(self, job: LiveJob) -> None:
+        self._leases.pop(job, None)
+
+    def lapsed(self, now: float) -> list[LiveJob]:
+        """A job that waits for its client needs no attendant until a lease after it goes on."""
+        found = []
+        for job, leases in self._leases.items():
+            if job.is_waiting:
+                leases[_UNKNOWN] = now + LEASE_S
+            elif now > max(leases.values()):
+                found.append(job)
+        return found
