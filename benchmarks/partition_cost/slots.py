@@ -44,7 +44,7 @@ def share_of_a_core(runners, servers):
         executors.tick(now)
         executors.review(now)
         spent_s += time.process_time() - began
-    assert sum(sum(each.slots.values()) for each in executors.holders) == 2 * servers
+    assert sum(sum(each.slots.values()) for each in executors.placer.holders) == 2 * servers
     return first_s, spent_s / (TICKS * TICK_S)
 
 

@@ -51,7 +51,7 @@ def test_a_conversation_keeps_its_executor_and_conversations_spread(job):
 @pytest.mark.parametrize("job", [chat, keyed, document])
 def test_a_live_conversation_stays_in_the_process_where_it_began(job):
     partition = three_executors()
-    holders = partition.leader.executors.holders
+    holders = partition.leader.executors.placer.holders
     for conversation in range(12):
         for turn in range(3):
             watcher = holders[(conversation + turn) % 3].profile if turn < 2 else None
@@ -62,7 +62,7 @@ def test_a_live_conversation_stays_in_the_process_where_it_began(job):
 
 def test_chats_that_all_arrive_in_one_process_are_still_spread():
     partition = three_executors()
-    own = partition.leader.executors.holders[0]
+    own = partition.leader.executors.placer.holders[0]
     counts = Counter(partition.submit(watcher=own.profile).executor for _ in range(180))
     assert 60 < counts[own.connection] < 80 and min(counts.values()) > 45
 

@@ -107,7 +107,7 @@ class Partitions:
             attached.background_jobs = dict.fromkeys(range(runner.background))
             leader.hear(attached, runner.status(self.now, self.dead))
         leader.review(self.now)
-        for lender, plea in leader.pleas().items():
+        for lender, plea in leader.dealer.pleas().items():
             self._calls.setdefault((number, lender), ("plea", plea))
 
     def _deliver(self, borrower, lender):
@@ -115,11 +115,11 @@ class Partitions:
         if self.cut_off & {borrower, lender}:
             return
         if kind == "plea":
-            self.leaders[lender].hear_plea(message)
+            self.leaders[lender].dealer.hear_plea(message)
             self.leaders[lender].review(self.now)
-            self._calls[borrower, lender] = "grant", self.leaders[lender].grant(borrower)
+            self._calls[borrower, lender] = "grant", self.leaders[lender].dealer.grant(borrower)
         elif self.rng.random() < 0.9:
-            self.leaders[borrower].borrow(lender, message)
+            self.leaders[borrower].dealer.borrow(lender, message)
 
 
 def starved(servers, slots, count, seed=1):
@@ -140,12 +140,12 @@ def test_a_partition_whose_servers_are_dead_gets_its_part_of_the_rest(servers, s
     partitions.dead = set()
     partitions.run(6)
     assert partitions.running() == [each] * count
-    assert not any(leader.pleas() for leader in partitions.leaders)
+    assert not any(leader.dealer.pleas() for leader in partitions.leaders)
 
 
 def test_slots_are_lent_also_while_added_partitions_wait_for_older_jobs():
     partitions = Partitions(16, 1, 4)
-    partitions.leaders[0].growth = Growth(range(2, 4, 2), 1.0)
+    partitions.leaders[0].dealer.growth = Growth(range(2, 4, 2), 1.0)
     partitions.dead = {*partitions.own(0), *list(partitions.own(2))[1:]}
     partitions.runners[0][0].jobs = 5
     partitions.run(5)
@@ -160,7 +160,9 @@ def test_loans_deal_every_slot_once_and_leave_each_partition_some(slots, parents
         runner.jobs = 24 * slots
     for share in 1, 0.5, 0.25, 0:
         for number in range(parents):
-            partitions.leaders[number].growth = Growth(range(number + parents, 12, parents), share)
+            partitions.leaders[number].dealer.growth = Growth(
+                range(number + parents, 12, parents), share
+            )
         partitions.run(5)
         parts = [runner.running.copy() for (runner,) in partitions.runners]
         assert sum(parts, Counter()) == dict.fromkeys(partitions.model.servers[1:], slots)
@@ -172,7 +174,7 @@ def test_loans_deal_every_slot_once_and_leave_each_partition_some(slots, parents
 @pytest.mark.parametrize(("steps", "kept"), [(0, 16), (8, 16), (14, 12), (80, 1)])
 def test_an_added_partition_lends_only_what_earlier_jobs_can_use(steps, kept):
     partitions = Partitions(4, 16, 4)
-    partitions.leaders[0].growth = Growth(range(1, 4), 1.0)
+    partitions.leaders[0].dealer.growth = Growth(range(1, 4), 1.0)
     (parent,), (heir,) = partitions.runners[:2]
     parent.jobs, heir.jobs = 80, 16
     parent.steps = Steps({"m0": 80}, {"m0": 80}, earlier={"m0": steps, "other": 80 - steps})
@@ -284,7 +286,7 @@ def test_no_slot_is_used_twice_when_servers_come_or_go(servers, slots, count, ch
         partitions.run(partitions.rng.choice([0, 0.1, 0.5]))
     partitions.run(4)
     assert partitions.running() == [sum(partitions.own(n).values()) for n in range(count)]
-    assert not any(leader.pleas() for leader in partitions.leaders)
+    assert not any(leader.dealer.pleas() for leader in partitions.leaders)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -414,7 +416,7 @@ def founded(servers, slots, parents, count, seed=1):
     partitions.run(2)
     for number in range(parents, count):
         partitions.add(parents)
-        partitions.leaders[number].recount(count, parents=parents, is_founding=True)
+        partitions.leaders[number].dealer.recount(count, parents=parents, is_founding=True)
         partitions.runners[number][0].jobs = servers * slots
     return partitions
 
@@ -425,18 +427,18 @@ def founded(servers, slots, parents, count, seed=1):
 def test_no_slot_is_used_twice_in_a_growth(servers, slots, parents, count, seed):
     partitions = founded(servers, slots, parents, count, seed)
     for leader in partitions.rng.sample(partitions.leaders, count):
-        leader.recount(count, parents=parents)
+        leader.dealer.recount(count, parents=parents)
         partitions.run(partitions.rng.choice([0, 0.1, 0.5]))
     partitions.run(4)
     assert partitions.running() == [sum(partitions.own(n).values()) for n in range(count)]
-    assert not any(leader.pleas() for leader in partitions.leaders)
+    assert not any(leader.dealer.pleas() for leader in partitions.leaders)
 
 
 def test_a_new_partition_does_not_wait_for_ever_to_hear_from_an_earlier_one():
     partitions = founded(2, 16, 1, 2)
     partitions.cut_off = {0}
     for leader in partitions.leaders:
-        leader.recount(2, parents=1)
+        leader.dealer.recount(2, parents=1)
     partitions.run(10)
     assert partitions.running() == [16, 16]
 

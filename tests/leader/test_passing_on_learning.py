@@ -24,7 +24,7 @@ def test_each_router_hears_about_a_dozen_others(runners, least, most):
         executors.attach(0.0, connection, Attach(1, profile, status(), {}, [], False))
     executors.review(0.0)
     for _ in range(rounds := 20):
-        for executor in executors.holders:
+        for executor in executors.placer.holders:
             executors.hear(executor, status(b"news"))
     heard = Counter(
         to for to, orders in executors.outbox.items() for each in orders if type(each) is Learned

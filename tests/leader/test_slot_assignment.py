@@ -169,7 +169,7 @@ def sharing(first=SOUND):
 
 
 def holder(executors):
-    (only,) = executors.holders
+    (only,) = executors.placer.holders
     return only.profile.machine, only.profile.worker
 
 
@@ -227,7 +227,7 @@ def holders_when_full(profiles, unfit=()):
     for now in 0.5, 1.0, 1.5:
         executors.tick(now)
         executors.review(now)
-    return {executor.profile for executor in executors.holders}
+    return {executor.profile for executor in executors.placer.holders}
 
 
 def test_no_process_that_keeps_a_partition_runs_jobs_beside_a_spare_worker():

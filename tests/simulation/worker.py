@@ -23,8 +23,8 @@ from keelhaul.gateway.job_path import JobPath
 from keelhaul.gateway.parked_wait import ParkedWait
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.leader import sizing
+from keelhaul.leader.attached import LOCAL
 from keelhaul.leader.drafts import Addressee, Drafts
-from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Orders, Profile
 from keelhaul.peers.calls import Call, CallMessage, Calls

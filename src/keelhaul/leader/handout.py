@@ -9,9 +9,10 @@ from keelhaul.consensus.membership import count_of_term, first_term_of
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.ledger import History
 from keelhaul.jobs.records import Addition, Appended, Entry, StepDone
+from keelhaul.leader.attached import Attached
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.drafts import Subscriber
-from keelhaul.leader.executors import Attached, Executors
+from keelhaul.leader.executors import Executors
 from keelhaul.leader.job import ACCEPTED, OFFERED, LiveJob
 from keelhaul.leader.protocol import (
     Assign,
@@ -74,9 +75,9 @@ class Handout:
 
         Asking costs the client a round trip, so one that has room for a chain is not asked.
         """
-        executor = self.executors.next_in_turn(job.affinity, job.watcher)
+        executor = self.executors.placer.next_in_turn(job.affinity, job.watcher)
         if executor is None and job.executor is None:
-            executor = self.executors.overloaded()
+            executor = self.executors.placer.overloaded()
         if executor is None:
             return False
         self.take_back(job, tell=True)
@@ -194,8 +195,8 @@ class Handout:
         while waiting and self._may_hand_out():
             if _needs_executor(job := waiting[0][2]):
                 goes_on = job.is_open or bool(self._history(job).answers)
-                last = self.executors.if_not_full(job.last_executor) if goes_on else None
-                if (executor := last or self.executors.emptiest()) is None:
+                last = self.executors.placer.if_not_full(job.last_executor) if goes_on else None
+                if (executor := last or self.executors.placer.emptiest()) is None:
                     return
                 self._assign(now, job, executor)
             heapq.heappop(waiting)
@@ -203,7 +204,9 @@ class Handout:
             self._hand_out_background(now)
 
     def _hand_out_background(self, now: float) -> None:
-        wanting = [executor for executor in self.executors.holders if _wants_background(executor)]
+        wanting = [
+            executor for executor in self.executors.placer.holders if _wants_background(executor)
+        ]
         while wanting and self.background.tenants and self._may_hand_out():
             executor = min(wanting, key=_background_fill)
             if (job := self._find(self.background.pop())) is not None and _needs_executor(job):

@@ -26,7 +26,7 @@ class Lessons:
 
     def send(self) -> None:
         while self._waiting:
-            if (executor := self._executors.emptiest()) is None or executor.is_behind:
+            if (executor := self._executors.placer.emptiest()) is None or executor.is_behind:
                 return
             size, label = self._waiting.pop()
             self._bytes -= size

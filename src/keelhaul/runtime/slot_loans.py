@@ -47,42 +47,43 @@ class SlotLoans:
 
     def recount(self, known: Generations) -> None:
         self._parents, self._count_at = max(known.counts[:-1], default=0), -math.inf
-        executors, before, self._known = self._leader.executors, self._known, known
+        dealer, before, self._known = self._leader.executors.dealer, self._known, known
         # A partition that is being founded may get a job before this process hears that it can.
         if self._number >= known.partitions:
-            executors.recount(known.opened, parents=known.partitions, is_founding=True)
+            dealer.recount(known.opened, parents=known.partitions, is_founding=True)
         else:
-            executors.recount(known.partitions, parents=before.partitions if before else 0)
+            dealer.recount(known.partitions, parents=before.partitions if before else 0)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             asking: dict[int, asyncio.Task[None]] = {}
             while True:
-                executors = self._leader.executors
+                dealer = self._leader.executors.dealer
                 if self._now() >= self._count_at:
-                    self._count_at, executors.growth = self._now() + _COUNT_S, self._growth()
-                for lender, plea in executors.pleas().items():
+                    self._count_at, dealer.growth = self._now() + _COUNT_S, self._growth()
+                for lender, plea in dealer.pleas().items():
                     if lender not in asking or asking[lender].done():
                         asking[lender] = tasks.create_task(self._borrow(lender, plea))
-                is_alert = executors.term is not None and executors.partitions > 1
+                is_alert = self._leader.executors.term is not None and dealer.partitions > 1
                 await next_tick(TICK_S if is_alert else 5 * TICK_S)
 
     async def lend(self, plea: Plea) -> Grant:
-        if (executors := self._leader.executors).term is None:
+        if self._leader.executors.term is None:
             raise not_leader()
-        if executors.hear_plea(plea):
+        dealer = self._leader.executors.dealer
+        if dealer.hear_plea(plea):
             self._pump()
             await asyncio.sleep(_ECHO_S)
-        return executors.grant(plea.borrower)
+        return dealer.grant(plea.borrower)
 
     async def _borrow(self, lender: int, plea: Plea) -> None:
-        term = (executors := self._leader.executors).term
+        term, dealer = self._leader.executors.term, self._leader.executors.dealer
         with suppress(Problem):
             grant = await self._ask(lender, Borrow(plea), Grant)
-            if executors.term == term:
-                executors.borrow(lender, grant)
+            if self._leader.executors.term == term:
+                dealer.borrow(lender, grant)
                 self._pump()
-        await asyncio.sleep(_REST_S_A_PARTITION * executors.partitions)
+        await asyncio.sleep(_REST_S_A_PARTITION * dealer.partitions)
 
     def _growth(self) -> Growth:
         if self._number >= (parents := self._parents):
@@ -94,5 +95,5 @@ class SlotLoans:
         )
         slots = sum(model.slots * len(model.servers) for model in self._config().models)
         steps = min(_STEPS, _STEPS * jobs * parents // max(slots, 1))
-        heirs = range(self._number + parents, self._leader.executors.partitions, parents)
+        heirs = range(self._number + parents, self._leader.executors.dealer.partitions, parents)
         return Growth(heirs, steps / _STEPS, parents)
