@@ -5,7 +5,7 @@ import json
 import signal
 import threading
 from collections import Counter
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 from support.job_calls import LiveChat, ended
@@ -115,7 +115,26 @@ def test_nor_does_a_single_node_that_ends_just_after_the_repeat(tmp_path, end):
                 m.kill("n1")
                 m.start("n1")
                 m.wait_ready("n1")
-        assert ended(m, job_id, wait_s=8)["error"] is None
+        with ExitStack() as stack:
+            if end == "kill":
+                # Its caller was never told to read the job, so the chat needs another repeat.
+                repeat = stack.enter_context(proxied_chat(m, "n1", is_repeat=True))
+                assert next(repeat)["id"] == job_id
+            assert ended(m, job_id, wait_s=8)["error"] is None
+
+
+@pytest.mark.heavy
+@pytest.mark.idle
+@pytest.mark.parametrize("leads", [False, True])
+def test_a_chat_is_cancelled_when_the_node_that_serves_it_dies(tmp_path, leads):
+    with machines_in(tmp_path, 3) as m:
+        victim, other = (m.leader(), m.follower())[:: 1 if leads else -1]
+        with proxied_chat(m, victim) as events:
+            job_id = next(events)["id"]
+            assert ended(m, job_id, other, wait_s=9)["error"] is None
+            m.kill(victim)
+        error = within(20, lambda: ended(m, job_id, other, wait_s=1)["error"])
+    assert error["code"] == "cancelled"
 
 
 # Not strict, since the leader may change before the kill, and then run none of the chats.
