@@ -46,6 +46,8 @@ async def post_results(call: Call) -> web.Response:
     from_step = decode_query(call.http.query, AppendQuery).from_step
     posted = decode_body(await call.body(), ToolResultsBody)
     async with all_rounds(call.taken_s):
+        # If a chat started the job, no chat may be waiting for the rest of it.
+        await call.service.let_go(call.id, call.tenant)
         job = await call.service.post_results(call.id, call.tenant, posted.results, from_step)
     return replies.encoded(call.shown(job).json)
 

@@ -106,7 +106,7 @@ async def let_go(call: Call, job_id: str) -> bool:
         return True
     with contextlib.suppress(Problem, TimeoutError), call.delaying_a_stop():
         async with asyncio.timeout(_LET_GO_S):
-            return await call.service.let_go(job_id)
+            return await call.service.let_go(job_id, call.tenant)
     return False
 
 

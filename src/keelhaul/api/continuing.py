@@ -40,6 +40,9 @@ async def continued(call: Call, request: JobRequest, *, is_keyed: bool) -> Conti
             # With a key, a repeat gets the same failure. Without, it is a new try.
             if (job.error and not is_keyed) or not (turns := _turns(job, request)):
                 return None
+            if is_keyed:
+                # The job must outlast a hang-up, even if the chat that started it had no key.
+                await call.service.let_go(job_id, request.tenant)
             posted = await call.service.post_results(job_id, request.tenant, turns[-1])
     except Problem as problem:
         if problem.status in _NOT_THIS_JOB:

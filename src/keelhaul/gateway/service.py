@@ -296,9 +296,9 @@ class NodeService(Generic[_Worker]):
         partition, job = self._locate(job_id, None)
         self._leases_in(partition).send([requests.Lease(job.key_hash, job_id, attendant, after_s)])
 
-    async def let_go(self, job_id: str) -> bool:
+    async def let_go(self, job_id: str, tenant: str | None) -> bool:
         partition, job = self._locate(job_id, None)
-        request = requests.LetGo(job.key_hash, job_id)
+        request = requests.LetGo(job.key_hash, job_id, tenant)
         return await self._started().ask_any_node(partition, request, bool)
 
     def _leases_in(self, partition: int) -> Leases:
