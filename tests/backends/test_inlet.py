@@ -143,7 +143,9 @@ def fuzz_bytes(native, rounds):
         skimmer.expect(before, b'"' + after)
         data = data[: rng.randrange(1, 3 * len(data))]
         assert data.endswith(skimmer.feed(data, 1.0) or b"")
-        chars, (quoted, events) = skimmer.chars, skimmer.take_run()
+        chars, shown, more = skimmer.chars, skimmer.show(), skimmer.show()
+        quoted, events = skimmer.take_run()
+        assert (shown, more) == (quoted, b'""')
         assert len(json.loads(quoted.decode()).encode().decode()) == chars
         runs += events > 0
     assert runs > rounds / 100

@@ -31,6 +31,8 @@ typedef struct {
     // The run: the inside of a JSON string, how many events it came in, and its code points.
     char *text;
     Py_ssize_t size, room, events, chars;
+    // How much of the run `show` has returned.
+    Py_ssize_t shown_size, shown_chars;
 } Inlet;
 
 static int hex_digit(unsigned char c) {
@@ -196,14 +198,27 @@ static PyObject *inlet_expect(Inlet *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyObject *inlet_take_run(Inlet *self, PyObject *unused) {
-    PyObject *quoted = PyBytes_FromStringAndSize(NULL, self->size + 2);
+static PyObject *quote_run(Inlet *self, Py_ssize_t from) {
+    Py_ssize_t size = self->size - from;
+    PyObject *quoted = PyBytes_FromStringAndSize(NULL, size + 2);
     if (!quoted) return NULL;
     char *inside = PyBytes_AsString(quoted) + 1;
-    inside[-1] = inside[self->size] = '"';
-    if (self->size) memcpy(inside, self->text, self->size);
-    PyObject *run = Py_BuildValue("Nn", quoted, self->events);
-    if (run) self->size = self->events = self->chars = 0;
+    inside[-1] = inside[size] = '"';
+    if (size) memcpy(inside, self->text + from, size);
+    return quoted;
+}
+
+static PyObject *inlet_show(Inlet *self, PyObject *unused) {
+    PyObject *quoted = quote_run(self, self->shown_size);
+    if (!quoted) return NULL;
+    self->shown_size = self->size;
+    self->shown_chars = self->chars;
+    return quoted;
+}
+
+static PyObject *inlet_take_run(Inlet *self, PyObject *unused) {
+    PyObject *run = Py_BuildValue("Nn", quote_run(self, 0), self->events);
+    if (run) self->size = self->events = self->chars = self->shown_size = self->shown_chars = 0;
     return run;
 }
 
@@ -232,6 +247,7 @@ static PyMethodDef methods[] = {
     {"read", (PyCFunction)inlet_read, METH_O, NULL},
     {"feed", (PyCFunction)inlet_feed, METH_VARARGS, NULL},
     {"expect", (PyCFunction)inlet_expect, METH_VARARGS, NULL},
+    {"show", (PyCFunction)inlet_show, METH_NOARGS, NULL},
     {"take_run", (PyCFunction)inlet_take_run, METH_NOARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
@@ -240,6 +256,7 @@ static PyMemberDef members[] = {
     {"is_skimming", T_BOOL, offsetof(Inlet, is_skimming), 0, NULL},
     {"heard_at", T_DOUBLE, offsetof(Inlet, heard_at), 0, NULL},
     {"chars", T_PYSSIZET, offsetof(Inlet, chars), READONLY, NULL},
+    {"shown_chars", T_PYSSIZET, offsetof(Inlet, shown_chars), READONLY, NULL},
     {NULL, 0, 0, 0, NULL},
 };
 static PyType_Slot slots[] = {

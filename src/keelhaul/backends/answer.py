@@ -2,7 +2,7 @@
 
 import math
 
-from msgspec import UNSET, json
+from msgspec import UNSET
 
 from keelhaul.backends import checks
 from keelhaul.backends.chunks import (
@@ -11,6 +11,7 @@ from keelhaul.backends.chunks import (
     Logprobs,
     NamedChunk,
     decode_events,
+    decode_text,
     storable,
     take_events,
 )
@@ -48,7 +49,6 @@ _NO_ENDINGS = ("null", "none")
 _LOOP_CHECK_GROWTH = 1.5
 # Enough for a stream's opening, its reasoning and its content. Some have no two events alike.
 _ENVELOPE_TRIES = 6
-_decode_text = json.Decoder(str).decode
 
 
 def passes_limit(tokens: int, prompt: Prompt) -> bool:
@@ -142,6 +142,11 @@ class Answer:
         """In a field of its own, which shows that the server parses the model's text."""
         return bool(self._reasoning)
 
+    @property
+    def has_runs_of_text(self) -> bool:
+        """Whether what its inlet now joins is content, and not reasoning."""
+        return self._envelope is not None and not self._envelope.is_reasoning
+
     def read(
         self, buffer: bytearray, inlet: Inlet | None = None, *, stop_loops: bool = False
     ) -> None:
@@ -156,7 +161,7 @@ class Answer:
 
     def _add_run(self, quoted: bytes, count: int) -> None:
         assert self._envelope is not None
-        text = _decode_text(quoted)
+        text = decode_text(quoted)
         if self._envelope.is_reasoning:
             self._reasoning.append(text)
             self._reasoning_chars += len(text)

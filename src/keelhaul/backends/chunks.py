@@ -80,6 +80,7 @@ class NamedChunk(Chunk, gc=False):
 
 
 _DECODERS = {shape: msgspec.json.Decoder(shape) for shape in (Chunk, NamedChunk)}
+decode_text = msgspec.json.Decoder(str).decode
 _MALFORMED = (msgspec.DecodeError, ValueError, RecursionError)
 _LINE_END = re.compile(rb"\r\n|\r(?!\Z)")
 _DONE = b"data: [DONE]\n\n"

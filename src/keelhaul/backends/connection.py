@@ -133,23 +133,23 @@ class Connection:
 
     def batch(self, *, known_to_close: bool) -> None:
         """Stop waking for each chunk, if the server will close at the end."""
-        if (self._keep_alive and not known_to_close) or self.is_batched or not self.is_open:
-            return
-        self._keep_alive, self.is_batched = False, True
-        self._set_low_water(LOW_WATER_BYTES)
+        if known_to_close or not self._keep_alive:
+            self._keep_alive = False
+            self.hold()
 
-    def fetch_held(self, now: float) -> None:
-        """Read what the kernel has held back. That may end the reply."""
-        if self.is_batched:
-            self.is_collecting = True
-            self.receive(now)
-            self.is_collecting = False
+    def hold(self) -> None:
+        """Have the kernel hold bytes back until they are many, or the connection closes."""
+        if self.is_open and not self.is_batched:
+            self.is_batched = True
+            self._set_low_water(LOW_WATER_BYTES)
 
     def collect(self, now: float) -> None:
-        """As `fetch_held`, for a reader that comes so seldom that the bytes need a date."""
+        """Read what the kernel has held back, dated by its arrival. That may end the reply."""
         if self.is_batched and self.is_open:
             info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
-            self.fetch_held(max(now - _LAST_DATA.unpack(info)[0] / 1000, self.inlet.heard_at))
+            self.is_collecting = True
+            self.receive(max(now - _LAST_DATA.unpack(info)[0] / 1000, self.inlet.heard_at))
+            self.is_collecting = False
 
     def _set_low_water(self, size: int) -> None:
         with contextlib.suppress(OSError):
@@ -251,8 +251,9 @@ class Connection:
 
     def _end(self, reader: Reader) -> None:
         self._reader = None
-        self._is_lazy = self._is_between_chunks = self.inlet.is_skimming = False
-        self._poller.make_prompt(self.inlet.fd)
+        self._is_between_chunks = False
+        if self._keep_alive:
+            self.read_eagerly()
         is_spoiled = self._unsent or self._is_reset
         reader.on_end(reusable=self._keep_alive and not is_spoiled, cause=None)
 

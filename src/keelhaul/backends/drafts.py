@@ -1,6 +1,7 @@
 """Hand an answer's text to a watcher while it streams."""
 
 from collections.abc import Callable
+from typing import Protocol
 
 from keelhaul.backends.checks import is_blank
 from keelhaul.backends.chunks import storable
@@ -12,8 +13,15 @@ from keelhaul.backends.reasoning import (
     tag_of,
 )
 
-# Called with an offset in code points, and the text that starts there.
-Watcher = Callable[[int, str], None]
+
+class Audience(Protocol):
+    # The text's key in `eventloop/listeners.py` while it has just one reader, or else 0.
+    sole_source: int
+
+
+# Called with an offset in code points, and the text that starts there. It returns an audience if it
+# has passed the text on, and will pass on all the rest.
+Watcher = Callable[[int, str], Audience | None]
 # Each search reads all the text. One that keeps quoting the tag is held until its end.
 _MOST_SEARCHES = 32
 
@@ -35,10 +43,12 @@ class DraftStream:
         "_searches",
         "_tag",
         "_watcher",
+        "audience",
     )
 
     def __init__(self, watcher: Watcher, reasoning_tag: str | None) -> None:
         self._watcher = watcher
+        self.audience: Audience | None = None
         self._tag = reasoning_tag
         self._is_opened = False
         self._offset = 0
@@ -50,13 +60,18 @@ class DraftStream:
         # Whether the latest closing tag's line has yet to end, which may show that it is quoted.
         self._is_in_closing_line = False
 
+    @property
+    def next_offset(self) -> int:
+        """Where the next content will begin, if it will be passed on as it is. Otherwise 0."""
+        return 0 if self._held else self._offset
+
     def update(self, pieces: list[str], *, reasoned: bool) -> None:
         """`pieces` is all content so far. `reasoned` says that reasoning has a field of its own."""
         fresh = "".join(pieces[self._pieces_seen :])
         self._pieces_seen = len(pieces)
         if (offset := self._offset) and fresh and not self._held and fresh.isascii():
             self._offset = offset + len(fresh)
-            self._watcher(offset, fresh)
+            self.audience = self._watcher(offset, fresh)
             return
         self._held += fresh
         text = self._held if self._offset else self._first_text(fresh, reasoned=reasoned)
@@ -66,7 +81,7 @@ class DraftStream:
         text, self._held = (text[:-1], text[-1]) if ends_in_half else (text, "")
         if text := storable(text):
             self._offset += len(text)
-            self._watcher(self._offset - len(text), text)
+            self.audience = self._watcher(self._offset - len(text), text)
 
     def _first_text(self, fresh: str, *, reasoned: bool) -> str | None:
         if self._tag != "" and (self._tag is None or reasoned) and not self._is_opened:

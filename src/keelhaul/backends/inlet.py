@@ -14,15 +14,15 @@ READ_BYTES = 256 << 10
 
 
 class PlainInlet:
-    __slots__ = ("chars", "fd", "heard_at", "is_skimming")
+    __slots__ = ("chars", "fd", "heard_at", "is_skimming", "shown_chars")
 
     def __init__(self, fd: int, body: bytearray) -> None:
         self.fd = fd
         # Set only while the next byte to come is the first of a chunk.
         self.is_skimming = False
         self.heard_at = 0.0
-        # The code points in the run.
-        self.chars = 0
+        # The code points in the run, and in the part of it that `show` has returned.
+        self.chars = self.shown_chars = 0
 
     def read(self, now: float) -> bytes | None:
         """Feeds itself what the socket has. Raises EOFError at its end, or OSError."""
@@ -41,6 +41,10 @@ class PlainInlet:
 
     def expect(self, *envelope: bytes) -> None:
         """Takes an envelope's `before` and `after`, or nothing to expect none."""
+
+    def show(self) -> bytes:
+        """What has joined the run since the last call, as a valid JSON string. It stays there."""
+        return b'""'
 
     def take_run(self) -> tuple[bytes, int]:
         """Removes the run, and returns it as a valid JSON string, with its count of events."""

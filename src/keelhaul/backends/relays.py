@@ -5,6 +5,7 @@ at one moment shares the wake-up, and lets each read and write carry several tok
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 
@@ -14,6 +15,8 @@ from keelhaul.eventloop.ticks import until_tick_s
 # With the time that the work takes, text is then at most 50 ms late. A first token never waits.
 GATHER_S = 0.045
 MOST_READ_AT_ONCE = 16
+# More than this many are read in groups, spread over the period, so that no turn is long.
+MOST_IN_A_GROUP = 128
 # Smooth text is given up before second attempts or jobs are. So past the first share of a core, it
 # gathers for twice as long, until the process is back under the second.
 _FULL, _RELIEVED, _MEASURED_S = 0.8, 0.6, 1.0
@@ -56,5 +59,15 @@ class Relays:
             self._relay_later()
         else:
             self._gather(False)
-        for stream in list(self._streams):
-            stream.catch_up()
+        streams, loop = list(self._streams), asyncio.get_running_loop()
+        groups = math.ceil(len(streams) / MOST_IN_A_GROUP)
+        for number in range(1, groups):
+            group = streams[number * MOST_IN_A_GROUP : (number + 1) * MOST_IN_A_GROUP]
+            loop.call_later(self.period_s * number / groups, _catch_up, group)
+        _catch_up(streams[:MOST_IN_A_GROUP])
+
+
+def _catch_up(streams: list[Stream]) -> None:
+    now = asyncio.get_running_loop().time()
+    for stream in streams:
+        stream.catch_up(now)

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from keelhaul.backends.answer import Answer
 from keelhaul.backends.batching import CLOSING_S, Batching
+from keelhaul.backends.chunks import decode_text
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.dialect import Dialect
-from keelhaul.backends.drafts import DraftStream
+from keelhaul.backends.drafts import Audience, DraftStream
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.intervals import OVERDUE_S, Intervals
@@ -17,6 +18,7 @@ from keelhaul.backends.listings import OtherModel
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
 from keelhaul.config.schema import Model
+from keelhaul.eventloop import listeners
 from keelhaul.routing.interface import Attempt, Completion, Fault
 
 CONNECT_TIMEOUT_S = 5.0
@@ -24,8 +26,10 @@ MAX_ERROR_BYTES = 16 << 10
 # Once the outcome is known, how long to wait for the rest: `[DONE]`, or an error's body.
 TAIL_S = 1.0
 TOKEN_GAP_S = 0.8
-# A sweep only counts a shorter run of a stream that nobody watches, and leaves it in the inlet.
+# A shorter run is only counted or relayed, and stays in the inlet.
 _UNREAD_CHARS = 2048
+# A watched stream this old is read only when its text is relayed, so its end may wait that long.
+_LONG_S = 4.0
 
 Outcome = Completion | AttemptError
 
@@ -34,6 +38,7 @@ class Stream(Exchange):
     __slots__ = (
         "_answer",
         "_asks_to_close",
+        "_audience",
         "_batching",
         "_blanks",
         "_chars",
@@ -43,6 +48,7 @@ class Stream(Exchange):
         "_listed",
         "_may_send",
         "_on_outcome",
+        "_run_offset",
         "_sent_at",
         "attempt",
         "dialect",
@@ -82,6 +88,9 @@ class Stream(Exchange):
         self._batching, self._intervals = batching, intervals
         self._answer = Answer(prompt, model, dialect)
         self.draft: DraftStream | None = None
+        # Set while the inlet's run may go straight to a listener, with the offset of its start.
+        self._audience: Audience | None = None
+        self._run_offset = 0
         self._gathers = True
         self._on_outcome, self._may_send = on_outcome, may_send
         self._sent_at = pool.loop.time()
@@ -123,10 +132,10 @@ class Stream(Exchange):
 
     def watch(self, draft: DraftStream) -> None:
         self.draft = draft
-        self._answer.show(draft)
+        self._show(draft)
         if self.attempt.streamed_chars:
             # Not now, since reading may end the attempt, which its watcher is not ready for.
-            self._pool.loop.call_soon(self.catch_up)
+            self._pool.loop.call_soon(self.catch_up, self._pool.loop.time())
 
     def gather(self, on: bool) -> None:
         """Whether text after the first waits for a sweep or for `catch_up`."""
@@ -136,26 +145,43 @@ class Stream(Exchange):
                 self._read_lazily(self.connection)
             else:
                 self.connection.read_eagerly()
-                self._pool.loop.call_soon(self.catch_up)
+                self._pool.loop.call_soon(self.catch_up, self._pool.loop.time())
 
-    def catch_up(self) -> None:
-        if (connection := self.connection) is not None:
-            connection.fetch_held(self._pool.loop.time())
-            if (connection.inlet.chars or connection.body) and self.connection is connection:
-                self.on_body()
+    def catch_up(self, now: float) -> None:
+        """Pass on the text that has gathered. This runs for every piece of every live chat."""
+        connection = self.connection
+        if connection is not None and connection.is_batched:
+            connection.receive(now)
+            connection = self.connection
+        if connection is None:
+            return
+        inlet, audience = connection.inlet, self._audience
+        if not connection.body:
+            if inlet.chars == inlet.shown_chars:
+                return
+            if audience is not None and inlet.chars <= _UNREAD_CHARS:
+                listener = listeners.by_source.get(audience.sole_source)
+                offset = self._run_offset + inlet.shown_chars
+                if listener is not None and listener(offset, decode_text(inlet.show())):
+                    return
+        self.on_body()
 
     def sweep(self, now: float) -> None:
         """Bring the attempt up to date, and end a request that gets no further."""
         if (connection := self.connection) is not None:
             chars, inlet = self._chars, connection.inlet
-            connection.collect(now)
+            if self.draft is None:
+                connection.collect(now)
+            elif self._gathers and chars and now - self._sent_at > _LONG_S:
+                connection.hold()
             if self.connection is not connection:
                 return
-            if connection.body or (
-                inlet.chars and (self.draft or self._listed or inlet.chars > _UNREAD_CHARS)
-            ):
+            counted = self._answer.chars + inlet.chars
+            # The executor gets all of a stream that has paused, since the router may end it.
+            is_due = inlet.chars > _UNREAD_CHARS or (inlet.chars and counted == chars)
+            if connection.body or is_due or (inlet.chars and self._listed):
                 self.on_body()
-            elif (counted := self._answer.chars + inlet.chars) > chars:
+            elif counted > chars:
                 attempt = self.attempt
                 self._chars = counted
                 attempt.streamed_chars = max(counted, attempt.streamed_chars + 1)
@@ -263,7 +289,13 @@ class Stream(Exchange):
         elif connection.heard_at != attempt.last_heard_at:
             attempt.kept_alive_at = connection.heard_at
         if self.draft is not None and chars:
-            self._answer.show(self.draft)
+            self._show(self.draft)
+
+    def _show(self, draft: DraftStream) -> None:
+        self._answer.show(draft)
+        self._run_offset = draft.next_offset
+        is_plain = self._run_offset and self._answer.has_runs_of_text
+        self._audience = draft.audience if is_plain else None
 
     def _has_held_tokens(self, connection: Connection) -> bool:
         """A parser may hold a call back until it is whole, and send an empty chunk for each token.

@@ -38,11 +38,14 @@ class Audience:
         "_pieces",
         "_subscriptions",
         "latest",
+        "sole_source",
     )
 
     def __init__(self, outbox: DraftOutbox, *, has_moved: bool) -> None:
         # Names the latest attempt at the step that is shown. Its text is joined only when wanted.
         self.latest: Draft | None = None
+        # Its source while only one watcher reads it, and else 0. See `eventloop/listeners.py`.
+        self.sole_source = 0
         self._pieces: list[str] = []
         self._chars = 0
         self._outbox, self._has_moved = outbox, has_moved
@@ -59,6 +62,8 @@ class Audience:
     def subscribe(self, now: float, subscriber: Subscriber) -> None:
         self._subscriptions.renew(now, subscriber)
         self._numbers = None
+        if not self._subscriptions.has_only_one:
+            self.sole_source = 0
         if (held := self.latest) is not None:
             start = subscriber.offset if held.source == subscriber.source else 0
             if start < self._chars:
@@ -84,6 +89,7 @@ class Audience:
             return
         self._pieces.append(text)
         self._chars = offset + len(text)
+        self.sole_source = source if self._subscriptions.has_only_one else 0
         text = text[:MOST_CHARS_A_PIECE]
         for to, numbers in (self._numbers or self._group()).items():
             self._outbox.add(to, self._handout, (numbers, step, number, offset, text, source))

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from random import Random
 
+from keelhaul.executor.audience import Audience
 from keelhaul.executor.run import Branch
 from keelhaul.jobs.view import Draft
 from keelhaul.routing.interface import Attempt
@@ -35,13 +36,15 @@ class DraftSender:
     def unfollow(self, attempt: Attempt) -> None:
         self._followed.pop(attempt, None)
 
-    def send(self, branch: Branch, attempt: Attempt, offset: int, text: str) -> None:
+    def send(self, branch: Branch, attempt: Attempt, offset: int, text: str) -> Audience | None:
+        """Returns the audience if the step is live, since no other attempt can then take over."""
         draft, run = self._followed.get(attempt), branch.run
         if draft is None or run.audience is None or draft.step != branch.step:
-            return
+            return None
         if branch.streaming is not attempt:
             if branch is not run.spotlight or (branch.is_live and branch.streaming is not None):
-                return
+                return None
             if branch.is_live:
                 branch.streaming = attempt
         run.audience.add(draft, offset, text)
+        return run.audience if branch.is_live else None

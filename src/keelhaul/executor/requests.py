@@ -4,6 +4,7 @@ from collections import Counter
 from random import Random
 from typing import cast
 
+from keelhaul.executor.audience import Audience
 from keelhaul.executor.drafting import DraftSender, Follow
 from keelhaul.executor.run import Branch, RunningJob
 from keelhaul.jobs.spans import Activity, Span, Unsettled
@@ -46,8 +47,8 @@ class Requests:
             self._running[free.attempt.server] -= 1
             self.waiting.append(free)
 
-    def drafted(self, attempt: Attempt, offset: int, text: str) -> None:
-        self._drafting.send(cast(Branch, attempt.task), attempt, offset, text)
+    def drafted(self, attempt: Attempt, offset: int, text: str) -> Audience | None:
+        return self._drafting.send(cast(Branch, attempt.task), attempt, offset, text)
 
     def open(self, send: Send) -> None:
         attempt, branch = send.attempt, cast(Branch, send.attempt.task)

@@ -7,6 +7,7 @@ from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from keelhaul.eventloop import listeners
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.room import NO_LIMIT
 from keelhaul.gateway.local_jobs import Waiters
@@ -70,6 +71,7 @@ class Watcher:
         return draft
 
     def close(self) -> None:
+        self._stop_listening()
         self._feed.remove(self)
 
     def wanted(self, to: Addressee) -> WantedDrafts:
@@ -80,21 +82,23 @@ class Watcher:
         """False for text from an executor that has lost the job."""
         if handout is None:
             return True
-        self._handout = max(self._handout, handout)
+        if handout > self._handout:
+            self._handout = handout
+            self._stop_listening()
         return handout == self._handout
 
     def receive(self, step: int, attempt: int, offset: int, text: str, source: int) -> None:
         """A piece may repeat text, or leave a gap."""
         if (
-            (source, offset) == (self._source, self._offset)
-            and not (self._shortcut is None or self._woken is None or self._woken.done())
-            and len(text) < MOST_CHARS_A_PIECE
-            and self._feed.cpu.slip_in(_SHORTCUT_S)
-            and self._shortcut(text)
+            source == self._source
+            and 0 <= (seen := self._offset - offset) <= len(text) < MOST_CHARS_A_PIECE
+            and (seen == len(text) or self._feed.cpu.slip_in(_SHORTCUT_S))
+            and self._take(self._offset, text[seen:])
         ):
-            self._offset += len(text)
+            listeners.by_source[source] = self._take
             return
         if source != self._source and not offset:
+            self._stop_listening()
             self._source, self._offset, self._unread = source, 0, None
         unread = self._unread
         is_full = unread is not None and len(unread.text) >= MOST_CHARS_A_PIECE
@@ -110,6 +114,19 @@ class Watcher:
             self._offset += len(fresh)
         if self._woken is not None and not self._woken.done():
             self._woken.set_result(None)
+
+    def _take(self, offset: int, text: str) -> bool:
+        """Gives text to the shortcut, if the client waits for exactly that."""
+        woken = self._woken
+        if offset != self._offset or self._shortcut is None or woken is None or woken.done():
+            return False
+        if text and not self._shortcut(text):
+            return False
+        self._offset += len(text)
+        return True
+
+    def _stop_listening(self) -> None:
+        listeners.by_source.pop(self._source, None)
 
 
 class DraftFeed:

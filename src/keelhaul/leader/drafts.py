@@ -54,6 +54,10 @@ class Subscriptions:
         # By number, in the order in which they lapse.
         self._lapsing: dict[int, tuple[float, Subscriber]] = {}
 
+    @property
+    def has_only_one(self) -> bool:
+        return len(self._lapsing) == 1
+
     def renew(self, now: float, subscriber: Subscriber) -> None:
         self._lapsing.pop(subscriber.number, None)
         self._lapsing[subscriber.number] = now + WATCHED_S, subscriber

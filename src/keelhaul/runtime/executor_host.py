@@ -19,6 +19,7 @@ from keelhaul.backends.redaction import for_log
 from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.starts import Starts
 from keelhaul.eventloop.ticks import next_tick
+from keelhaul.executor.audience import Audience
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
 from keelhaul.executor.requests import Request, will_be_watched
@@ -343,9 +344,9 @@ class ExecutorHost:
         task = attempt.task
         return task.accepted_at + _SCORED_PART * task.request.time_limits_s[0] - self._now()
 
-    def _drafted(self, attempt: Attempt, offset: int, text: str) -> None:
-        self.core.drafted(attempt, offset, text)
+    def _drafted(self, attempt: Attempt, offset: int, text: str) -> Audience | None:
         self._send_soon()
+        return self.core.drafted(attempt, offset, text)
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
         self._end(attempt, completion)
