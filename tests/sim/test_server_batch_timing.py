@@ -4,6 +4,7 @@ import pytest
 from support.virtual_loop import VirtualLoop
 
 from keelhaul.sim.servers.batch import Batch
+from keelhaul.sim.servers.chat import Prompt
 from keelhaul.sim.world import ModelSpec
 from keelhaul.sim.world.spec import FIRST_TOKEN_S
 
@@ -11,7 +12,7 @@ from keelhaul.sim.world.spec import FIRST_TOKEN_S
 class Generation:
     def __init__(self, batch, tokens, prefill_s):
         self.batch, self.tokens = batch, tokens
-        self.prompt = "word" * round(1000 * (prefill_s - FIRST_TOKEN_S))
+        self.prompt = Prompt("word" * round(1000 * (prefill_s - FIRST_TOKEN_S)))
         self.reached = {}
         batch.add(self)
 

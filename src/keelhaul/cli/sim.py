@@ -40,6 +40,12 @@ _MARK = "# Written by `keelhaul sim`, which replaces it unless this line is remo
 @click.option("--images", is_flag=True, help="The models take images.")
 @click.option("--slots", type=click.IntRange(1), help="Replaces every model's own number.")
 @click.option(
+    "--kv-tokens",
+    type=click.IntRange(1024),
+    help="Give each server this much KV memory, a prefix cache in it, and vLLM's gauges.",
+)
+@click.option("--continues", is_flag=True, help="The servers heed continue_final_message.")
+@click.option(
     "--host",
     "hosts",
     multiple=True,

@@ -24,8 +24,8 @@ def distinct_text(label: str, chars: float, nonce: int = 0) -> str:
     return f"{label} {write_filler(0, max(round(chars) - len(label) - 1, 0), 7919 * nonce)}"
 
 
-def tool_call(name: str) -> ToolCall:
-    return ToolCall(f"call_{name}", "function", FunctionCall("tool_0", "{}"))
+def tool_call(call_id: str) -> ToolCall:
+    return ToolCall(call_id, "function", FunctionCall("tool_0", "{}"))
 
 
 @cache

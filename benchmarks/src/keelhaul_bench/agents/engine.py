@@ -328,7 +328,7 @@ class Engine:
             request.prompt_tokens,
             outcome.score,
             cached_tokens=request.cached_tokens,
-            tool_calls=(tool_call(f"{serial:x}"),) if calls else None,
+            tool_calls=(tool_call(f"call_{serial:x}"),) if calls else None,
             reasoning_tokens=request.reasoning_tokens,
         )
         self.router.finished(self.now, attempt, completion)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from random import Random
 
 from keelhaul.config.schema import Model
-from keelhaul.sim.kv import Hardware
+from keelhaul.sim.kv import Hardware, Serving
 from keelhaul.sim.world import Kind, ModelSpec, World
 from keelhaul.sim.world.random_worlds import random_world
 
@@ -21,20 +21,12 @@ _FIRST_HELD_OUT_WORLD = 7000
 _ADAPTERS = 20
 
 
-@dataclass(frozen=True)
-class Fleet:
-    """One model's servers."""
+@dataclass(frozen=True, kw_only=True)
+class Fleet(Serving):
+    """One model's servers. Its most popular adapter is first."""
 
     name: str
     servers: int
-    hardware: Hardware
-    # Whether its servers send nothing while the model reasons.
-    hides_reasoning: bool
-    # Whether they send comments while they have nothing else to send, and whether they have gauges.
-    sends_keep_alives: bool
-    publishes: bool
-    # The most popular is first.
-    adapters: tuple[str, ...] = ()
 
     @property
     def urls(self) -> list[str]:
@@ -158,6 +150,14 @@ def _fleets(rng: _Ranges, names: list[str], servers: int, adapter_count: int) ->
         count = max(2, round(servers * share / sum(shares)))
         adapters = tuple(f"adapter-{n}" for n in range(0 if fleets else adapter_count))
         fleets.append(
-            Fleet(name, count, hardware, rng.random() < hidden, keeps_alive, publishes, adapters)
+            Fleet(
+                name=name,
+                servers=count,
+                hardware=hardware,
+                hides_reasoning=rng.random() < hidden,
+                sends_keep_alives=keeps_alive,
+                publishes=publishes,
+                adapters=adapters,
+            )
         )
     return tuple(fleets)

@@ -12,6 +12,8 @@ import msgspec
 
 from keelhaul.cli._simulation import POSITIVE, Number, supervising
 from keelhaul.local.processes import KEELHAUL
+from keelhaul_bench.agents.traffic import KINDS
+from keelhaul_bench.agents.trial import is_rule
 from keelhaul_bench.cluster.figures import Figures, WrongResult
 from keelhaul_bench.cluster.scenarios import SCENARIOS
 from keelhaul_bench.cluster.setup import System
@@ -35,6 +37,12 @@ _LISTING = "\b\nScenarios:\n" + "\n".join(f"  {n:13} {s.about}" for n, s in SCEN
     metavar="NAME=COMMAND",
     help="Another engine behind the same job API, as in benchmarks/peers.",
 )
+@click.option(
+    "--rule",
+    "rules",
+    multiple=True,
+    help="For agents: sticky or cache-aware, followed with no scheduler. Add /fill=0.5 to tune it.",
+)
 @click.option("--peer-processes", type=click.IntRange(1, 32), default=18, show_default=True)
 @click.option("--without-self", is_flag=True, help="Run only the other systems and peers.")
 @click.option("--repeats", type=click.IntRange(1), default=1, show_default=True)
@@ -53,6 +61,11 @@ _LISTING = "\b\nScenarios:\n" + "\n".join(f"  {n:13} {s.about}" for n, s in SCEN
 @click.option("--measure", "measure_s", type=POSITIVE, help="Seconds. Default: mostly 30.")
 @click.option("--drain", "drain_s", type=POSITIVE, help="Longest wait for jobs. Default: 300.")
 @click.option("--retained", type=click.IntRange(2), help="Jobs to keep. Default: 200,000.")
+@click.option("--world", type=click.IntRange(0), help="For agents: its number. Default: 0.")
+@click.option("--held-out", is_flag=True, help="For agents: take it from the held-out worlds.")
+@click.option(
+    "--traffic", type=click.Choice(KINDS), multiple=True, help="For agents. Default: all."
+)
 @click.option(
     "--scratch",
     type=click.Path(exists=True, file_okay=False),
@@ -63,6 +76,7 @@ def command(
     scenarios: tuple[str, ...],
     versions: tuple[str, ...],
     peers: tuple[str, ...],
+    rules: tuple[str, ...],
     peer_processes: int,
     without_self: bool,
     repeats: int,
@@ -78,7 +92,10 @@ def command(
     systems = [] if without_self else [System("keelhaul", KEELHAUL)]
     systems += [_system(text, None) for text in versions]
     systems += [_system(text, peer_processes) for text in peers]
-    changes = {name: value for name, value in chosen.items() if value is not None}
+    systems += [System(name, (), rule=name) for name in rules]
+    if rules and (scenarios != ("agents",) or not all(map(is_rule, rules))):
+        raise click.UsageError("--rule takes sticky or cache-aware, and only for agents.")
+    changes = {name: value for name, value in chosen.items() if value not in (None, ())}
     for name in scenarios or ["real"]:
         scenario = SCENARIOS[name]
         setup = replace(scenario.setup, servers=round(scenario.setup.servers * scale), **changes)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from keelhaul_bench.cluster.agents import measure_agents
 from keelhaul_bench.cluster.figures import Figures
 from keelhaul_bench.cluster.limit import measure_limit
 from keelhaul_bench.cluster.retained import measure_retained
@@ -32,6 +33,11 @@ SCENARIOS = {
             measure_s=600,
             jobs={"input_chars": 4000, "most_input_chars": 100_000, "chats": 0.3},
         ),
+    ),
+    "agents": Scenario(
+        "agents' sessions, reasoning and short jobs, on 9 servers with KV memory",
+        Setup(nodes=3, workers=1, servers=9, servers_per_process=5, speed=5, measure_s=120),
+        measure_agents,
     ),
     "live-chats": Scenario(
         "only live chats, with an event a token, on one node and 30 servers",

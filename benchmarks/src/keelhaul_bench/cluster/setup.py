@@ -11,6 +11,7 @@ from keelhaul.config.schema import Cluster
 from keelhaul.sim.load.plan import LoadPlan
 from keelhaul.sim.servers.spec import USUAL_LOAD, PoolSpec
 from keelhaul.sim.stage import Stage, staged
+from keelhaul_bench.agents.traffic import KINDS
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,8 @@ class System:
     command: Sequence[str]
     # A peer's nodes are mere processes, as many as it needs, and each is asked for its own jobs.
     peer_processes: int | None = None
+    # In place of a command, a rule of `keelhaul_bench.agents` that the clients follow themselves.
+    rule: str | None = None
 
     @property
     def is_peer(self) -> bool:
@@ -52,6 +55,10 @@ class Setup:
     drain_s: float = 300.0
     retained: int = 200_000
     seed: int = 1
+    # For `agents`: which world, and its kinds of traffic.
+    world: int = 0
+    held_out: bool = False
+    traffic: tuple[str, ...] = KINDS
 
     def jobs_per_s(self, stage: Stage) -> float:
         return self.rate or stage.pool.spec.jobs_per_s(self.load)

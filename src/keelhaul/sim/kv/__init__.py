@@ -5,8 +5,6 @@ The virtual clock and the simulated server processes both drive this one model.
 
 from keelhaul.sim.kv.memory import Segment
 from keelhaul.sim.kv.scheduler import Hardware, Request, Scheduler
+from keelhaul.sim.kv.serving import KEEP_ALIVE_S, Serving
 
-# How long a stream may be silent before a server that sends keep-alives sends one.
-KEEP_ALIVE_S = 2.0
-
-__all__ = ["KEEP_ALIVE_S", "Hardware", "Request", "Scheduler", "Segment"]
+__all__ = ["KEEP_ALIVE_S", "Hardware", "Request", "Scheduler", "Segment", "Serving"]

@@ -11,7 +11,7 @@ from one event to the next.
 import math
 from collections import OrderedDict, deque
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from keelhaul.sim.kv.memory import PromptMemory, Segment
 
@@ -41,6 +41,16 @@ class Hardware:
     def token_s(self, requests: float, held_tokens: float) -> float:
         batch_ms = self.token_ms_per_request * requests
         return (self.token_ms + batch_ms + self.token_ms_per_million_held * held_tokens / 1e6) / 1e3
+
+    def faster(self, times: float) -> "Hardware":
+        return replace(
+            self,
+            prefill_tokens_per_s=self.prefill_tokens_per_s * times,
+            token_ms=self.token_ms / times,
+            token_ms_per_request=self.token_ms_per_request / times,
+            token_ms_per_million_held=self.token_ms_per_million_held / times,
+            adapter_load_s=self.adapter_load_s / times,
+        )
 
 
 @dataclass(slots=True, eq=False)
@@ -96,6 +106,11 @@ class Scheduler:
     def used_tokens(self) -> float:
         """The memory that running requests hold. The prefix cache has the rest."""
         return self._memory.held_tokens + self._output_tokens
+
+    @property
+    def has_news(self) -> bool:
+        """Whether another call has passed an event that `advance` has yet to report."""
+        return bool(self._reached)
 
     def add(self, now: float, request: Request) -> None:
         self._run_until(now)

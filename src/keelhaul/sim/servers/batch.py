@@ -7,19 +7,21 @@ import math
 from collections import deque
 from typing import Protocol
 
-from keelhaul.sim.world import ModelSpec, count_tokens
-from keelhaul.sim.world.prefill import Prefill, block_keys
+from keelhaul.sim.servers.chat import Prompt
+from keelhaul.sim.world import ModelSpec
+from keelhaul.sim.world.prefill import Prefill
 
 # A chunk in mid-stream is delayed to a multiple of this time, so that one wake-up serves many. A
 # stream's last chunk is never delayed.
-_GRID_S = 0.01
+GRID_S = 0.01
 # Timers are only this exact.
-_TIMER_S = 0.001
+TIMER_S = 0.001
 
 
 class Generation(Protocol):
     tokens: int
-    prompt: str
+    reasoning_tokens: int
+    prompt: Prompt
     # The batch sets this when the generation gets a slot.
     cached_tokens: int
 
@@ -86,10 +88,8 @@ class Batch:
 
     def _start(self, generation: Generation) -> None:
         prompt, now = generation.prompt, self._clock_read_at
-        keys = block_keys(prompt) if self._model.cache_tokens else ()
-        generation.cached_tokens, at = self._prefill.start(
-            now, count_tokens(prompt), keys, self._speed
-        )
+        keys = prompt.block_keys() if self._model.cache_tokens else ()
+        generation.cached_tokens, at = self._prefill.start(now, prompt.tokens, keys, self._speed)
         self._prefilling[generation] = self._loop.call_later(at - now, self._decode, generation)
 
     def _decode(self, generation: Generation) -> None:
@@ -121,13 +121,13 @@ class Batch:
                 self._prefill.decoded_at(now, (due - self._clock) / self._rate)
                 for due in (self._chunks_due[0][0], self._first_end)
             )
-            at = min(end_at, math.ceil(chunk_at / _GRID_S) * _GRID_S)
-            self._timer = self._loop.call_later(max(at - now, _TIMER_S), self._send_due)
+            at = min(end_at, math.ceil(chunk_at / GRID_S) * GRID_S)
+            self._timer = self._loop.call_later(max(at - now, TIMER_S), self._send_due)
 
     def _send_due(self) -> None:
         self._timer = None
         self._read_clock()
-        horizon = self._clock + self._rate * _TIMER_S / 2
+        horizon = self._clock + self._rate * TIMER_S / 2
         while self._chunks_due and self._chunks_due[0][0] <= horizon:
             _, _, tokens, generation = heapq.heappop(self._chunks_due)
             if generation in self._decoding:

@@ -3,71 +3,25 @@
 import asyncio
 import random
 import time
-from typing import Annotated, Any
 
 import msgspec
 
-from keelhaul.jobs.messages import ImageUrl
+from keelhaul.sim import kv
 from keelhaul.sim.servers import wire
 from keelhaul.sim.servers.batch import Batch
+from keelhaul.sim.servers.chat import Chat, Prompt, decode_chat
 from keelhaul.sim.servers.condition import Condition
 from keelhaul.sim.servers.connection import KEEP_ALIVE_S, Connection
 from keelhaul.sim.servers.counters import LiveCounters
+from keelhaul.sim.servers.kv_batch import KvBatch
 from keelhaul.sim.servers.record import Arrival, Recorder
 from keelhaul.sim.servers.spec import Placement
 from keelhaul.sim.servers.stream import Stream
-from keelhaul.sim.world import World, answer, count_tokens
-from keelhaul.sim.world.images import caption
+from keelhaul.sim.world import Answer, World, answer
+from keelhaul.sim.world.exchange import CONTINUED_NONCES, rest_of_answer
 
 _REFUSALS = {"loading": 503, "http_429": 429, "http_500": 500, "http_503": 503}
 _PROBES = (b"/v1/models", b"/health")
-
-
-class _Part(msgspec.Struct, gc=False):
-    text: str = ""
-    image_url: ImageUrl | None = None
-
-
-class _Message(msgspec.Struct, gc=False):
-    # A message that calls tools may have no content.
-    content: str | list[_Part] | None = None
-
-    @property
-    def text(self) -> str:
-        if isinstance(self.content, list):
-            return "".join(
-                caption(part.image_url.url) if part.image_url else part.text
-                for part in self.content
-            )
-        return self.content or ""
-
-
-class _Function(msgspec.Struct, gc=False):
-    name: str = ""
-
-
-class _Tool(msgspec.Struct, gc=False):
-    function: _Function = msgspec.field(default_factory=_Function)
-
-
-class _Chat(msgspec.Struct, gc=False):
-    messages: list[_Message]
-    stream: bool = False
-    max_tokens: Annotated[int, msgspec.Meta(ge=1)] | None = None
-    stream_options: dict[str, Any] | None = None
-    stream_interval: Annotated[int, msgspec.Meta(ge=1)] | None = None
-    tools: tuple[_Tool, ...] = ()
-    tool_choice: str | _Tool = "auto"
-
-    @property
-    def forced_tool(self) -> str:
-        """A simulated model calls a tool only if it must."""
-        if isinstance(self.tool_choice, _Tool):
-            return self.tool_choice.function.name
-        return self.tools[0].function.name if self.tools and self.tool_choice == "required" else ""
-
-
-_decode_chat = msgspec.json.Decoder(_Chat).decode
 
 
 class ModelServer:
@@ -91,7 +45,13 @@ class ModelServer:
         self._condition = Condition()
         self._loop = asyncio.get_running_loop()
         self._listener: asyncio.Server | None = None
-        self._batch = Batch(self._model, tokens_per_chunk)
+        self._serving, self._continues = self._model.serving, placement.continues
+        self._adapters = self._serving.adapters if self._serving else ()
+        self._batch = (
+            KvBatch(self._serving, tokens_per_chunk)
+            if self._serving
+            else Batch(self._model, tokens_per_chunk)
+        )
         self._streams: dict[Stream, Arrival] = {}
 
     async def become(self, condition: Condition) -> None:
@@ -130,15 +90,21 @@ class ModelServer:
         for connection in self.connections:
             if connection.idle_since is not None and connection.idle_since < stale:
                 connection.close()
-        if self._condition.fault == "stuck":
-            for stream in self._streams:
+        keeps_alive = self._serving is not None and self._serving.sends_keep_alives
+        now = time.monotonic()
+        for stream in self._streams:
+            is_due = keeps_alive and now - stream.wrote_at >= kv.KEEP_ALIVE_S
+            if is_due or self._condition.fault == "stuck":
                 stream.connection.write(wire.PING)
+                stream.wrote_at = now
 
     def handle(self, connection: Connection, method: bytes, path: bytes, body: bytes) -> None:
         if method == b"POST" and path == b"/v1/chat/completions":
             self._chat(connection, body)
         elif method == b"GET" and path in _PROBES:
             self._probe(connection)
+        elif (method, path) == (b"GET", b"/metrics") and (page := self._metrics()):
+            connection.finish(wire.page(200, page))
         else:
             connection.finish(wire.error_reply(404, "There is no such route.", "not_found"))
 
@@ -146,12 +112,18 @@ class ModelServer:
         self._counters.connections += 1
         return Connection(self)
 
+    def _metrics(self) -> bytes | None:
+        if isinstance(self._batch, KvBatch) and self._serving and self._serving.publishes:
+            return self._batch.metrics(self._model.name)
+        return None
+
     def _probe(self, connection: Connection) -> None:
         self._counters.probes += 1
         if self._condition.fault == "loading":
             reply = wire.error_reply(503, "Loading model.")
         else:
-            models = [{"id": self._model.name, "object": "model", "owned_by": "simulator"}]
+            card = {"id": self._model.name, "object": "model", "owned_by": "simulator"}
+            models = [card, *[card | {"id": each, "parent": card["id"]} for each in self._adapters]]
             reply = wire.reply(200, {"object": "list", "data": models})
         if self._condition.probe_delay_s:
             self._loop.call_later(self._condition.probe_delay_s, connection.finish, reply)
@@ -162,33 +134,25 @@ class ModelServer:
         started = time.time()
         self._counters.requests += 1
         try:
-            chat = _decode_chat(body)
+            chat = decode_chat(body)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             connection.finish(wire.error_reply(400, str(error), "invalid_request_error"))
             return
-        prompt = "\n\n".join(message.text for message in chat.messages)
-        arrival = Arrival(started, prompt, connection.held_since)
-        prompt_tokens = count_tokens(prompt)
+        prompt = self._prompt(chat)
+        arrival = Arrival(started, prompt.text, connection.held_since)
         fault = self._condition.fault if random.random() < self._condition.share else None
-        if refusal := self._refuse(connection, chat, prompt_tokens, fault):
+        if refusal := self._refuse(connection, chat, prompt.tokens, fault):
             self._record(arrival, refusal, "")
             return
-        room = self._model.context_tokens - prompt_tokens
-        result = answer(
-            self._world,
-            self._model.name,
-            prompt,
-            nonce=random.getrandbits(32),
-            max_tokens=min(chat.max_tokens or room, room),
-            skill_drop=self._condition.worsen,
-        )
+        result = self._answer(chat, prompt)
         stream = Stream(
             connection,
             result,
-            model=self._model.name,
+            model=prompt.adapter or self._model.name,
             prompt=prompt,
+            hides_reasoning=bool(self._serving and self._serving.hides_reasoning),
             with_usage=bool(chat.stream_options and chat.stream_options.get("include_usage")),
-            tool=chat.forced_tool,
+            tool=chat.tool_to_call(wants_to=result.calls_tool),
             fault=fault,
             on_end=self._end,
         )
@@ -196,8 +160,30 @@ class ModelServer:
         self._batch.add(stream, chat.stream_interval if self._takes_interval else None)
         self._count_streams()
 
+    def _prompt(self, chat: Chat) -> Prompt:
+        texts = [message.text for message in chat.messages]
+        stem = texts.pop() if texts and self._continues and chat.continue_final_message else ""
+        return Prompt(
+            "\n\n".join(texts),
+            msgspec.json.encode(chat.tools).decode() if self._serving and chat.tools else "",
+            stem,
+            chat.model if chat.model in self._adapters else None,
+            chat.cache_salt,
+        )
+
+    def _answer(self, chat: Chat, prompt: Prompt) -> Answer:
+        world, name = self._world, self._model.name
+        room = self._model.context_tokens - prompt.tokens
+        limit, nonce = min(chat.max_tokens or room, room), random.getrandbits(32)
+        if prompt.stem:
+            return rest_of_answer(world, name, prompt.text, prompt.stem, max_tokens=limit)
+        if self._continues:
+            nonce = 0 if chat.temperature == 0 else nonce % CONTINUED_NONCES
+        worsen = self._condition.worsen
+        return answer(world, name, prompt.text, nonce=nonce, max_tokens=limit, skill_drop=worsen)
+
     def _refuse(
-        self, connection: Connection, chat: _Chat, prompt_tokens: int, fault: str | None
+        self, connection: Connection, chat: Chat, prompt_tokens: int, fault: str | None
     ) -> str | None:
         """Answer a request that will not run, and return why not."""
         if fault == "reset_on_reuse" and connection.answered:
@@ -212,6 +198,9 @@ class ModelServer:
         elif not chat.stream:
             message = "Simulated servers only stream: set stream to true."
             outcome, reply = "invalid", wire.error_reply(400, message, "invalid_request_error")
+        elif self._continues and chat.continue_final_message and chat.add_generation_prompt:
+            message = "To continue the final message, set add_generation_prompt to false."
+            outcome, reply = "invalid", wire.error_reply(400, message, "BadRequestError")
         elif wanted > window and fault == "overflow_500":
             message = "the request exceeds the available context size, try increasing it"
             outcome, reply = "overflow", wire.error_reply(500, message, "exceed_context_size_error")
@@ -231,7 +220,7 @@ class ModelServer:
         self._counters.tokens += stream.sent_tokens
         if outcome in ("stop", "length"):
             self._counters.finished += 1
-            self._counters.prompt_tokens += count_tokens(stream.prompt)
+            self._counters.prompt_tokens += stream.prompt.tokens
             self._counters.cached_tokens += stream.cached_tokens
         elif outcome == "closed":
             self._counters.closed += 1

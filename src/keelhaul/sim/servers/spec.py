@@ -23,6 +23,7 @@ class Placement:
     port: int
     # Whether it heeds a request's `stream_interval`, as only newer releases of vLLM do.
     takes_interval: bool = True
+    continues: bool = False
 
     @property
     def url(self) -> str:
@@ -45,6 +46,13 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
     # These two replace the world's figures for every model.
     slots: int | None = None
     context_tokens: int | None = None
+    # Gives every server this much KV memory, with a prefix cache in it, and vLLM's gauges.
+    kv_tokens: int | None = None
+    # Whether the servers heed vLLM's `continue_final_message`. They then have only 64 answers to
+    # each prompt, so two attempts may give the same text.
+    continues: bool = False
+    # These take the place of the world's own models.
+    model_specs: tuple[ModelSpec, ...] | None = None
     # Real servers send each token by itself, as in `keelhaul sim` and the headline benchmark. Tests
     # and the demo speed servers up and share few cores with them, so they take 16.
     tokens_per_chunk: int = 16
@@ -77,7 +85,8 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
         return cls(first_port=first_port, world_name=world, record_dir=record_dir, **fields)
 
     def world(self) -> World:
-        world = WORLDS[self.world_name].faster(self.speed)
+        world = WORLDS[self.world_name]
+        world = replace(world, models=self.model_specs or world.models).faster(self.speed)
         models = tuple(
             replace(
                 model,
@@ -86,6 +95,8 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
             )
             for model in world.models
         )
+        if self.kv_tokens:
+            models = tuple(model.with_kv_memory(self.kv_tokens) for model in models)
         return replace(world, models=models)
 
     def placements(self) -> list[Placement]:
@@ -98,6 +109,7 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
                 self.hosts[index % hosts],
                 self.first_port + 1 + index // hosts,
                 index % 4 != 3,
+                self.continues,
             )
             for index, model in enumerate(models)
         ]
@@ -109,7 +121,12 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
         return [each.url for each in self.placements() if model in (None, each.model.name)]
 
     def models(self) -> tuple[Model, ...]:
-        return tuple(
+        adapters = tuple(
+            Model(name=adapter, base=model.name)
+            for model in self.world().models
+            for adapter in (model.serving.adapters if model.serving else ())
+        )
+        bases = tuple(
             Model(
                 name=model.name,
                 slots=model.slots,
@@ -119,6 +136,7 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
             )
             for model in self.world().models
         )
+        return bases + adapters
 
     def workflows(self) -> tuple[Workflow, ...]:
         return tuple(

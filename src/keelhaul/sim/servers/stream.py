@@ -5,8 +5,10 @@ import time
 from collections.abc import Callable
 
 from keelhaul.sim.servers import wire
+from keelhaul.sim.servers.chat import Prompt
 from keelhaul.sim.servers.connection import Connection
-from keelhaul.sim.world import CHARS_PER_TOKEN, Answer, count_tokens
+from keelhaul.sim.world import CHARS_PER_TOKEN, Answer
+from keelhaul.sim.world.text import write_filler
 
 _BROKEN_HALFWAY = {"reset", "error_event", "error_field", "no_finish_reason", "abort", "repetition"}
 _UNUSABLE = {*_BROKEN_HALFWAY, "garbage", "endless", "reasoning_only"}
@@ -28,7 +30,8 @@ class Stream:
         answer: Answer,
         *,
         model: str,
-        prompt: str,
+        prompt: Prompt,
+        hides_reasoning: bool,
         with_usage: bool,
         tool: str,
         fault: str | None,
@@ -49,6 +52,13 @@ class Stream:
         # The text starts with this many characters of thinking, which go in `_thinking_field`.
         self._thinking_chars, self._thinking_field = 0, b"content"
         self._sent_chars = 0
+        self.reasoning_tokens, self._calls_tool = answer.reasoning_tokens, answer.calls_tool
+        self._hidden_tokens = answer.reasoning_tokens if hides_reasoning else 0
+        if thinking_chars := (answer.reasoning_tokens - self._hidden_tokens) * CHARS_PER_TOKEN:
+            self._text = write_filler(0, thinking_chars, random.getrandbits(32)) + self._text
+            self._thinking_chars, self._thinking_field = thinking_chars, b"reasoning_content"
+        # On the monotonic clock.
+        self.wrote_at = time.monotonic()
         if fault:
             self._spoil(fault)
         connection.on_lost = self._lose_client
@@ -61,8 +71,10 @@ class Stream:
 
     def reach(self, tokens: int) -> None:
         last, self.first_token = tokens == self.tokens, self.first_token or time.time()
-        if not self._lost:
-            data = self._events_until(len(self._text) if last else tokens * CHARS_PER_TOKEN)
+        if not self._lost and (last or tokens > self._hidden_tokens):
+            shown_chars = (tokens - self._hidden_tokens) * CHARS_PER_TOKEN
+            data = self._events_until(len(self._text) if last else shown_chars)
+            self.wrote_at = time.monotonic()
             if not last:
                 self.connection.write(data)
             elif self._fault == "reset":
@@ -116,10 +128,18 @@ class Stream:
             case "no_finish_reason":
                 return wire.DONE
         reason = self._fault if self._fault in ("abort", "repetition") else self._finish_reason
-        data = self._chunks.call(self._tool) if self._tool and reason == "stop" else b""
+        data = b""
+        if self._tool and reason == "stop":
+            # A call that was forced has neither an id nor a finish reason of its own.
+            call_id = f"call_{random.getrandbits(64):x}" if self._calls_tool else None
+            data, reason = (
+                self._chunks.call(self._tool, call_id),
+                "tool_calls" if call_id else reason,
+            )
         data += self._chunks.finish(reason, self._score)
         if self._with_usage:
-            data += self._chunks.usage(count_tokens(self.prompt), self.cached_tokens, self.tokens)
+            counts = self.prompt.tokens, self.cached_tokens, self.tokens, self.reasoning_tokens
+            data += self._chunks.usage(*counts)
         return data + wire.DONE
 
     def _outcome(self) -> str:

@@ -20,9 +20,12 @@ def stream_head(*, keep_alive: bool) -> bytes:
 
 
 def reply(status: int, body: Any) -> bytes:
-    text = _encode(body)
-    head = b"HTTP/1.1 %d %b\r\ncontent-type: application/json\r\ncontent-length: %d\r\n\r\n"
-    return head % (status, HTTPStatus(status).phrase.encode(), len(text)) + text
+    return page(status, _encode(body), b"application/json")
+
+
+def page(status: int, text: bytes, kind: bytes = b"text/plain") -> bytes:
+    head = b"HTTP/1.1 %d %b\r\ncontent-type: %b\r\ncontent-length: %d\r\n\r\n"
+    return head % (status, HTTPStatus(status).phrase.encode(), kind, len(text)) + text
 
 
 def error(status: int, message: str, kind: str = "server_error") -> dict[str, Any]:
@@ -59,19 +62,23 @@ class Chunks:
     def text(self, field: bytes, text: str) -> bytes:
         return self._choice(b'"%b":%b' % (field, _encode(text)), b"null")
 
-    def call(self, tool: str) -> bytes:
-        calls = [{"index": 0, "function": {"name": tool, "arguments": "{}"}}]
-        return self._choice(b'"tool_calls":%b' % _encode(calls), b"null")
+    def call(self, tool: str, call_id: str | None) -> bytes:
+        call = {"index": 0, "function": {"name": tool, "arguments": "{}"}}
+        if call_id:
+            call |= {"id": call_id, "type": "function"}
+        return self._choice(b'"tool_calls":%b' % _encode([call]), b"null")
 
     def finish(self, reason: str, score: float | None) -> bytes:
         extra = b"" if score is None else b',"quality_score":%b' % _encode(score)
         return self._choice(b"", _encode(reason), extra)
 
-    def usage(self, prompt_tokens: int, cached_tokens: int, completion_tokens: int) -> bytes:
+    def usage(self, prompt: int, cached: int, completion: int, reasoning: int = 0) -> bytes:
+        """Each is a count of tokens."""
         shape = b'%b"choices":[],"usage":{"prompt_tokens":%d,"completion_tokens":%d,'
-        shape += b'"total_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}}'
-        total = prompt_tokens + completion_tokens
-        return event(shape % (self._head, prompt_tokens, completion_tokens, total, cached_tokens))
+        shape += b'"total_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}%b}}'
+        details = b',"completion_tokens_details":{"reasoning_tokens":%d}' % reasoning
+        counts = prompt, completion, prompt + completion, cached
+        return event(shape % (self._head, *counts, details if reasoning else b""))
 
     def _choice(self, delta: bytes, reason: bytes, extra: bytes = b"") -> bytes:
         shape = b'%b"choices":[{"index":0,"delta":{%b},"logprobs":null,"finish_reason":%b}]%b}'

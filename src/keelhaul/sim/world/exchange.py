@@ -1,11 +1,12 @@
 """The world as text: a server answers a prompt, and a client grades what was committed."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from zlib import crc32
 
 from keelhaul.jobs.request import JobRequest
 from keelhaul.sim.world import markers
+from keelhaul.sim.world.asks import LONGEST_OUTPUT_TOKENS, Ask
 from keelhaul.sim.world.skipping import PASS, verdict
 from keelhaul.sim.world.spec import CHARS_PER_TOKEN, DEFAULT_MAX_TOKENS, World
 from keelhaul.sim.world.text import write_filler
@@ -13,6 +14,8 @@ from keelhaul.sim.world.traffic import job_truth
 from keelhaul.sim.world.truth import JobTruth, Pairing
 
 _SEPARATOR = "\n\n"
+# Few enough that a server can find which of them a short stem came from.
+CONTINUED_NONCES = 64
 
 
 @dataclass(slots=True)
@@ -21,6 +24,9 @@ class Answer:
     tokens: int
     finish_reason: str
     score: float | None
+    # The part of `tokens` that comes before the text.
+    reasoning_tokens: int = 0
+    calls_tool: bool = False
 
 
 @dataclass(slots=True)
@@ -48,11 +54,45 @@ def answer(
     previous = markers.OUTPUT.last_in(prompt)
     step, lives = ((previous[0] + 1) % 256, previous[2]) if previous else (0, world.lives)
     instruction = prompt.rpartition(_SEPARATOR)[2]
-    kind = world.kind_of(instruction)
-    outcome = Pairing(world, job, step, kind, model, skill_drop).attempt(lives, nonce, max_tokens)
-    fields = step, model, outcome.lives, outcome.tokens, crc32(prompt.encode()), nonce
-    text = _output(world, job, instruction, fields)
-    return Answer(text, outcome.tokens, outcome.finish_reason, outcome.score)
+    if ask := Ask.find(prompt, step):
+        outcome = ask.attempt(world, job, model, lives, nonce, max_tokens)
+    else:
+        pairing = Pairing(world, job, step, world.kind_of(instruction), model, skill_drop)
+        outcome = pairing.attempt(lives, nonce, max_tokens)
+    text_tokens = outcome.tokens - outcome.reasoning_tokens
+    fields = step, model, outcome.lives, text_tokens, crc32(prompt.encode()), nonce
+    return Answer(
+        _output(world, job, instruction, fields) if text_tokens else "",
+        outcome.tokens,
+        outcome.finish_reason,
+        outcome.score,
+        outcome.reasoning_tokens,
+        calls_tool=ask is not None and ask.calls_tool,
+    )
+
+
+def rest_of_answer(
+    world: World, model_name: str, prompt: str, stem: str, *, max_tokens: int
+) -> Answer:
+    """What follows `stem` in the answer that began with it, so that the joined text is whole.
+
+    That answer's nonce must be under `CONTINUED_NONCES`. Any other stem gets a new answer.
+    """
+    limits = [count_tokens(stem) + max_tokens]
+    nonces: Iterable[int] = range(CONTINUED_NONCES)
+    if fields := markers.OUTPUT.last_in(stem):
+        limits, nonces = [*limits, fields[3], LONGEST_OUTPUT_TOKENS + 1], [fields[5]]
+    answers = (
+        answer(world, model_name, prompt, nonce=nonce, max_tokens=limit)
+        for nonce in nonces
+        for limit in limits
+    )
+    if (whole := next((each for each in answers if each.text.startswith(stem)), None)) is None:
+        return answer(world, model_name, prompt, nonce=0, max_tokens=max_tokens)
+    rest = whole.text[len(stem) :]
+    if count_tokens(rest) > max_tokens:
+        return Answer(rest[: max_tokens * CHARS_PER_TOKEN], max_tokens, "length", None)
+    return replace(whole, text=rest, tokens=max(count_tokens(rest), 1), reasoning_tokens=0)
 
 
 def grade(

@@ -11,9 +11,9 @@ BLOCK_TOKENS = 128
 _BLOCK_BYTES = BLOCK_TOKENS * CHARS_PER_TOKEN
 
 
-def block_keys(prompt: str) -> list[int]:
-    """A key for each whole block of the prompt, which depends on all the text up to its end."""
-    text, keys, key = prompt.encode("ascii", "replace"), [], 0
+def block_keys(prompt: str, scope: str = "") -> list[int]:
+    """A key for each whole block of the prompt, from the scope and all the text up to its end."""
+    text, keys, key = prompt.encode("ascii", "replace"), [], crc32(scope.encode())
     for end in range(_BLOCK_BYTES, len(text), _BLOCK_BYTES):
         key = crc32(text[end - _BLOCK_BYTES : end], key)
         keys.append(key)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Literal
 
+from keelhaul.sim.kv import Hardware, Serving
 from keelhaul.sim.world.phrases import INSTRUCTIONS
 from keelhaul.sim.world.skipping import ASKS_FOR_VERDICT
 
@@ -45,6 +46,8 @@ class ModelSpec:
     cache_tokens: int = 0
     # The share of its speed, under 1, that decoding loses while the server reads a prompt.
     prefill_stall: float = 0.0
+    # With this, its servers are limited by KV memory, and take their speeds from here alone.
+    serving: Serving | None = None
 
     def prefill_s(self, prompt_tokens: int) -> float:
         """The wait for the first token on an idle server that has nothing cached."""
@@ -55,6 +58,19 @@ class ModelSpec:
         return (
             self.token_ms + self.token_ms_per_request * max(0, running - self.free_batch)
         ) / 1000
+
+    def with_kv_memory(self, tokens: int) -> "ModelSpec":
+        """On servers of the same speeds, whose prompts, outputs and cache share this much."""
+        hardware = Hardware(
+            self.slots,
+            tokens,
+            self.prefill_tokens_per_s,
+            self.token_ms,
+            self.token_ms_per_request,
+            prefill_stall=self.prefill_stall,
+        )
+        context_tokens = min(self.context_tokens, tokens)
+        return replace(self, serving=Serving(hardware=hardware), context_tokens=context_tokens)
 
     def servers_at(self, scale: float) -> int:
         return max(1, round(self.servers * scale))
@@ -187,6 +203,8 @@ class World:
                 token_ms=model.token_ms / times,
                 token_ms_per_request=model.token_ms_per_request / times,
                 prefill_tokens_per_s=model.prefill_tokens_per_s * times,
+                serving=model.serving
+                and replace(model.serving, hardware=model.serving.hardware.faster(times)),
             )
             for model in self.models
         )
