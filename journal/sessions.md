@@ -1,5 +1,7 @@
 # Sessions
 
+[A later design](sessions-from-one-log.md) replaced where a session's state lives. What this page says of routing still holds.
+
 ## The problem
 
 An agent that sends a chat for each step missed 54% where whole jobs missed 15%. Each call was taken to have 60 s, so routing spent that time on

@@ -1,4 +1,6 @@
-# C187: in an overload, a session's overlapping first calls can get 503 (open)
+# C187: in an overload, a session's overlapping first calls can get 503
+
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
 
 **Found by** a developer (a model), in `overloaded-sessions` with seed 880203, on very crowded cores. It was first filed as a false alarm, under [T21](T21-a-stale-request-seemed-a-move.md).
 

@@ -289,7 +289,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W196](W196-sessions-and-wall-clocks.md): after a fail-over, a wall clock's error was taken off each session's deadline
 - [W197](W197-unreported-first-call.md): a session lost its deadline if a node died between its first job's commit and its own
 - [W198](W198-sessions-across-a-repartition.md): a `repartition` revived an ended session, or lost a deadline
-- [W199](W199-first-call-on-slow-links.md): on very slow links, a session's first call runs out of time (open)
+- [W199](W199-first-call-on-slow-links.md): on very slow links, a session's first call runs out of time
 - [W201](W201-lost-call-at-a-new-home.md): a session lost its deadline if the node of its first call at a new home died
 - [W202](W202-restart-after-an-outage.md): a restart after a boot gave a session back the whole outage
 - [W200](W200-trust-outlives-a-rollback.md): after a rollback, `vouched_for` stays in force though no file has it
@@ -312,18 +312,18 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [W219](W219-new-sessions-beside-a-batch.md): before `finalize`, new sessions got 503 beside a background batch
 - [W223](W223-a-refused-growth-happened.md): a growth was refused with "Nothing was changed", and then happened
 - [W220](W220-saved-refusal-keeps-a-session-alive.md): after a restart, a refused call kept an idle session alive
-- [W221](W221-first-call-on-slow-disks.md): on very slow disks, a session's first call runs out of time (open)
+- [W221](W221-first-call-on-slow-disks.md): on very slow disks, a session's first call runs out of time
 - [W224](W224-background-batch-keeps-the-strong-slot.md): a background batch kept the lent strong slot, and normal jobs got wrong answers
 - [W225](W225-no-turn-at-the-strong-slot.md): a partition that had lost its strong server never got a turn at the other
 - [W226](W226-a-first-poor-score-beat-a-good-one.md): an output that scored under 0.1 beat a stronger model's that scored over 0.9
 - [W227](W227-woken-node-restarts-a-deadline.md): a node that slept through a `repartition` gave a begun session a new deadline
 - [W228](W228-refused-call-starts-the-clock.md): a first call that got 503 started its session's clock
-- [W232](W232-refused-calls-end-a-session.md): calls that were then refused ended their session (partly open)
-- [W239](W239-a-report-counted-twice.md): a session's home counted a call's report twice (partly open)
+- [W232](W232-refused-calls-end-a-session.md): calls that were then refused ended their session
+- [W239](W239-a-report-counted-twice.md): a session's home counted a call's report twice
 - [W238](W238-a-repeat-at-a-new-home-counted.md): after `repartition`, a repeat counted as a further call of its session
 - [W240](W240-an-unheard-refusal-keeps-a-session-alive.md): a refusal that the home never heard of restarted a session's idle minutes
-- [W241](W241-a-deleted-unheard-call-loses-the-deadline.md): a session loses its deadline if an unheard call's job is deleted (open)
-- [W242](W242-a-session-ends-a-call-early-on-slow-disks.md): on slow disks and links, a session can end one call early (open)
+- [W241](W241-a-deleted-unheard-call-loses-the-deadline.md): a session loses its deadline if an unheard call's job is deleted
+- [W242](W242-a-session-ends-a-call-early-on-slow-disks.md): on slow disks and links, a session can end one call early
 
 ## Leaks
 
@@ -634,7 +634,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [C190](C190-wide-job-breaks-off-paid-steps.md): a wide job on a free model breaks off another partition's paid background steps (open)
 - [C193](C193-failed-disk-calls-leak.md): lists that reached the bucket leaked memory, and kept removed files open
 - [C192](C192-sessions-bound-after-their-first-call-starve.md): sessions that were bound to one model after their first call starved (partly open)
-- [C187](C187-first-calls-wait-in-line.md): in an overload, a session's overlapping first calls can get 503 (open)
+- [C187](C187-first-calls-wait-in-line.md): in an overload, a session's overlapping first calls can get 503
 - [C194](C194-a-full-archive-emptied-the-service.md): on full disks every node failed `/readyz?ignore=room`
 - [C198](C198-large-jobs-were-sent-too-late.md): a flood of large jobs on narrow links left callers in doubt
 - [C195](C195-pricing-time-outs-stalled-a-leader.md): pricing large jobs that had timed out stalled their leader

@@ -1,5 +1,7 @@
 # W141: a refused call gave its session a deadline, and a change of leader restarted one
 
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
+
 **Found by** a review of the design, and admitted in the manual. An independent tester (a model) reproduced both.
 
 **How it showed.** After a call with `Keelhaul-Deadline: 1` got `busy`, the next call was marked late. After the leader stopped, a call that came 10 s into a session of 60 s was given 60 s.

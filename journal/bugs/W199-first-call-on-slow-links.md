@@ -1,4 +1,6 @@
-# W199: on very slow links, a session's first call runs out of time (open)
+# W199: on very slow links, a session's first call runs out of time
+
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
 
 **Found by** an independent tester (a model), in the fix of W141.
 

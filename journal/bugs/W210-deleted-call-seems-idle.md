@@ -1,5 +1,7 @@
 # W210: deleting a long call's job ended its session as idle
 
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
+
 **Found by** an independent tester (a model).
 
 **How it showed.** A call took 200 s, its job was deleted, and the next call came 120 s later. It got a new deadline.

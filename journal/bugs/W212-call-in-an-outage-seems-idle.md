@@ -1,5 +1,7 @@
 # W212: a call that waited out a power cut ended its session as idle
 
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
+
 **Found by** an independent tester (a model).
 
 **How it showed.** Every machine was off for 305 s while a call ran. It completed, and the next call got a new deadline at once.

@@ -1,4 +1,6 @@
-# W221: on very slow disks, a session's first call runs out of time (open)
+# W221: on very slow disks, a session's first call runs out of time
+
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
 
 **Found by** an independent tester (a model), in the fix of [W204](W204-first-calls-in-a-hand-over.md).
 

@@ -1,4 +1,6 @@
-# W232: calls that were then refused ended their session (partly open)
+# W232: calls that were then refused ended their session
+
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
 
 **Found by** reading the code, as a lead. Its fixer reproduced it on a virtual clock, and not on real nodes.
 

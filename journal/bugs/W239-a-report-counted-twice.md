@@ -1,4 +1,6 @@
-# W239: a session's home counted a call's report twice (partly open)
+# W239: a session's home counted a call's report twice
+
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
 
 **Found by** a developer (a model), with `make simulate`, as "a session hears of each step at most once". It was not shown on real nodes.
 

@@ -1,5 +1,7 @@
 # W240: a refusal that the home never heard of restarted a session's idle minutes
 
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
+
 **Found by** the independent tester who checked clients' records against the promises (a model), on real nodes.
 
 **How it showed.** A call got 503 at a runner that could send but not hear. After 320 idle seconds, the next call still got the old session's deadline.

@@ -1,4 +1,6 @@
-# W241: a session loses its deadline if an unheard call's job is deleted (open)
+# W241: a session loses its deadline if an unheard call's job is deleted
+
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
 
 **Found by** the independent tester of [W240](W240-an-unheard-refusal-keeps-a-session-alive.md)'s fix (a model). That fix did not cause it.
 

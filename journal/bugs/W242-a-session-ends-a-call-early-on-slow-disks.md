@@ -1,4 +1,6 @@
-# W242: on slow disks and links, a session can end one call early (open)
+# W242: on slow disks and links, a session can end one call early
+
+**Closed in 0.8.0,** where [a session follows from one log](../sessions-from-one-log.md). The rest of this page is about the mechanism that was removed, and so were the tests that it names.
 
 **Found by** the independent check of the promises, on 613a5e3f, and by its author (a model) on an earlier commit.
 

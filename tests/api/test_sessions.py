@@ -13,6 +13,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
+from support.job_calls import partition
 from support.mock_cluster import mock_cluster
 from support.scripted_server import answering
 
@@ -113,21 +114,25 @@ def test_the_body_wins(urls, name):
 
 
 @pytest.mark.parametrize("path", BODIES)
-@pytest.mark.parametrize("has_headers", [True, False])
-def test_a_keyed_repeat_does_not_compare_them(urls, name, path, has_headers):
-    headers = {"session": name, "deadline": 30, "workflow": "a", "step": "b"}
-    first = run(urls[0], path, key=name, **(headers if has_headers else {}))
-    assert run(urls[1], path, key=name) == first
-    assert run(urls[2], path, key=name, session="x" + name, deadline=1, step="c") == first
-    assert send(urls[0], path, BODIES[path] | {"temperature": 0, "tags": ["t"]}, key=name)[0] >= 400
-    # Nor does it begin a session.
-    assert run(urls[0], session="x" + name, deadline=50)["deadline_s"] == 50
+@pytest.mark.parametrize("has_session", [True, False])
+def test_a_key_is_scoped_to_its_session_and_a_repeat_compares_no_other_header(
+    urls, name, path, has_session
+):
+    session = {"session": name} if has_session else {}
+    first = run(urls[0], path, key=name, **session, deadline=30, workflow="a", step="b")
+    assert run(urls[1], path, key=name, **session) == first
+    assert run(urls[2], path, key=name, **session, deadline=1, step="c") == first
+    other = BODIES[path] | {"temperature": 0, "tags": ["t"]}
+    assert send(urls[0], path, other, key=name, **session)[0] >= 400
+    elsewhere = run(urls[0], path, key=name, session="x" + name, deadline=50)
+    assert (elsewhere["session"], elsewhere["deadline_s"]) == ("x" + name, 50)
+    assert (run(urls[1], path, key=name) == first) != has_session
 
 
-def test_the_deadline_counts_from_the_first_call_on_any_node_and_partition(urls, name):
+def test_the_deadline_counts_from_the_first_call_on_any_node(urls, name):
     first = run(urls[0], session=name, deadline=40)
     jobs = [run(urls[n % 3], key=f"{name}{n}", session=name, deadline=900) for n in range(16)]
-    assert {int(job["id"][4:12], 16) % 2 for job in jobs} == {0, 1}
+    assert len({partition(job["id"], 2) for job in [first, *jobs]}) == 1
     for job in jobs:
         assert job["deadline_s"] < 40
         assert job["created_at"] + job["deadline_s"] == pytest.approx(

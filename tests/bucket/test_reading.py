@@ -51,7 +51,7 @@ async def test_a_follower_catches_up_before_it_asks_the_bucket_for_a_new_job():
 
     condition = SimpleNamespace(out_of_step=(), behind=None, is_hopelessly_behind=False)
     front = Front(node.replica, node.jobs, None, condition, SimpleNamespace(catch_up=catch_up))
-    front._is_fresh = lambda shard: True
+    front.is_fresh = lambda shard: True
     assert (await front.read(read)).id == read.job_id
 
 

@@ -24,7 +24,7 @@ class Stage(LoneLeader):
         barrier = SimpleNamespace(catch_up=self._catch_up)
         self.front = Front(self.replica, self.jobs, None, condition, barrier)
         self.is_fresh, self.read_indexes = True, 0
-        self.front._is_fresh = lambda shard: self.is_fresh
+        self.front.is_fresh = lambda shard: self.is_fresh
         self.job = await self.accept("Why?")
         self.read = Read(*self.job[1:], "tenant", 60.0, unpacks_itself=True)
         return self

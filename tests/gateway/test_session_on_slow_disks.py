@@ -5,14 +5,12 @@ import time
 import pytest
 from support.job_calls import send
 from support.machines import Machines
-from support.open_bugs import open_bug
 from support.sick_disk import THREE, SickDisk
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 STEPS = [{"output": "An answer."}]
 
 
-@open_bug("W221", "the session's first call got 504")
 def test_a_first_call_with_a_deadline_is_accepted_where_a_plain_job_is(tmp_path):
     with Machines(tmp_path) as m:
         file, disks = m.file(THREE), [SickDisk(m, node) for node in THREE]

@@ -6,13 +6,11 @@ import time
 import pytest
 from support.job_calls import send
 from support.machines import Machines
-from support.open_bugs import open_bug
 
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 NODES, STEPS = ["n1", "n2", "n3"], [{"instruction": "Answer."}]
 
 
-@open_bug("W199", "the session's first call got")
 def test_a_first_call_is_accepted_where_a_plain_job_is(tmp_path):
     with Machines(tmp_path, relays=True) as m:
         m.start(*NODES, file=m.file(NODES))

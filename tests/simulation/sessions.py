@@ -1,100 +1,125 @@
-"""The jobs workload as calls of sessions, whose home changes leader and hears of calls late."""
+"""The jobs workload as calls of sessions, checked against the manual's rules and the log.
 
-from types import SimpleNamespace
+The rules' limits are made small, so that sessions end in each way during a schedule.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
 from unittest.mock import patch
 
+import msgspec
+
 from keelhaul.api.session_headers import SessionHeaders
-from keelhaul.eventloop.request_context import RELAY_S, in_time
-from keelhaul.gateway import naming, session_calls, session_home
-from keelhaul.gateway.endings import Ending
-from keelhaul.gateway.session_recall import SessionRecall
-from keelhaul.jobs.records import SessionSaved
-from keelhaul.jobs.saved_sessions import key_hash_of
-from keelhaul.peers.requests import Read, ReadEnding
+from keelhaul.gateway import naming
+from keelhaul.jobs import session_table
+from keelhaul.jobs.sessions import unpack_earlier
+from keelhaul.leader import sessions
 from simulation.checks import require
 from simulation.clients import JobWorkload
+from simulation.promises import Promises
 
-_ROUNDING_S = 0.001
+_MAX_CALLS, _AFTER_DEADLINE_S, _IDLE_S = 5, 0.5, 0.4
+_ROUNDING_S = 0.002
+_PLACED = "a call has its place in its session"
+
+
+@dataclass
+class _Name:
+    """What the log has of one id. Times are on the shard's clock."""
+
+    # Of all its sessions, and of the latest.
+    jobs: list = field(default_factory=list)
+    calls: list = field(default_factory=list)
+    began_s: float = 0.0
+    deadline_s: float | None = None
+
+
+class SessionPromises(Promises):
+    def __init__(self, cluster, retention_s):
+        super().__init__(cluster, retention_s)
+        # By input: when each request was made.
+        self.made_at = {}
+        self._names = defaultdict(_Name)
+        self._left_s = {}
+
+    def committed(self, shard, entry):
+        super().committed(shard, entry)
+        if getattr(entry.record, "call", None) is not None:
+            require(shard == 0, "a session has one log", entry.record.job_id)
+            self._check_call(entry)
+
+    def check_shown(self, rendered, least_version, began_at):
+        super().check_shown(rendered, least_version, began_at)
+        left_s, shown = self._left_s[rendered.id], msgspec.json.decode(rendered.json)
+        holds = shown["deadline_s"] == (left_s and max(left_s, 0))
+        require(holds, "a call shows what its session had left", shown)
+
+    def _check_call(self, entry):
+        record, call, job = entry.record, entry.record.call, self.jobs[entry.record.job_id]
+        name, counters = self._names[job.request.session.id], self._cluster.counters
+        ending = self._ending(name, entry.time_s, job.stamped_at)
+        if ending != "either":
+            require((call.number == 0) == bool(ending), _PLACED, ending, call)
+        if call.number == 0:
+            counters[f"sessions begun: {ending}"] += 1
+            name.calls, name.began_s, name.deadline_s = [], call.began_s, None
+            # Its time counts from when its leader had it, which is before its record.
+            waited_s = job.stamped_at - self.made_at[job.request.input]
+            holds = 0 <= entry.time_s - call.began_s <= waited_s + _ROUNDING_S
+            require(holds, "a session begins with its first accepted call", call)
+        require(call.number == len(name.calls), _PLACED, "its count", call)
+        name.deadline_s = name.deadline_s or job.request.session.deadline_s
+        holds = (call.began_s, call.deadline_s) == (name.began_s, name.deadline_s)
+        require(holds, _PLACED, "its deadline", call)
+        self._left_s[job.id] = name.deadline_s and record.deadline_s
+        if name.deadline_s is not None:
+            early_s = name.began_s + name.deadline_s - entry.time_s - record.deadline_s
+            require(early_s <= _ROUNDING_S, "a call is never due before its session", call)
+        ended = [each for each in name.calls if each.ended]
+        require(call.depth <= len(ended), "a call follows only calls that have ended", call)
+        steps = sum([len(each.outputs) for each in name.calls])
+        holds = len(unpack_earlier(call.earlier)) <= steps
+        require(holds, "a session hears of each step at most once", call)
+        counters["calls that follow another"] += call.depth > 0 and bool(call.earlier)
+        name.jobs.append(job)
+        name.calls.append(job)
+
+    def _ending(self, name, time_s, stamped_at):
+        """Why the id's session is over for a call at this time, or "" if it is not."""
+        if not name.calls:
+            return "a new id"
+        if len(name.calls) >= _MAX_CALLS:
+            return "after the last call"
+        if time_s > name.began_s + (name.deadline_s or math.inf) + _AFTER_DEADLINE_S:
+            return "after the deadline"
+        if time_s <= max([job.ended_s for job in name.jobs]) + _IDLE_S:
+            return ""
+        # A call whose end was yet to be committed could still have run on.
+        return "after idling" if max([job.ended_at for job in name.jobs]) < stamped_at else "either"
 
 
 class SessionWorkload(JobWorkload):
+    make_promises = SessionPromises
+
     def __init__(self, cluster):
         super().__init__(cluster)
         self._names = ["first"]
-        # By name: when its first call was sent, how many were, and the deadlines that they gave.
-        self._sessions = {}
-        # A home times an outage of every machine by the wall clock.
-        wall_clock = SimpleNamespace(time=lambda: cluster.timeline.now)
-        self._patches.enter_context(patch.object(session_home, "time", wall_clock))
-
-    def committed(self, shard, entry):
-        if not isinstance(saved := entry.record, SessionSaved):
-            super().committed(shard, entry)
-            return
-        name = next(n for n in self._sessions if key_hash_of(saved.tenant, n) == saved.key_hash)
-        holds = saved.deadline_s in self._sessions[name].deadlines
-        require(holds, "a session keeps its own deadline", saved)
-        holds = all(job_id in self._promises.jobs for job_id, _, _ in saved.latest)
-        require(holds, "a session saves only accepted calls", saved)
+        limits = {"MAX_CALLS": _MAX_CALLS, "AFTER_DEADLINE_S": _AFTER_DEADLINE_S, "_TICK_S": 0.1}
+        self._patches.enter_context(patch.multiple(session_table, IDLE_S=_IDLE_S, **limits))
+        self._patches.enter_context(patch.object(sessions, "IDLE_S", _IDLE_S))
 
     def _new_request(self):
         random = self._random
         if random.random() < 0.1:
             self._names.append(f"session {len(self._names)}")
+        name = random.choice(self._names[-2:] if random.random() < 0.8 else self._names)
         # No two calls give the same deadline, and the shortest pass while their session goes on.
         deadline_s = random.choice([None, random.uniform(0.1, 1), random.uniform(30, 60)])
-        headers = SessionHeaders(random.choice(self._names[-3:]), deadline_s, None, None)
         request = super()._new_request()
+        self._promises.made_at[request.input] = self._cluster.timeline.now
+        headers = SessionHeaders(name, deadline_s, None, None)
         return headers.apply(request, has_deadline=False, has_workflow=False, unnamed=())
 
-    async def _offer(self, front, key_hash, request, submit):
-        timeline = self._cluster.timeline
-        fresh = SimpleNamespace(began_at=timeline.now, calls=0, deadlines={None})
-        session = self._sessions.setdefault(request.session.id, fresh)
-        session.calls += 1
-        session.deadlines.add(request.session.deadline_s)
-
-        async def check_and_submit(stamped):
-            self._check_stamp(stamped.session, session)
-            self._bodies[id(stamped)] = self._bodies[id(request)]
-            return await submit(stamped)
-
-        async def ask_home(asked):
-            async with (context := in_time(RELAY_S)):
-                return await front._caller.call(asked, object, context)
-
-        def read(job_id, tenant):
-            return front.read(Read(naming.key_hash_of_id(job_id), job_id, tenant))
-
-        async def no_calls(*_):
-            """Stored jobs are dated by the wall clock, which is not simulated."""
-            return []
-
-        async def endings(of_key):
-            async with (context := in_time(RELAY_S)):
-                return [await front._caller.call(ReadEnding(of_key), Ending, context)]
-
-        async def ending(tenant, job_id):
-            return (await endings(naming.key_hash_of_id(job_id)))[0]
-
-        return await session_calls.submit_call(
-            request,
-            key_hash,
-            check_and_submit,
-            [ask_home],
-            read,
-            SessionRecall(no_calls, no_calls, ending, endings),
-            in_time(RELAY_S),
-        )
-
-    def _check_stamp(self, call, session):
-        jobs = self._promises.jobs.values()
-        ended = [job for job in jobs if job.ended and job.request.session.id == call.id]
-        require(call.deadline_s in session.deadlines, "a session keeps its own deadline", call)
-        age_s = self._cluster.timeline.now - session.began_at
-        require(0 <= call.elapsed_s <= age_s + _ROUNDING_S, "a session is never due early", call)
-        require(session.calls > 1 or not call.has_begun, "a first call begins its session", call)
-        require(call.depth <= len(ended), "a call follows only calls that have ended", call)
-        steps = sum(len(job.outputs) for job in ended)
-        require(len(call.earlier) <= steps, "a session hears of each step at most once", call)
-        self._cluster.counters["calls that follow another"] += call.depth > 0
+    def _new_key_hash(self):
+        return naming.hash_call(b"", "", "", None, self._cluster.setup.shards)

@@ -59,7 +59,10 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
     assert counters["commits"] > 10 * count
     assert workload not in ("agents", "graphs") or counters["drafts read"] > count
     assert workload != "graphs" or counters["steps committed out of order"] > count
-    assert workload != "sessions" or counters["calls that follow another"] > count
+    if workload == "sessions":
+        assert counters["calls that follow another"] > count
+        for cause in "the last call", "the deadline", "idling":
+            assert counters[f"sessions begun: after {cause}"], cause
 
 
 def test_a_gap_that_no_log_knows_to_be_committed_is_filled():
@@ -105,7 +108,8 @@ def test_a_seed_replays_exactly_in_another_process(workload):
         ("a late request ignores a deletion", "a late request brings no erased job back"),
         ("an item sees the items before it", "a step sees only committed outputs"),
         ("the last outputs do not wait for one another", "jobs run whole"),
-        ("a session rereads its calls", "a session hears of each step at most once"),
+        ("a session forgets its proposed calls", "a call has its place in its session"),
+        ("a running call is idle", "a call has its place in its session"),
         ("ack before fsync", "commits are on a majority"),
         ("a clock outlives its term", "the shard clock is never early"),
         ("a half-connected node stays", "a half-connected node holds no shard"),

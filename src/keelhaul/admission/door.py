@@ -82,6 +82,10 @@ class Door:
         lately.refused += 1
         return lately.refusal
 
+    def has_refused(self, sender: Hashable) -> bool:
+        """Whether it may still refuse this sender."""
+        return sender in self._senders
+
     def admitted(self, sender: Hashable) -> None:
         if (lately := self._senders.get(sender)) is not None:
             lately.admitted += 1

@@ -52,9 +52,9 @@ class Checkpoints:
 
     @property
     def live_bytes(self) -> int:
-        """What every checkpoint holds: the unfinished jobs and the saved sessions."""
+        """What every checkpoint holds: the unfinished jobs and the sessions."""
         ledgers = [shard.ledger for shard in self._replica.shards]
-        return sum([e.live_bytes + e.sessions.size + e.sessions.dropped.size for e in ledgers])
+        return sum([e.live_bytes + e.sessions.size + e.earlier_releases.size for e in ledgers])
 
     def begin_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown, live = self._wal.segment_bytes, self.live_bytes

@@ -17,6 +17,7 @@ from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Addition, Answered, Appended, Entry, RetrySpent, StepDone, Summary
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.sessions import pack_step
 from keelhaul.jobs.sizes import MAX_SHOWN_BYTES, shown_bytes
 from keelhaul.jobs.spans import Span, Unsettled, flattened
 from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of, item_of
@@ -241,7 +242,10 @@ class RunningJob:
             summary = Summary(repacked or b"", untimed_facts(self.request, outputs))
         took_s = None if self.progress.is_chain else _took_s(result)
         counts = result.model, result.output_tokens
-        branch.pending = Output(record, *counts, self.handout, summary, took_s)
+        for_session = b""
+        if (call := self.request.session) is not None and result.model:
+            for_session = pack_step(self.request.steps[index_of(step)].kind, call.depth, result)
+        branch.pending = Output(record, *counts, self.handout, summary, took_s, for_session)
         self.pending[attempt] = branch
         return branch.pending
 

@@ -6,9 +6,8 @@ from typing import Protocol, TypeVar
 from keelhaul.admission.load import LoadSignal
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.gateway.draft_feed import DraftFeed
-from keelhaul.gateway.submission import Partitions
+from keelhaul.gateway.earlier_sessions import Partitions
 from keelhaul.leader.protocol import Profile
-from keelhaul.membership.identity import ClusterLayout
 from keelhaul.money.funds import Funds
 from keelhaul.peers.requests import Request
 
@@ -17,7 +16,6 @@ _T = TypeVar("_T")
 
 class Host(Partitions, Protocol):
     profile: Profile
-    layout: ClusterLayout
     load: LoadSignal
     cpu: CpuQueue
     funds: Funds

@@ -95,6 +95,12 @@ class Intake:
         await self._wait(partition, tenant, likeness, refusal, is_taken, left_s, is_large)
         return await self._send(partition, tenant, likeness, send)
 
+    def is_calm(self, partition: int, tenant: str, likeness: Hashable) -> bool:
+        """Whether such a job would be sent at once, whatever is known of its session."""
+        door, window = self._door, self._windows[partition]
+        is_wary = door.has_refused(tenant) or door.has_refused((tenant, likeness))
+        return not is_wary and not self._is_starved() and window.fits(tenant, 1)
+
     def _may_send(self, partition: int, sender: str, left_s: float) -> bool:
         if not self._is_starved():
             return self._windows[partition].fits(sender, 1)

@@ -21,7 +21,6 @@ from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway.caller import Caller, Lead
 from keelhaul.gateway.condition import Condition
 from keelhaul.gateway.ended_jobs import EndedJobs
-from keelhaul.gateway.endings import ending_of
 from keelhaul.gateway.front import Front
 from keelhaul.gateway.leader_requests import LeaderRequests
 from keelhaul.gateway.listing import list_jobs, room_for_lists, with_log_times
@@ -30,12 +29,13 @@ from keelhaul.gateway.naming import shard_of
 from keelhaul.gateway.parked_wait import ParkedWait
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.results import Results
+from keelhaul.gateway.session_answers import SessionAnswers
 from keelhaul.gateway.text_window import TextWindow
 from keelhaul.gateway.traffic import read_traces
 from keelhaul.jobs.problem import Lag, Problem, outgrown
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import AllowedAppend, JobRequest
-from keelhaul.jobs.view import Rendered
+from keelhaul.jobs.view import JobSummary, Rendered
 from keelhaul.leader.leader import Leader
 from keelhaul.peers import requests
 from keelhaul.peers.calls import Calls
@@ -79,6 +79,7 @@ class JobPath:
         self._new_text = TextWindow(lambda: replica.quorum_sync_s)
         self._lists = room_for_lists()
         self.front = Front(replica, jobs, caller, condition, read_barrier)
+        self._sessions = SessionAnswers(replica, jobs, self.front, read_barrier, self._list_jobs)
 
     def serve_peer(
         self, request: requests.Request, serve: Callable[[Any], Coroutine[Any, Any, Any]]
@@ -128,6 +129,12 @@ class JobPath:
                 return await self.front.is_taken(request.key_hash, request.generation)
             case requests.LookBack():
                 return await self.front.look_back(request.key_hash, request.generation)
+            case requests.FindSession():
+                return await self._sessions.session(request)
+            case requests.FindUnscoped():
+                return await self._sessions.unscoped_job(request.key_hash)
+            case requests.FindEarlierCalls():
+                return await self._sessions.earlier_calls(request)
             case requests.Stop():
                 return await self.front.cancel(request.job)
             case requests.Extend():
@@ -149,9 +156,7 @@ class JobPath:
             case requests.Feedback():
                 return await self.front.feedback(request)
             case requests.ListJobs():
-                page = await list_jobs(
-                    request, self._replica, self._archived, self.read_barrier, self._lists
-                )
+                page = await self._list_jobs(request)
                 return with_log_times(page, self._replica) if request.with_log_times else page
             case requests.ReadFeed():
                 return await self._results.feed(request)
@@ -159,22 +164,14 @@ class JobPath:
                 return await self._results.sums(request)
             case requests.ReadTraces():
                 shards = len(self._replica.shards)
-                return await read_traces(
-                    request.job_ids,
-                    self._jobs,
-                    shards,
-                    self.read_barrier,
-                    every_job=request.every_job,
-                )
-            case requests.ReadEnding():
-                async with in_time():
-                    await self.read_barrier.catch_up_all()
-                    now = asyncio.get_running_loop().time()
-                    return await ending_of(request.key_hash, self._jobs, self._replica, now)
+                return await read_traces(request.job_ids, self._jobs, shards, self.read_barrier)
             case requests.ReadArchive():
                 return await self._archived.serve(request)
             case _:
                 return await self._leading.serve(request)
+
+    def _list_jobs(self, query: requests.ListJobs) -> Awaitable[list[JobSummary]]:
+        return list_jobs(query, self._replica, self._archived, self.read_barrier, self._lists)
 
     def _accept_at_once(self, accept: requests.Accept) -> Awaitable[object] | None:
         if len(self._replica.shards) > 1:

@@ -8,9 +8,11 @@ stands between the two, so that the id says which partition has the job.
 import hashlib
 import os
 import re
+from typing import NamedTuple
 
 import msgspec
 
+from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.row import Row
 
 _KEY_HASH_BYTES = 16
@@ -19,10 +21,33 @@ _DELETION_BYTES = 6
 _JOB_ID = re.compile(r"job_([0-9a-f]{32})(?:[0-9a-f]{2})?[0-9a-f]{8}")
 
 
+class Named(NamedTuple):
+    """The job that a key hash has."""
+
+    job_id: str
+    created_at: float
+    # If the job's deadline is what its session had left: that time.
+    left_s: float | None = None
+
+    @classmethod
+    def of(cls, job: Accepted) -> "Named":
+        return cls(job.job_id, job.created_at, job.session_left_s)
+
+
 def hash_key(cluster_id: bytes, tenant: str, key: str) -> bytes:
     """Keyed by the cluster's id, so that no client can aim its jobs at one shard."""
     scoped = msgspec.msgpack.encode((tenant, key.encode(errors="surrogateescape")))
     return hashlib.blake2b(scoped, digest_size=_KEY_HASH_BYTES, key=cluster_id).digest()
+
+
+def hash_call(cluster_id: bytes, tenant: str, session: str, key: str | None, shards: int) -> bytes:
+    """The key hash of a session's call. It names the session's partition, and its first shard."""
+    own = random_key_hash()
+    if key is not None:
+        scoped = msgspec.msgpack.encode((tenant, key.encode(errors="surrogateescape"), session))
+        own = hashlib.blake2b(scoped, digest_size=_KEY_HASH_BYTES, key=cluster_id).digest()
+    in_first_shard = int.from_bytes(own[4:8]) - shard_of(own, shards)
+    return hash_key(cluster_id, tenant, session)[:4] + in_first_shard.to_bytes(4) + own[8:]
 
 
 def random_key_hash() -> bytes:

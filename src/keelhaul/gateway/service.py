@@ -34,22 +34,19 @@ from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import submission
 from keelhaul.gateway.attending import Leases
 from keelhaul.gateway.budget_check import budget_refusal, needs_money
-from keelhaul.gateway.caller import RETRY_S
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.gateway.draft_feed import Watcher
-from keelhaul.gateway.endings import Ending
+from keelhaul.gateway.earlier_sessions import Exhausted, SessionPast
 from keelhaul.gateway.host import Host
 from keelhaul.gateway.intake import Intake, sender_of
 from keelhaul.gateway.listing import TimedPage, newest
-from keelhaul.gateway.naming import hash_key, key_hash_of_id, random_key_hash
+from keelhaul.gateway.naming import hash_call, hash_key, key_hash_of_id, random_key_hash
 from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
 from keelhaul.gateway.secret_check import SecretCheck
-from keelhaul.gateway.session_calls import submit_call
-from keelhaul.gateway.session_recall import SessionRecall
 from keelhaul.gateway.summing import add_up, report_rows
 from keelhaul.gateway.text_window import TextWindow
-from keelhaul.gateway.traffic import Traced, TrafficSampler, pool_of
+from keelhaul.gateway.traffic import TrafficSampler, pool_of
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
 from keelhaul.jobs.full_disks import gravest, stops_only_new_jobs
@@ -58,7 +55,6 @@ from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.problem import OUTGROWN, Problem, in_doubt, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
-from keelhaul.jobs.sessions import session_tag
 from keelhaul.jobs.spans import Timing
 from keelhaul.jobs.tag_bounds import TagBound
 from keelhaul.jobs.trials import draw_trial
@@ -100,9 +96,7 @@ class NodeService(Generic[_Worker]):
         self.waiting: Waiting | None = None
         self.worker: _Worker | None = None
         self._intake = Intake(lambda: self.worker.load.turn_s if self.worker else 0.0)
-        self._recall = SessionRecall(
-            self._latest_ids, self._call_by_id, self._ending, self._endings_of_key
-        )
+        self._exhausted = Exhausted()
         self._leases: dict[int, Leases] = {}
         self._cpu_at_start = CpuQueue()
         self._secrets = SecretCheck(partial(self.reports, whole_cluster=True))
@@ -118,71 +112,15 @@ class NodeService(Generic[_Worker]):
     async def submit(
         self, request: JobRequest, key: str | None, follows: int, context: RequestContext
     ) -> tuple[Rendered, bool]:
-        layout, tenant = self._started().layout, request.tenant or DEFAULT_TENANT
+        worker, tenant = self._started(), request.tenant or DEFAULT_TENANT
+        layout, past = worker.layout, None
         key_hash = random_key_hash() if key is None else hash_key(layout.key_id, tenant, key)
         keyed = key is not None and not isinstance(key, DrawnKey)
-        if request.session is None:
-            return await self._submit(key_hash, keyed, follows, context, None, request)
-        name = hash_key(layout.key_id, tenant, request.session.id)
-        while True:
-            known = self._started().generations
-            homes = [partial(self._ask_home, known, name, home) for home in known.homes(name)]
-            submit = partial(self._submit, key_hash, keyed, follows, context, known.newest)
-            try:
-                return await submit_call(
-                    request, key_hash, submit, homes, self.read, self._recall, context
-                )
-            except Problem as problem:
-                if problem.code != OUTGROWN:
-                    raise
-            async with context:
-                await asyncio.sleep(RETRY_S)
-
-    def _ask_home(
-        self,
-        known: Generations,
-        name: bytes,
-        home: int,
-        request: requests.JoinSession | requests.ReportCall,
-    ) -> Awaitable[object]:
-        if isinstance(request, requests.JoinSession):
-            has_moved = home != known.home(name, known.newest)
-            request = msgspec.structs.replace(request, generation=known.newest, has_moved=has_moved)
-        return self._ask(home, request, object)
-
-    async def _call_by_id(self, tenant: str, job_id: str) -> list[Traced]:
-        partition, _ = self._locate(job_id, tenant)
-        return await self._ask(
-            partition, requests.ReadTraces([job_id], every_job=True), list[Traced]
-        )
-
-    async def _ending(self, tenant: str, job_id: str) -> Ending:
-        partition, job = self._locate(job_id, tenant)
-        return await self._ask(partition, requests.ReadEnding(job.key_hash), Ending)
-
-    async def _endings_of_key(self, key_hash: bytes) -> list[Ending]:
-        homes, read = self._started().generations.homes(key_hash), requests.ReadEnding(key_hash)
-        return await all_of([self._ask(home, read, Ending) for home in homes])
-
-    async def _latest_ids(
-        self, tenant: str, session: str, most: int, within_s: float, ended_within_s: float
-    ) -> list[str]:
-        tag, since = session_tag(session), time.time() - within_s
-        query = requests.ListJobs(
-            tenant, None, None, most, tag, created_since=since, ended_within_s=ended_within_s
-        )
-        return [job.id for job in await self._list(query)]
-
-    async def _submit(
-        self,
-        key_hash: bytes,
-        keyed: bool,
-        follows: int,
-        context: RequestContext,
-        stamped_in: int | None,
-        request: JobRequest,
-    ) -> tuple[Rendered, bool]:
-        worker = self._started()
+        if request.session is not None:
+            name, unscoped = request.session.id, key_hash if keyed else None
+            shards = layout.shards or len(layout.founders)
+            key_hash = hash_call(layout.key_id, tenant, name, key, shards)
+            past = SessionPast(worker, self._exhausted, context, tenant, name, key_hash, unscoped)
         if self.config.trials:
             request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
         if request.trial is not None or any(step.names_models for step in request.steps):
@@ -199,9 +137,9 @@ class NodeService(Generic[_Worker]):
             keyed=keyed,
             follows=follows,
             own=worker.profile,
-            stamped_in=stamped_in,
+            session=past,
         )
-        is_taken = partial(submission.is_taken, worker, context, key_hash)
+        is_taken = partial(submission.is_taken, worker, context, key_hash, past)
         funds, refusal = worker.funds, None
         if not funds.balances and needs_money(request, self.config):
             # The other half of the time is for the submit, or for the search for a repeat's job.
@@ -211,21 +149,21 @@ class NodeService(Generic[_Worker]):
             refusal = budget_refusal(request, self.config, funds)
         if self._secrets.is_needed(self.config):
             refusal = await self._secrets.refusal(request) or refusal
-        if (
-            refusal is None
-            and not request.continues_a_session
-            and self.cpu.are_reads_at_risk(context.tenant)
-        ):
-            refusal = _READS_FIRST
+        reads_first = self.cpu.are_reads_at_risk(context.tenant)
         try:
             async with context:
+                judged = request
+                if past is not None:
+                    judged = await self._as_judged(request, partition, past, reads_first)
+                if refusal is None and reads_first and not judged.continues_a_session:
+                    refusal = _READS_FIRST
                 return await self._intake.submit(
                     partition,
-                    sender_of(request),
+                    sender_of(judged),
                     send,
                     is_taken,
                     keyed=keyed,
-                    likeness=likeness(request),
+                    likeness=likeness(judged),
                     left_s=context.left_s,
                     refusal=refusal,
                     is_large=lambda: len(pack_request(request)) >= TextWindow.SMALL_BYTES,
@@ -234,6 +172,23 @@ class NodeService(Generic[_Worker]):
             if problem.code == "busy" and not request.is_background:
                 self.vitals.refusals.note(time.time(), key_hash)
             raise
+
+    async def _as_judged(
+        self, request: JobRequest, partition: int, past: SessionPast, reads_first: bool
+    ) -> JobRequest:
+        """A session's call as this process's guards see it. They spare sessions that have begun.
+
+        Finding that out takes a message, so it is asked only if a new session might be held back.
+        """
+        call = request.session
+        assert call is not None
+        if call.shares_deadline and call.deadline_s is not None:
+            request = msgspec.structs.replace(request, deadline_s=call.deadline_s)
+        if reads_first or not self._intake.is_calm(
+            partition, sender_of(request), likeness(request)
+        ):
+            call = msgspec.structs.replace(call, has_begun=await past.has_begun())
+        return msgspec.structs.replace(request, session=call)
 
     async def read(
         self,

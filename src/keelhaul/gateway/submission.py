@@ -1,36 +1,29 @@
 """A new job's way to its leader, from whichever process took the request."""
 
 import asyncio
-from typing import Any, Protocol, cast
+from typing import Any, cast
 
 import msgspec
 from msgspec.structs import replace
 
 from keelhaul.eventloop.request_context import RequestContext
-from keelhaul.gateway.caller import RETRY_S, Caller
-from keelhaul.gateway.naming import new_job_id
+from keelhaul.gateway.caller import RETRY_S
+from keelhaul.gateway.earlier_sessions import Partitions, SessionPast
+from keelhaul.gateway.naming import Named, key_hash_of_id, new_job_id
 from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.packing import pack_request
-from keelhaul.jobs.problem import FIND_ONLY, OUTGROWN, Problem, key_ended, outgrown
-from keelhaul.jobs.records import Accepted, generation_of_id
+from keelhaul.jobs.problem import FIND_ONLY, OUTGROWN, Problem, key_ended
+from keelhaul.jobs.records import Accepted, Call, generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+from keelhaul.jobs.sessions import session_key
 from keelhaul.jobs.sizes import MAX_OBJECT_BYTES, object_bytes, too_many_values
 from keelhaul.jobs.view import Rendered
 from keelhaul.leader.protocol import Profile
 from keelhaul.membership.generations import Generations
 from keelhaul.peers.requests import Accept, IsTaken, LookBack, Read, ReadRepeat
 
-# A job's id, and when it was created.
-_Named = tuple[str, float]
-_FOUND: Any = _Named | int
-
-
-class Partitions(Protocol):
-    generations: Generations
-
-    def caller(self, number: int) -> Caller:
-        """The way to that partition."""
+_FOUND: Any = Named | int
 
 
 async def submit(
@@ -42,44 +35,42 @@ async def submit(
     keyed: bool,
     follows: int = 0,
     own: Profile | None = None,
-    stamped_in: int | None = None,
+    session: SessionPast | None = None,
 ) -> tuple[Rendered, bool]:
-    """The key hash's job, and whether this call created it. `own` is this process.
-
-    `stamped_in` is the generation whose home gave a session's call its deadline. If there is a
-    newer one, this raises `outgrown`.
-    """
+    """The key hash's job, and whether this call created it. `own` is this process."""
     record, own_ids = _record(key_hash, request), set[str]()
-    accept = Accept(0, record, keyed, affinity(request), follows, request.continues_a_session)
+    accept = Accept(0, record, keyed, affinity(request), follows)
     if request.live:
         accept = replace(accept, watcher=own)
 
-    async def offer(known: Generations, inherited: int) -> _Named:
+    async def offer(known: Generations, inherited: int) -> Named:
         """The leader knows nothing of an `inherited` deletion, so to it that one is named 0."""
         named = 0 if follows == inherited else follows or FIND_ONLY
+        now = asyncio.get_running_loop().time
+        former = None if session is None else await session.elsewhere(known)
+        found_at = now()
 
         def next_try() -> Accept:
             # An earlier try's job may be erased or expired by now, and its id must not return.
             own_ids.add(job_id := new_job_id(key_hash, known.newest))
-            return replace(accept, record=replace(record, job_id=job_id), follows=named)
+            aged = former and former.shifted(found_at - now())
+            return replace(
+                accept, record=replace(record, job_id=job_id), follows=named, former=aged
+            )
 
         caller = partitions.caller(known.home(key_hash, known.newest))
-        found = await caller.call(next_try, tuple[str, float], context)
+        found = await caller.call(next_try, Named, context)
         # A try that found another's job did nothing.
-        context.doubtful_tries -= found[0] not in own_ids
+        context.doubtful_tries -= found.job_id not in own_ids
         return found
 
     while True:
         known = partitions.generations
-        # A former home knows nothing of the calls since the session moved, and one that runs
-        # release 0.6.0 answers all the same.
-        if stamped_in not in (None, known.newest) and not context.in_doubt:
-            raise outgrown()
         # A key hash that was drawn has a past only if a try of this very call may have made one.
-        has_past = known.newest and (keyed or context.in_doubt)
-        past = await _look_back(partitions, known, context, key_hash) if has_past else 0
+        has_past = (known.newest or session) and (keyed or context.in_doubt)
+        past = await _look_back(partitions, known, context, key_hash, session) if has_past else 0
         try:
-            job_id, created_at = await offer(known, past) if isinstance(past, int) else past
+            job = await offer(known, past) if isinstance(past, int) else past
         except Problem as problem:
             if problem.code == OUTGROWN:
                 await asyncio.sleep(RETRY_S)
@@ -91,12 +82,13 @@ async def submit(
                 raise key_ended(follows) from None
             # The leader lacks rows. No try is in doubt, so this job cannot be among them.
             continue
-        if job_id in own_ids:
-            accepted = replace(record, job_id=job_id, created_at=created_at)
-            return JobState(accepted, request).render(), True
-        repeat = ReadRepeat(Read(key_hash, job_id, record.tenant), msgspec.json.encode(request))
-        caller = partitions.caller(known.home(key_hash, generation_of_id(job_id)))
+        if job.job_id in own_ids:
+            return _shown(record, request, job), True
+        job_hash = key_hash_of_id(job.job_id) or key_hash
+        read = Read(job_hash, job.job_id, record.tenant)
+        caller = partitions.caller(known.home(job_hash, generation_of_id(job.job_id)))
         try:
+            repeat = ReadRepeat(read, msgspec.json.encode(request))
             return await caller.call(repeat, Rendered, context), False
         except Problem as problem:
             # Then the job was erased just now, which the next try will be told.
@@ -104,36 +96,56 @@ async def submit(
                 raise
 
 
-async def is_taken(partitions: Partitions, context: RequestContext, key_hash: bytes) -> bool:
+async def is_taken(
+    partitions: Partitions,
+    context: RequestContext,
+    key_hash: bytes,
+    session: SessionPast | None = None,
+) -> bool:
     """Whether a job may have the key hash. A no is as good as the leader's own."""
     known = partitions.generations
-    if not isinstance(await _look_back(partitions, known, context, key_hash), int):
+    if not isinstance(await _look_back(partitions, known, context, key_hash, session), int):
         return True
     caller = partitions.caller(known.home(key_hash, known.newest))
     return await caller.call(IsTaken(key_hash, known.newest), bool, context)
 
 
 async def _look_back(
-    partitions: Partitions, known: Generations, context: RequestContext, key_hash: bytes
-) -> _Named | int:
-    """The key hash's job in its earlier partitions, or else the name of its last deletion there."""
+    partitions: Partitions,
+    known: Generations,
+    context: RequestContext,
+    key_hash: bytes,
+    session: SessionPast | None,
+) -> Named | int:
+    """The key's job in its earlier places, or else the name of its last deletion there."""
     question = LookBack(key_hash, known.newest)
     for home in reversed(known.homes(key_hash)[:-1]):
         # Whatever a partition has of the key came after all that earlier ones had was gone.
-        found: _Named | int = await partitions.caller(home).call(question, _FOUND, context)
+        found: Named | int = await partitions.caller(home).call(question, _FOUND, context)
         if found:
             return found
-    return 0
+    return 0 if session is None else await session.unscoped_job(known)
+
+
+def _shown(record: Accepted, request: JobRequest, job: Named) -> Rendered:
+    accepted = replace(record, job_id=job.job_id, created_at=job.created_at)
+    if job.left_s is not None:
+        request = replace(request, deadline_s=job.left_s)
+    return JobState(accepted, request).render()
 
 
 def _record(key_hash: bytes, request: JobRequest) -> Accepted:
     """Each try gives it an id, and the leader gives it its time."""
     if (objects := object_bytes(request.steps)) > MAX_OBJECT_BYTES:
         raise too_many_values()
+    tenant, call = request.tenant or DEFAULT_TENANT, None
+    if (asked := request.session) is not None:
+        kind = request.steps[-1].kind if request.steps else ""
+        call = Call(session_key(tenant, asked.id), asked.deadline_s, asked.shares_deadline, kind)
     return Accepted(
         key_hash,
         "",
-        request.tenant or DEFAULT_TENANT,
+        tenant,
         0.0,
         pack_request(request),
         *request.time_limits_s,
@@ -144,4 +156,6 @@ def _record(key_hash: bytes, request: JobRequest) -> Accepted:
         objects,
         any(step.needs is not None or step.for_each for step in request.steps),
         is_attended=request.attended,
+        has_scoped_key=True,
+        call=call,
     )

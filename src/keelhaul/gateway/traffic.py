@@ -66,29 +66,12 @@ class Traced(msgspec.Struct, array_like=True):
     # For a call of a session with a deadline: its id and that deadline.
     session: tuple[str, float] | None
     continues_a_session: bool
-    # How long that session had run when the call came.
-    session_elapsed_s: float = 0.0
-    # How long it took, if it has ended in any way.
-    ended_after_s: float | None = None
-
-    @property
-    def is_running(self) -> bool:
-        return self.trace.outcome == "running"
-
-    @property
-    def duration_s(self) -> float:
-        return self.ended_after_s or self.trace.duration_s or 0.0
 
 
 async def read_traces(
-    job_ids: Sequence[str],
-    jobs: LocalJobs,
-    shards: int,
-    read_barrier: ReadBarrier,
-    *,
-    every_job: bool,
+    job_ids: Sequence[str], jobs: LocalJobs, shards: int, read_barrier: ReadBarrier
 ) -> list[Traced]:
-    """One partition's part. Background and cancelled jobs are left out, unless `every_job`."""
+    """One partition's part. Background and cancelled jobs are left out."""
 
     async def trace(job_id: str) -> Traced | None:
         key_hash = key_hash_of_id(job_id) or b""
@@ -96,7 +79,7 @@ async def read_traces(
         with suppress(Problem):
             job = await jobs.load(shard_of(key_hash, shards), requests.Read(key_hash, job_id, None))
             is_cancelled = job and job.error and job.error.code == "cancelled"
-            if job and (every_job or not (job.request.is_background or is_cancelled)):
+            if job and not (job.request.is_background or is_cancelled):
                 return _traced(job)
         return None
 
@@ -116,8 +99,7 @@ def _traced(job: JobState) -> Traced:
         trace.timeout_s += job.appended_after_s
     if (call := job.request.session) is None or call.deadline_s is None:
         return Traced(trace, None, False)
-    ended_after_s = job.changed_s - job.accepted_s if job.ended else None
-    return Traced(trace, (call.id, call.deadline_s), call.has_begun, call.elapsed_s, ended_after_s)
+    return Traced(trace, (call.id, call.deadline_s), call.has_begun)
 
 
 def pool_of(

@@ -24,6 +24,7 @@ from keelhaul.jobs.records import Accepted, Answered, Appended, Entry, Failed, R
 from keelhaul.jobs.request import JobFields, JobRequest
 from keelhaul.jobs.result import SKIPPED
 from keelhaul.jobs.row import LOST, Row
+from keelhaul.jobs.sessions import SessionCall, unpack_earlier
 from keelhaul.jobs.shown_steps import add_item_texts, awaited_calls, shown_step, shown_steps
 from keelhaul.jobs.template import INPUT
 from keelhaul.jobs.view import (
@@ -58,6 +59,28 @@ def with_append(request: JobRequest, record: Appended) -> JobRequest:
     return replace(
         request, steps=steps, open=not record.close, model_lists=lists, settings_version=version
     )
+
+
+def in_session(request: JobRequest, job: Accepted) -> JobRequest:
+    """With the place in its session that its leader gave it."""
+    call, asked = job.call, request.session
+    if call is None or asked is None:
+        return request
+    left_s = job.session_left_s
+    session = SessionCall(
+        asked.id,
+        call.deadline_s,
+        call.elapsed_s,
+        # An open job's deadline counts afresh from each append, so it can only be its own.
+        left_s is not None and not job.open_steps,
+        call.number > 0,
+        call.depth,
+        call.follows_kind,
+        call.pause_s,
+        call.overlaps,
+        unpack_earlier(call.earlier),
+    )
+    return replace(request, session=session, deadline_s=left_s or request.deadline_s)
 
 
 def _may_show_input(head: JobRequest) -> bool:
@@ -100,7 +123,7 @@ class JobState:
             raise unreadable(accepted.job_id)
         if with_input or accepted.open_steps or _may_show_input(head := unpack_head(accepted.body)):
             head = unpack_request(accepted.body)
-        job = cls(accepted, head, history[0].time_s)
+        job = cls(accepted, in_session(head, accepted), history[0].time_s)
         job.catch_up(history)
         return job
 

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.jobs.blanking import BLANK, blanked, is_blank
+from keelhaul.jobs.earlier_releases import EarlierReleases, SavedSessions
 from keelhaul.jobs.facts import facts_of, timed, with_facts, workflow_of
 from keelhaul.jobs.growth_order import GrowthOrder
 from keelhaul.jobs.lateness import due_from_s
@@ -41,10 +42,9 @@ from keelhaul.jobs.records import (
     ends_job,
 )
 from keelhaul.jobs.row import Row
-from keelhaul.jobs.saved_sessions import SavedSessions, SessionsImage
+from keelhaul.jobs.session_table import SessionsImage, SessionTable
 from keelhaul.jobs.sessions import is_session_tag
 from keelhaul.jobs.step_ids import StepId
-from keelhaul.jobs.time_filter import TimeFilter
 from keelhaul.jobs.uploads import Uploads
 
 # A smaller background job counts as this size, so that the limit on bytes also limits their number.
@@ -66,8 +66,12 @@ class LedgerImage(msgspec.Struct, array_like=True):
     last_created_at: float = 0.0
     documents: dict[str, Document] = {}
     uploads: Uploads = msgspec.field(default_factory=Uploads)
-    sessions: SessionsImage = {}
-    dropped_sessions: bytes = b""
+    saved_sessions: SavedSessions = {}
+    # Only release 0.7.0 wrote anything here.
+    unused: bytes = b""
+    sessions: SessionsImage = []
+    # See `EarlierReleases.last_ended_s`. Those releases leave it out, since all jobs were theirs.
+    earlier_ended_s: float | None = None
 
 
 class History(list[Entry]):
@@ -168,7 +172,7 @@ class Ledger:
         # The part of that which is background jobs, and their unpacked size by tenant.
         self.background_packed_bytes = 0
         self.background_bytes = Counter[str]()
-        # By session tag, then key hash. After a fail-over each new session may look for its jobs.
+        # By session tag, then key hash. A list of one session's jobs then skips the others.
         self._live_calls: dict[str, dict[bytes, History]] = {}
         for history in self.live.values():
             self._index_call(history)
@@ -191,9 +195,13 @@ class Ledger:
         self.last_created_at = image.last_created_at
         self.documents = dict(image.documents)
         self.uploads = image.uploads.copy()
-        self.sessions = SavedSessions(image.sessions, image.dropped_sessions)
-        # When sessions' calls ended, which outlasts their rows. An image has only the last end.
-        self._call_ends, self._last_end_in_image_s = TimeFilter(), image.last_ended_s
+        jobs = list(map(acceptance, self.live.values()))
+        self.sessions = SessionTable(image.sessions, jobs)
+        self.earlier_releases = EarlierReleases(
+            image.saved_sessions,
+            image.last_ended_s if image.earlier_ended_s is None else image.earlier_ended_s,
+            sum([not job.has_scoped_key for job in jobs]),
+        )
 
     def apply_all(self, after: int, entries: list[Entry]) -> None:
         """As `apply` for each in turn, with a short cut for a plain job's next step."""
@@ -229,6 +237,10 @@ class Ledger:
                     self.last_created_at = record.created_at
                 if record.tags:
                     self._index_call(begun)
+                if record.call is not None:
+                    self.sessions.note_call(record, record.call, entry.time_s)
+                elif not record.has_scoped_key:
+                    self.earlier_releases.live_jobs += 1
                 if record.is_background:
                     self._count_background(begun, begun, 1)
                 if record.open_steps:
@@ -249,9 +261,6 @@ class Ledger:
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.key_hash, entry.time_s, counted=record.counted))
             self.uploads.note_deletion(record.row)
-            if record.counted is not None and record.counted.ended_s > self._last_end_in_image_s:
-                # A job whose text was erased leaves no row, so the image may have missed its end.
-                self._call_ends.add(record.key_hash, record.counted.ended_s)
         elif isinstance(record, Labelled):
             tenant, verdict = record.tenant, record.verdict
             self._add_row(Row(index, record.key_hash, entry.time_s, tenant=tenant, facts=verdict))
@@ -259,9 +268,11 @@ class Ledger:
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
             self.uploads.expire(record.through_s)
-            self.sessions.expire(entry.time_s)
+            self._drop_sessions(entry.time_s)
+        elif record is None:
+            self._drop_sessions(entry.time_s)
         elif isinstance(record, SessionSaved):
-            self.sessions.apply(record, entry.time_s)
+            self.earlier_releases.save(record, entry.time_s)
         elif isinstance(record, BucketRecord):
             self.uploads.apply(record, entry.time_s)
         elif isinstance(record, Document):
@@ -295,10 +306,6 @@ class Ledger:
             return list(self._live_calls.get(tag, {}).values())
         return list(self.live.values())
 
-    def call_ended_by_s(self, key_hash: bytes) -> float:
-        """No session's call with this key hash ended later. Negative if none has ended at all."""
-        return max(self._call_ends.latest_s(key_hash), self._last_end_in_image_s)
-
     def rows_since(self, index: int) -> list[Row]:
         return self._rows[bisect_right(self._rows, index, key=_INDEX) :]
 
@@ -326,8 +333,21 @@ class Ledger:
             live = dict(live.items())
         rows, after = self.rows_since(archived), max(archived, self.rows_after)
         times = self.expired_through_s, self.last_ended_s, self.last_expiry, self.last_created_at
-        rest = dict(self.documents), self.uploads.copy(), self.sessions.image()
-        return LedgerImage(live, rows, after, *times, *rest, self.sessions.dropped.image())
+        earlier = self.earlier_releases
+        rest = dict(self.documents), self.uploads.copy(), dict(earlier.sessions)
+        return LedgerImage(
+            live,
+            rows,
+            after,
+            *times,
+            *rest,
+            sessions=self.sessions.image(),
+            earlier_ended_s=earlier.last_ended_s,
+        )
+
+    def _drop_sessions(self, time_s: float) -> None:
+        self.sessions.drop_ended(time_s)
+        self.earlier_releases.expire(time_s)
 
     def _end(self, index: int, key_hash: bytes) -> None:
         history = self.live.pop(key_hash)
@@ -335,8 +355,10 @@ class Ledger:
         job, end = acceptance(history), history[-1]
         if job.tags:
             self._unindex_call(job)
-            if any(map(is_session_tag, job.tags)):
-                self._call_ends.add(key_hash, end.time_s)
+        if job.call is not None:
+            self.sessions.note_end(job.call, end.time_s)
+        elif not job.has_scoped_key:
+            self.earlier_releases.note_end(end.time_s)
         if job.is_background:
             self._count_background(history, history, -1)
         if history.may_grow:

@@ -6,7 +6,7 @@ default are absent from disk format 1, whose records mean the job that holds the
 """
 
 import math
-from typing import NamedTuple
+from typing import Any
 
 import msgspec
 
@@ -19,6 +19,36 @@ _KEY_HASH_END, _NONCE_CHARS = len("job_") + 32, 8
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     pass
+
+
+class Call(_Record, frozen=True):
+    """A job's place in its session. The first four fields are the client's, until a leader has it.
+
+    It says all that the session's state follows from, so it needs no earlier record.
+    """
+
+    # See `sessions.session_key`.
+    key: bytes
+    # For the whole session. A leader puts an earlier call's in its place, if one gave any.
+    deadline_s: float | None
+    # Whether the job's own deadline is what is left of that.
+    shares_deadline: bool
+    # That of the job's last step.
+    kind: str
+    # When the session began, on the shard's clock, and how long before this call that was.
+    began_s: float = 0.0
+    elapsed_s: float = 0.0
+    # How many calls the session had before this one.
+    number: int = 0
+    # See `SessionCall` for these four.
+    depth: int = 0
+    follows_kind: str = ""
+    pause_s: float = 0.0
+    overlaps: bool = False
+    # See `Session.hides_another`.
+    hides_another: bool = False
+    # See `sessions.join_steps`.
+    earlier: bytes = b""
 
 
 class Accepted(_Record, frozen=True, tag=1):
@@ -41,10 +71,20 @@ class Accepted(_Record, frozen=True, tag=1):
     may_be_wide: bool = False
     # See `JobRequest.attended`.
     is_attended: bool = False
+    # False before format 5, when a key's job answered a repeat in any session.
+    has_scoped_key: bool = False
+    call: Call | None = None
 
     @property
     def nonce(self) -> str:
         return self.job_id[-_NONCE_CHARS:]
+
+    @property
+    def session_left_s(self) -> float | None:
+        """Its deadline, if that is what its session had left. It is negative for a late call."""
+        call = self.call
+        is_due_with_it = call is not None and call.shares_deadline and call.deadline_s is not None
+        return self.deadline_s if is_due_with_it else None
 
 
 def generation_of_id(job_id: str) -> int:
@@ -220,24 +260,13 @@ class Labelled(_Record, frozen=True, tag=8):
     verdict: Verdict
 
 
-class SavedOffer(NamedTuple):
-    """The deadline of a session's call that has no verdict yet."""
-
-    serial: int
-    deadline_s: float
-    age_s: float
-    # That of the job which the call would make.
-    key_hash: bytes = b""
-
-
 class SessionSaved(_Record, frozen=True, tag=9):
-    """How a session stood after a call or its offer. Release 0.6.0 cannot read it."""
+    """How a session stood after a call. Only release 0.7.0 wrote these."""
 
-    # See `saved_sessions.key_hash_of`.
+    # See `sessions.session_key`.
     key_hash: bytes
     tenant: str
-    # Unix seconds, since the shard's clock stands still while every node is off.
-    saved_at: float
+    unused_time: float
     deadline_s: float | None
     elapsed_s: float
     # With no further call, it is over in this long at the latest.
@@ -245,15 +274,11 @@ class SessionSaved(_Record, frozen=True, tag=9):
     calls: int
     # The calls that are not known to have ended: each one's job, depth and age in seconds.
     latest: tuple[tuple[str, int, float], ...]
-    # That of the leader that saved it.
-    term: int = 0
-    offers: tuple[SavedOffer, ...] = ()
-    # Whether an earlier session of its name has ended.
-    is_successor: bool = False
-    # Since its last call that counted. An offer or its withdrawal is saved too, and is no call.
+    unused_term: int = 0
+    unused_offers: tuple[Any, ...] = ()
+    unused_flag: bool = False
+    # The time since its last call.
     quiet_s: float = 0.0
-    # Those of `calls` that were never reported, and may have made no job.
-    unheard_calls: int = 0
 
 
 class Expired(_Record, frozen=True, tag=6):

@@ -1,14 +1,18 @@
 """What a job knows of its session: the calls that an agent says are one piece of work.
 
 It is all stored with the job, so any router can run it and learn from its feedback.
-`leader/sessions.py` keeps it from one call to the next.
+`session_table.py` follows a session from one call to the next.
 """
 
 import hashlib
+from collections.abc import Sequence
 
 import msgspec
 
-MAX_CALLS = 256
+from keelhaul.jobs.result import StepResult
+
+# A session is over after this many calls, this long after its deadline, or after this long idle.
+MAX_CALLS, AFTER_DEADLINE_S, IDLE_S = 256, 60.0, 300.0
 # A call carries at most this many of the steps before it.
 MAX_EARLIER_STEPS = 32
 _TAG_PREFIX = "\0"
@@ -24,7 +28,15 @@ class EarlierStep(msgspec.Struct, frozen=True, array_like=True, gc=False):
     outputs: tuple[tuple[str, float | None, int], ...]
 
 
+_decode_earlier = msgspec.msgpack.Decoder(tuple[EarlierStep, ...]).decode
+
+
 class SessionCall(msgspec.Struct, frozen=True, omit_defaults=True):
+    """As routing sees it. A stored request has only what the client's headers said.
+
+    The rest comes from `records.Call`, except in the jobs of releases up to 0.7.0.
+    """
+
     id: str
     # For the whole session, and the time since its first call.
     deadline_s: float | None = None
@@ -49,6 +61,33 @@ class BeforeHeaders(msgspec.Struct, frozen=True, array_like=True):
     deadline_s: float | None
     # By index, for the steps that were relabelled. None stands for the default.
     kinds: dict[int, str | None]
+
+
+def earlier_step(kind: str, depth: int, step: StepResult) -> EarlierStep:
+    """Of a step that a model ran."""
+    drafts = [each for each in step.routing if each.outcome == "outscored"]
+    answer = next((each.answer for each in step.routing if each.outcome == "committed"), 0)
+    outputs = [(each.model, each.quality_score, each.answer) for each in drafts]
+    outputs.append((step.model, step.quality_score, answer))
+    return EarlierStep(kind, depth, step.output_tokens, tuple(outputs))
+
+
+def pack_step(kind: str, depth: int, step: StepResult) -> bytes:
+    """A leader passes it on to later calls unread."""
+    return msgspec.msgpack.encode(earlier_step(kind, depth, step))
+
+
+def join_steps(steps: Sequence[bytes]) -> bytes:
+    return msgspec.msgpack.encode(list(map(msgspec.Raw, steps))) if steps else b""
+
+
+def unpack_earlier(joined: bytes) -> tuple[EarlierStep, ...]:
+    return _decode_earlier(joined) if joined else ()
+
+
+def session_key(tenant: str, session: str) -> bytes:
+    """What logs know a session by, so it must never change."""
+    return hashlib.blake2b(msgspec.msgpack.encode((tenant, session)), digest_size=16).digest()
 
 
 def session_tag(session: str, tag: str | None = None) -> str:

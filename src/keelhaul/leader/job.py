@@ -6,6 +6,7 @@ import msgspec
 
 from keelhaul.jobs.packing import expanded_bytes, unpack_head
 from keelhaul.jobs.records import Accepted, Addition, Appended, RetrySpent
+from keelhaul.jobs.session_table import Session
 from keelhaul.jobs.spans import Unsettled
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.leader.drafts import Subscriptions
@@ -42,6 +43,10 @@ class LiveJob(msgspec.Struct, eq=False):
     affinity: int = 0
     # The process that submitted it, if it is live. Its text costs least if it runs there.
     watcher: Profile | None = None
+    # For a call of a session: how that stands elsewhere, if it has a past there.
+    former: Session | None = None
+    # Whether it was refused only because its place in its session changed while it was offered.
+    is_displaced: bool = False
     # Why it was refused. None if judging it raised an error.
     refusal: Refusal | None = None
     # Its size with its outputs: unpacked, packed, and as last counted in its tenant's share.

@@ -29,7 +29,9 @@ def first_checkpoint(
         for key_hash, history in image.live.items()
         if not (acceptance(history).job_id in ended_jobs or any(map(is_blank, history)))
     }
-    image.last_ended_s = max(image.last_ended_s, ended_s)
+    if ended_s > image.last_ended_s:
+        # The log does not say which release accepted the jobs that only the archive has.
+        image.last_ended_s = image.earlier_ended_s = ended_s
     _add_uploads(image.uploads, archive.uploads(shard.number))
     index, time_s = max(held.through, shard.log.last_index), max(shard.log.last.time_s, ended_s)
     if image.uploads.kept:

@@ -8,8 +8,7 @@ from msgspec.structs import replace
 from keelhaul.jobs.messages import FunctionCall, Message, ToolCall
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
-from keelhaul.jobs.sessions import MAX_EARLIER_STEPS, EarlierStep, SessionCall
-from keelhaul.leader.sessions import earlier_step
+from keelhaul.jobs.sessions import MAX_EARLIER_STEPS, EarlierStep, SessionCall, earlier_step
 from keelhaul.sim.world.text import write_filler
 from keelhaul_bench.agents.traffic import SESSIONS, SYSTEM_TOKENS, TOOLS_TOKENS, Work
 

@@ -9,10 +9,13 @@ from typing import Any, cast
 
 from msgspec.structs import replace
 
+from keelhaul.jobs.history import in_session
+from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.messages import Message
+from keelhaul.jobs.records import Accepted, Call
 from keelhaul.jobs.request import JobRequest
-from keelhaul.jobs.sessions import SessionCall
-from keelhaul.leader.sessions import CallReport, Ended, SessionBook, earlier_step
+from keelhaul.jobs.sessions import SessionCall, pack_step, session_key
+from keelhaul.leader.sessions import Sessions
 from keelhaul.routing.interface import (
     Action,
     Attempt,
@@ -64,7 +67,11 @@ class Agents:
 
     def __init__(self, routers: list[Router], style: Style) -> None:
         self._routers, self._style = routers, style
-        self._book, self._rng = SessionBook(), Random(0)
+        # The sessions' log, in which each record is committed at once.
+        self.ledger, self.commit = Ledger(), 0
+        self._sessions, self._rng = Sessions(self, ()), Random(0)
+        # By job: the place of its latest call.
+        self._places: dict[str, Call] = {}
         # By job: the whole, and its latest call.
         self._jobs: dict[str, tuple[Task, Task]] = {}
         self._router_of: dict[tuple[str, float], Router] = {}
@@ -76,18 +83,18 @@ class Agents:
         request = self._request(task)
         if not self._style.has_session:
             return self._offer(now, task, Task(task.id, request, now))
-        tenant, ended = request.tenant or "", dict[str, Ended]()
-        standing = self._book.join(now, tenant, task.id, task.request.deadline_s, 0.0)
-        if standing.unread:
-            last, unread = self._jobs[task.id][1], standing.unread[-1]
-            step = earlier_step(unread.kind, unread.depth, last.results[0])
-            ended[unread.job_id] = Ended(now - last.accepted_at, (step,))
-        request = standing.stamp(request, ended)
-        refusal = self._offer(now, task, Task(task.id, request, now))
-        job_id = None if refusal else str(task.index)
-        self._book.report(
-            now, tenant, task.id, CallReport.of(standing.serial, request, ended, job_id)
+        tenant = request.tenant or ""
+        key, kind = session_key(tenant, task.id), request.steps[-1].kind
+        job = Accepted(
+            b"", "", tenant, 0.0, b"", call=Call(key, task.request.deadline_s, True, kind)
         )
+        job = self._sessions.place(now, job, None)
+        refusal = self._offer(now, task, Task(task.id, in_session(request, job), now))
+        if refusal is None:
+            assert job.call is not None
+            self._sessions.propose(now, self.commit, job, None)
+            self.ledger.sessions.note_call(job, job.call, now)
+            self._places[task.id] = job.call
         return refusal
 
     def advance(self, now: float, task: Task) -> None:
@@ -95,6 +102,9 @@ class Agents:
         if call is not task and task.results:
             call.commit(task.results[-1])
             self._router_of[_key(call)].advance(now, call)
+            if (place := self._places.pop(task.id, None)) is not None:
+                self._sessions.note_step(place, pack_step(place.kind, place.depth, call.results[0]))
+                self.ledger.sessions.note_end(place, now)
             if task.progress.is_complete:
                 return
             if refusal := self.admit(now, task):
