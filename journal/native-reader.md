@@ -1,0 +1,42 @@
+# A native reader for streams, and a direct relay
+
+**Problem.** In a profile of `real` on 0.7.0, streams and their connections took 1,030 µs of a step's 6,990, live text 918, and the event loop 678. No function was hot. The cost was the number of Python calls, at about 3 µs each with cold caches.
+One core carried under 1,000 live streams of 30 tokens a second.
+
+[Five earlier rounds](stream-reading.md) had found that a native reader would not pay, and [one more](fewer-reads.md) built only a function that joined like events. They timed the reading by itself.
+A later prototype of 230 lines of C owned the sockets and also wrote to clients. It took a step to 0.84 of its CPU, and most of that came from live text, which fell from 918 µs to 71.
+It had no TLS, time-outs or limits, and **it could splice two attempts' text**, because Python did not know what it had sent.
+
+## The reader
+
+| option | verdict |
+| --- | --- |
+| The prototype's shape: C connects, writes, parses HTTP and keeps timers | A machine with no compiler would need all of that a second time in Python, and TLS would mean linking to OpenSSL. Not built. |
+| Keep the loop's transports, and lend their sockets to C in mid-stream | TLS is inside the transport, so https would get nothing. Each connection would still cost a task and a transport. Not built. |
+| **C takes only what it is sure of, and hands every other byte back** | Built. |
+
+The module in C is one type, the inlet. It reads a socket, takes whole HTTP chunks, and joins the text of events that match an envelope. It stops at anything else: a head, part of a chunk, the last chunk, an extension.
+Since it removes only whole chunks, httptools never notices, and remains the only full parser of HTTP. An inlet may take as little as it likes, so the one for a machine with no compiler takes nothing and has no logic to keep in step.
+
+- **TLS** is Python's, in memory. The inlet is fed what that decrypts.
+- **Time-outs** stay with the sweep, which now only copies a count of characters unless the stream has said something unusual.
+- **Limits:** Python is called once an inlet holds 64 KiB.
+- **The inlet checks escapes and UTF-8 itself.** The old function left that to the decoder, and undid the run if it failed. Now the events are gone by then, so a run must always decode.
+- **An envelope has wildcards for ids and dates,** so a server's streams share theirs, and the decoder is asked about each only once. That let every stream have one from its first token. Before, it took 56 µs and was put off until the 16th event.
+- **Sockets are in two `epoll` sets.** One wakes the loop. In a busy process, streams past their first token move to the other, which is read once in each commit cycle.
+
+`tests/backends/test_inlet.py` plays damaged and re-cut streams through a real connection with and without the module, and requires the same state at every look. It does that again under AddressSanitizer and UndefinedBehaviorSanitizer.
+
+## The relay
+
+With the reader alone, a piece of live text still passed through about 30 calls: the answer, the executor, the audience, the feed and the API.
+
+| option | verdict |
+| --- | --- |
+| C writes to the client's descriptor, as in the prototype | A descriptor's number passes to another client once its transport closes, so one mistake would send a tenant's text to another. A revoked key must stop the text, and the Responses API numbers its events. Not built. |
+| **The stream calls the client's watcher directly, with an offset** | Built (`eventloop/listeners.py`). |
+
+The watcher takes text only if it begins exactly where its own ends. The same text comes again by the usual way, in pieces of 2,048 characters or at a pause, and the watcher passes over what it has.
+So there is nothing to reconcile when an attempt ends, and the client's side always knows what it sent. Any refusal, such as a full socket or a second watcher, falls back to the usual way.
+
+A surprise: the usual way had a cliff. The CPU queue lets 400 pieces through in a turn, and all watched streams were read in one. Each further piece went through a task and aiohttp. Watched streams are now read in groups of 128.
