@@ -7,6 +7,7 @@ import struct
 from dataclasses import dataclass
 
 from keelhaul.backends.client import ModelClient
+from keelhaul.backends.probes import OPENING
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Attempt, Task
@@ -53,6 +54,11 @@ def reply(status, body=b"", headers=b""):
     return [head + body]
 
 
+def is_probe(body):
+    messages = isinstance(body, dict) and body.get("messages")
+    return bool(messages) and str(messages[0].get("content")).startswith(OPENING)
+
+
 @dataclass
 class Request:
     method: str
@@ -62,11 +68,15 @@ class Request:
 
 
 class ScriptedServer:
-    """Plays the scripts in order, and the last one from then on. One may be a function."""
+    """Plays the scripts in order, and the last one from then on. One may be a function.
+
+    It answers probes itself, with no counts, and keeps them apart from `requests`. A test of probes
+    sets `plays_probes`.
+    """
 
     def __init__(self, *scripts, host="127.0.0.1", ssl=None):
         self.scripts = list(scripts)
-        self.requests = []
+        self.requests, self.probes, self.plays_probes = [], [], False
         self.accepted = 0
         self.handlers = set()
         self._host, self._ssl = host, ssl
@@ -103,11 +113,14 @@ class ScriptedServer:
         headers = {name.lower(): value for name, value in (x.split(": ", 1) for x in lines)}
         body = await reader.readexactly(int(headers.get("content-length", 0)))
         request = Request(*first.split()[:2], headers, json.loads(body) if body else None)
-        self.requests.append(request)
+        (self.probes if is_probe(request.body) else self.requests).append(request)
         return request
 
     async def _play(self, request, reader, writer):
-        script = self.scripts.pop(0) if len(self.scripts) > 1 else self.scripts[0]
+        if is_probe(request.body) and not self.plays_probes:
+            script = answering("OK")
+        else:
+            script = self.scripts.pop(0) if len(self.scripts) > 1 else self.scripts[0]
         for item in script(request) if callable(script) else script:
             if isinstance(item, bytes):
                 writer.write(item)

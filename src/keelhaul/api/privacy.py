@@ -1,4 +1,5 @@
-"""What a tenant may not see of a job: where it ran, and what the servers said in their own words.
+"""What a tenant may not see of a job: where it ran, what the servers said in their own words, and
+any count of tokens that could tell of another tenant's prompts.
 
 This is done as a job is read, so it covers every job however long ago it was stored.
 """
@@ -10,11 +11,13 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.backends.vocabulary import WORD, public_form
-from keelhaul.jobs.view import JobError, Rendered
+from keelhaul.jobs.view import HIDDEN, JobError, Rendered
 
 _decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 # A quote inside a string is escaped, so in a job's steps this can only be a real member.
 _SERVER = re.compile(rb',"server":("(?:[^"\\]|\\.)*")')
+_HIDDEN_NAME = b',"%b' % HIDDEN.encode()
+_HIDDEN_COUNT = re.compile(_HIDDEN_NAME + rb'\w+":\d+')
 
 # A failure is told as "Model NAME said: OUR WORDS: THE SERVER'S WORDS", at the end of a message.
 _QUOTATION = re.compile(r"( said: .*?|HTTP \d{3}): (.*)", re.DOTALL)
@@ -23,11 +26,20 @@ _ADDRESS = re.compile(
 )
 
 
-def for_tenant(job: Rendered) -> Rendered:
-    if b',"server":"' not in job.json and not job.ended:
+def for_operator(job: Rendered) -> Rendered:
+    if _HIDDEN_NAME not in job.json:
         return job
     members = _decode_members(job.json)
-    members["steps"] = msgspec.Raw(_number_servers(members["steps"], job.servers))
+    members["steps"] = msgspec.Raw(bytes(members["steps"]).replace(_HIDDEN_NAME, b',"'))
+    return replace(job, json=msgspec.json.encode(members))
+
+
+def for_tenant(job: Rendered) -> Rendered:
+    if not (job.ended or b',"server":"' in job.json or _HIDDEN_NAME in job.json):
+        return job
+    members = _decode_members(job.json)
+    steps = _number_servers(members["steps"], job.servers)
+    members["steps"] = msgspec.Raw(_HIDDEN_COUNT.sub(b"", steps))
     if (error := msgspec.json.decode(members["error"], type=JobError | None)) is not None:
         error = replace(error, message=without_quotation(error.message))
         members["error"] = msgspec.Raw(msgspec.json.encode(error))

@@ -23,11 +23,14 @@ from keelhaul.backends.grading import grading_prompt
 from keelhaul.backends.intervals import Intervals
 from keelhaul.backends.listings import Listings
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool
+from keelhaul.backends.probes import Probes
 from keelhaul.backends.prompt import Prompt, chat_body, has_usual_system, step_messages
 from keelhaul.backends.relays import Relays
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.backends.sweeps import Sweeps
+from keelhaul.backends.tenant_caches import TenantCaches
+from keelhaul.backends.tools_probe import DROPS_TOOLS, SEES_TOOLS
 from keelhaul.config.schema import Model
 from keelhaul.jobs.tool_choice import strict_schemas
 from keelhaul.money.purse import Tokens
@@ -87,6 +90,14 @@ class ModelClient:
     def _listings(self) -> Listings:
         return Listings(lambda: self._configured() if self._configured else ())
 
+    @functools.cached_property
+    def _probes(self) -> Probes:
+        return Probes(self._pool, self._listings.restarts)
+
+    @functools.cached_property
+    def _caches(self) -> TenantCaches:
+        return TenantCaches(self._probes)
+
     def check_models(self, configured: Callable[[], Iterable[Model]]) -> None:
         """From now on, ask each server which model it runs. `configured` gives all of ours."""
         self._configured = configured
@@ -98,17 +109,48 @@ class ModelClient:
             prompt = grading_prompt(prompt, attempt.graded)
         elif attempt.is_control:
             prompt = prompt.as_control()
-        begin = functools.partial(self._begin, attempt, prompt, model)
+        has_doubt = self._configured is not None and prompt.step.needs_tools and model.tools is None
+        begin = functools.partial(
+            self._begin_with_tools if has_doubt else self._begin, attempt, prompt, model
+        )
         if self._configured is not None:
             self._listings.when_known(attempt.server, model, begin)
         else:
             begin()
+
+    def _begin_with_tools(self, attempt: Attempt, prompt: Prompt, model: Model) -> None:
+        """Any probe goes first, in the attempt's slot."""
+
+        def go_on(error: AttemptError | None) -> None:
+            if error is not None:
+                self._turn_back(attempt, error.failure(model, attempt.max_tokens))
+            elif self._probes.known(attempt.server, model, SEES_TOOLS) is False:
+                failure = Failure(Fault.REJECTED, DROPS_TOOLS, drops_tools=True)
+                self._pool.loop.call_soon(self._turn_back, attempt, failure)
+            else:
+                self._begin(attempt, prompt, model)
+
+        if attempt in self._unsent and self._probes.is_due(attempt.server, model, SEES_TOOLS):
+            asking = self._probes.ask(attempt.server, model, SEES_TOOLS)
+            asking.add_done_callback(
+                lambda _: None if asking.cancelled() else go_on(asking.result())
+            )
+        else:
+            go_on(None)
+
+    def _turn_back(self, attempt: Attempt, failure: Failure) -> None:
+        if attempt in self._unsent:
+            del self._unsent[attempt]
+            attempt.is_unsent = True
+            self._on_failed(attempt, failure)
 
     def _begin(self, attempt: Attempt, prompt: Prompt, model: Model) -> None:
         if attempt not in self._unsent:
             return
         watcher = self._unsent.pop(attempt)
         learned_for, dialect = self._dialects.get(_dialect_key(attempt, prompt), (None, USUAL))
+        if model.separates_tenants and not attempt.is_control:
+            prompt = self._caches.salted(prompt, attempt.server, model)
         self._open(attempt, prompt, model, dialect if learned_for is model else USUAL)
         if watcher is not None:
             self.watch(attempt, watcher)
@@ -160,8 +202,7 @@ class ModelClient:
             stream.close()
         elif (judging := self._judging.pop(attempt, None)) is not None:
             judging.cancel()
-        else:
-            self._unsent.pop(attempt, None)
+        self._unsent.pop(attempt, None)
 
     def close_all(self) -> None:
         for attempt in [*self._unsent, *self._streams, *self._judging]:
@@ -176,6 +217,7 @@ class ModelClient:
     async def aclose(self) -> None:
         self.close_all()
         self._listings.close()
+        self._probes.close()
         self._pool.close()
         await self._formats.aclose()
         await asyncio.sleep(0.01)  # Transports close on later turns of the loop.
@@ -192,9 +234,19 @@ class ModelClient:
         if model.cost is not None:
             self.bills[attempt] = billing.billed(stream, outcome)
         if isinstance(outcome, AttemptError):
-            if not self._resend(stream, outcome):
+            if self._resend(stream, outcome):
+                return
+            if self._caches.may_be_refused_for_salt(stream, outcome):
+                # Whoever begins to watch it meanwhile must not be missed.
+                self._unsent[attempt] = None
+                doubting = self._resend_without_salt(stream, outcome)
+                self._judging[attempt] = self._pool.loop.create_task(doubting)
+            else:
                 self._report(stream, outcome)
             return
+        self._caches.note_answer(stream)
+        if outcome.tool_calls:
+            self._probes.note(attempt.server, model, SEES_TOOLS, True)
         if self.on_fingerprint is not None:
             self.on_fingerprint(attempt.server, stream.fingerprint)
         if stream.dialect is not USUAL:
@@ -207,7 +259,13 @@ class ModelClient:
         is_of_step = attempt.graded is None and not attempt.is_control
         if not may_be_cut and prompt_counts.shows_cut(stream, outcome):
             self._on_failed(attempt, Failure(Fault.CONTEXT, prompt_counts.CUT, cut_prompt=True))
-        elif has_format or may_be_cut or (model.quality == "url" and is_of_step):
+        elif (
+            has_format
+            or may_be_cut
+            or (
+                is_of_step and (model.quality == "url" or self._caches.needs_probe(stream, outcome))
+            )
+        ):
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
             self._report(stream, outcome)
@@ -225,10 +283,27 @@ class ModelClient:
         roles |= {"assistant"} if any(result.tool_calls for result in prompt.earlier) else set()
         dialect = stream.dialect if is_interval_at_fault else stream.dialect.amended(error, roles)
         if dialect is not None:
-            self._open(stream.attempt, stream.prompt, stream.model, dialect)
-            if stream.draft is not None:
-                self._relay(self._streams[stream.attempt], stream.draft)
+            self._reopen(stream, stream.prompt, dialect)
         return dialect is not None
+
+    async def _resend_without_salt(self, stream: Stream, error: AttemptError) -> None:
+        attempt = stream.attempt
+        is_refused = await self._caches.refuses_salts(attempt.server, stream.model)
+        del self._judging[attempt]
+        watcher = self._unsent.pop(attempt)
+        if not is_refused:
+            self._report(stream, error)
+            return
+        self._reopen(
+            stream, msgspec.structs.replace(stream.prompt, cache_salt=None), stream.dialect
+        )
+        if watcher is not None:
+            self.watch(attempt, watcher)
+
+    def _reopen(self, stream: Stream, prompt: Prompt, dialect: Dialect) -> None:
+        self._open(stream.attempt, prompt, stream.model, dialect)
+        if stream.draft is not None:
+            self._relay(self._streams[stream.attempt], stream.draft)
 
     def _blame_interval(self, stream: Stream, error: AttemptError) -> bool:
         """Stops asking a server that may not take the field. True if that is worth a resend.
@@ -266,6 +341,8 @@ class ModelClient:
             failure = outcome.failure(stream.model, attempt.max_tokens, is_steps_limit=is_own)
             self._on_failed(attempt, failure)
         else:
+            if (hidden := self._caches.hidden_counts(stream, outcome)) != outcome.hidden_counts:
+                outcome = msgspec.structs.replace(outcome, hidden_counts=hidden)
             self._on_finished(attempt, outcome)
 
     async def _judge(self, stream: Stream, completion: Completion) -> None:
@@ -277,6 +354,8 @@ class ModelClient:
                 await ollama.require_whole_prompt(self._pool, stream, completion)
             elif llama_cpp.may_be_cut(stream, completion):
                 await llama_cpp.require_whole_prompt(self._pool, stream, completion)
+            if self._caches.needs_probe(stream, completion):
+                await self._caches.probe(stream)
             attempt.is_being_judged = True
             if completion.finish_reason != "length" or prompt.has_own_limit:
                 attempt.is_being_checked = True

@@ -12,6 +12,7 @@ from keelhaul.backends.pool import ConnectionPool, Endpoint, Origin
 # means that the server took the request, and whether to repeat it is then the router's choice.
 STALE_WITHIN_S = 1.0
 MAX_FETCH_BYTES = 4 << 20
+_UNREACHABLE = "cannot connect: "
 
 
 class Exchange(abc.ABC):
@@ -127,6 +128,10 @@ class FetchError(Exception):
     pass
 
 
+class UnreachableError(FetchError):
+    """There was no connection, so the server never saw the request."""
+
+
 class _Fetch(Exchange):
     def __init__(
         self, pool: ConnectionPool, route: Endpoint, body: bytes | None, *, takes_part: bool
@@ -136,7 +141,7 @@ class _Fetch(Exchange):
         super().__init__(pool, route.origin, route.request(body))
 
     def on_unreachable(self, cause: str) -> None:
-        self.settle(f"cannot connect: {cause}")
+        self.settle(f"{_UNREACHABLE}{cause}")
 
     def on_body(self) -> None:
         if self.connection is not None and len(self.connection.body) > MAX_FETCH_BYTES:
@@ -177,5 +182,5 @@ async def fetch(
         timer.cancel()
         exchange.close()
     if isinstance(outcome, str):
-        raise FetchError(outcome)
+        raise (UnreachableError if outcome.startswith(_UNREACHABLE) else FetchError)(outcome)
     return outcome

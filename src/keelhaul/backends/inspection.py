@@ -3,10 +3,11 @@
 import asyncio
 import json
 import re
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
+from keelhaul.backends.cache_probe import CACHE
 from keelhaul.backends.client import ModelClient
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.exchange import FetchError, fetch
@@ -15,10 +16,12 @@ from keelhaul.backends.listings import OtherModel, other_model
 from keelhaul.backends.llama_cpp import OwnApi, is_llama_cpp
 from keelhaul.backends.ollama import loaded_context
 from keelhaul.backends.pool import ConnectionPool, route
+from keelhaul.backends.probes import Asker, Question
 from keelhaul.backends.prompt import Prompt, chat_body
 from keelhaul.backends.reasoning import tag_of
 from keelhaul.backends.redaction import brief
 from keelhaul.backends.scoring import fetch_score, scoring_body
+from keelhaul.backends.tools_probe import SEES_TOOLS
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Task
@@ -37,6 +40,19 @@ _NO_SIGNAL = {
     "logprobs": 'sends no logprobs; set quality to "judge", "url" or "none"',
 }
 
+_DROPS_TOOLS = (
+    "leaves tools out of the prompt, so it will get no step that has any; "
+    "give it a chat template that holds them, or set tools = false"
+)
+_TRUSTED_WITH_TOOLS = "leaves tools out of the prompt, but the model has tools = true"
+_BY_TIMING = (
+    "so tenants are not shown its cached_tokens, but timing can still tell one tenant what "
+    "another has sent"
+)
+_SHARES_ITS_CACHE = f"shares its prefix cache whatever the cache_salt, {_BY_TIMING}"
+_MAY_SHARE_ITS_CACHE = f"was not shown to keep a prefix cache for each cache_salt, {_BY_TIMING}"
+
+_T = TypeVar("_T")
 Card = dict[str, Any]
 
 
@@ -49,8 +65,10 @@ class Finding(msgspec.Struct):
     warnings: list[str] = []
 
 
-async def inspect_servers(models: tuple[Model, ...], timeout_s: float) -> list[Finding]:
-    inspector = _Inspector(models, timeout_s)
+async def inspect_servers(
+    models: tuple[Model, ...], timeout_s: float, *, has_tenants: bool = False
+) -> list[Finding]:
+    inspector = _Inspector(models, timeout_s, has_tenants)
     try:
         return await asyncio.gather(
             *[inspector.inspect(model, url) for model in models for url in model.servers]
@@ -60,8 +78,8 @@ async def inspect_servers(models: tuple[Model, ...], timeout_s: float) -> list[F
 
 
 class _Inspector:
-    def __init__(self, models: tuple[Model, ...], timeout_s: float) -> None:
-        self._models = models
+    def __init__(self, models: tuple[Model, ...], timeout_s: float, has_tenants: bool) -> None:
+        self._models, self._has_tenants = models, has_tenants
         self._timeout_s = timeout_s
         self._turns = asyncio.Semaphore(AT_ONCE)
         self._pool = ConnectionPool()
@@ -81,6 +99,8 @@ class _Inspector:
             if (card := await self._check_listing(model, finding)) is not None:
                 await self._check_sample(model, finding)
                 await self._check_context(model, card, finding)
+                await self._check_tools(model, finding)
+                await self._check_cache(model, finding)
         if model.vouched_for:
             doubts = ", ".join(model.vouched_for)
             finding.warnings.append(f"is taken on trust, by vouched_for, in these: {doubts}")
@@ -116,6 +136,25 @@ class _Inspector:
             if len(cards) == 1:
                 (card,) = cards.values()
         return card
+
+    async def _verdict(self, question: Question[_T], model: Model, finding: Finding) -> _T | None:
+        if model.cost is not None or finding.errors:
+            return None
+        try:
+            return await question.ask(Asker(self._pool, finding.url, model, self._timeout_s))
+        except AttemptError:
+            return None
+
+    async def _check_tools(self, model: Model, finding: Finding) -> None:
+        if model.tools is not False and await self._verdict(SEES_TOOLS, model, finding) is False:
+            finding.warnings.append(_TRUSTED_WITH_TOOLS if model.tools else _DROPS_TOOLS)
+
+    async def _check_cache(self, model: Model, finding: Finding) -> None:
+        if not self._has_tenants or model.shared_cache or finding.errors:
+            return
+        cache = await self._verdict(CACHE, model, finding)
+        if cache is None or not cache.heeds_salts:
+            finding.warnings.append(_SHARES_ITS_CACHE if cache else _MAY_SHARE_ITS_CACHE)
 
     async def _check_context(self, model: Model, card: Card, finding: Finding) -> None:
         window = _context_window(card)

@@ -111,6 +111,8 @@ class _Server:
     witness: Connection | None = None
     asking: asyncio.Task[bool] | None = None
     failure: str | None = None
+    # How often it has failed to answer, or closed that connection.
+    restarts: int = 0
 
 
 class Listings:
@@ -148,6 +150,11 @@ class Listings:
         server = self._servers.get(url)
         return None if server is None else server.base_id
 
+    def restarts(self, url: str) -> int:
+        """A number that rises whenever another process may have taken the address."""
+        server = self._servers.get(url)
+        return 0 if server is None else server.restarts
+
     def close(self) -> None:
         for server in self._servers.values():
             if server.asking is not None:
@@ -163,6 +170,8 @@ class Listings:
 
     async def _ask(self, url: str, server: _Server, model: Model) -> bool:
         began_at = self._pool.loop.time()
+        if server.witness is not None and not server.witness.is_open:
+            server.restarts += 1
         target = route("GET", model.address(url), "/models", model.api_key)
         try:
             status, body = await fetch(self._pool, target, None, TIMEOUT_S, takes_part=True)
@@ -180,5 +189,7 @@ class Listings:
         server.checked_at = now if failure is None or is_ignored else -math.inf
         if failure not in (None, server.failure):
             logger.warning("a probe failed", extra={"server": url, "cause": failure})
+        if failure is not None:
+            server.restarts += 1
         server.failure = failure
         return failure is None

@@ -43,6 +43,7 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
     inputs: Inputs
     max_tokens: int
     is_for_judge: bool = False
+    cache_salt: str | None = None
 
     @classmethod
     def of(cls, attempt: Attempt) -> "Prompt":
@@ -272,6 +273,8 @@ def _body(prompt: Prompt, model: Model, messages: list[Turn], dialect: Dialect) 
     for name, value in step.sampling.items() if step.sampling else ():
         if name in STANDARD_OPTIONS or name in model.extra_sampling:
             body[name] = value
+    if prompt.cache_salt is not None:
+        body["cache_salt"] = prompt.cache_salt
     if step.response_format is not None:
         body["response_format"] = step.response_format
     # Servers refuse an empty list of tools, and a choice without any.

@@ -51,7 +51,8 @@ class Report(msgspec.Struct, kw_only=True):
 def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
     """Validate a config file, and try its model servers and its bucket.
 
-    Each server is asked for its models and for an answer of a few tokens. Exits 1 on any error.
+    Each server is asked for its models and for an answer of a few tokens, and is probed for how it
+    treats tools and tenants' caches. Exits 1 on any error.
     """
     report = Report()
     try:
@@ -71,7 +72,8 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
         (report.warnings if offline else report.errors).extend(unreadable)
         if not offline:
             models = tuple(with_adapters_filled_in(config.models))
-            report.servers = uvloop.run(inspect_servers(models, timeout_s))
+            has_tenants = any(key.tenant is not None for key in config.keys)
+            report.servers = uvloop.run(inspect_servers(models, timeout_s, has_tenants=has_tenants))
             for finding in report.servers:
                 finding.url = without_queries(finding.url)
             _try_bucket(config, report)

@@ -66,6 +66,17 @@ def step_objection(
     step: StepRequest, models: Sequence[Model], *, listed: Collection[str] | None = None
 ) -> Objection | None:
     """Why a new step cannot be accepted with these models. `listed` is its tenant's list."""
+    if objection := _objection_to_names(step, models, listed):
+        return objection
+    has_doubt = step.needs_tools and any(model.tools is False for model in models)
+    if has_doubt and not _may_use_tools(step, models, listed):
+        return Objection("tools", "cannot be given, since the step's models have `tools = false`")
+    return None
+
+
+def _objection_to_names(
+    step: StepRequest, models: Sequence[Model], listed: Collection[str] | None
+) -> Objection | None:
     if not step.is_restricted and (step.output is not None or leaves_a_choice(models, listed)):
         return None
     names = [model.name for model in models]
@@ -105,6 +116,15 @@ def may_see_images(
     models = with_adapters_filled_in(models)
     own = (models[rank] for rank in permitted_ranks(step, models))
     return any(model.takes_images and (listed is None or model.name in listed) for model in own)
+
+
+def _may_use_tools(
+    step: StepRequest, models: Sequence[Model], listed: Collection[str] | None
+) -> bool:
+    """Whether one of the models that a new step may use is not known to lack them."""
+    models = with_adapters_filled_in(models)
+    own = (models[rank] for rank in permitted_ranks(step, models))
+    return any(each.tools is not False and (listed is None or each.name in listed) for each in own)
 
 
 def _is_named(model: Model, names: Collection[str], then: ModelList) -> bool:

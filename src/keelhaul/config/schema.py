@@ -94,6 +94,13 @@ class Model(Section, frozen=True):
     extra_sampling: tuple[str, ...] = ()
     # A step whose prompt holds an image runs only on a model that lists "image".
     inputs: tuple[Literal["text", "image"], ...] = ("text",)
+    # Whether it sees a step's tools. By default each server is probed for that, and a paid model is
+    # taken to. See journal/probes.md.
+    tools: bool | None = None
+    # Lets tenants share its servers' prefix caches, which saves reading a prompt that several use.
+    # It is off because a tenant can then confirm what another has sent. Turn it on if the tenants
+    # trust one another. See journal/probes.md.
+    shared_cache: bool = False
     # More servers: a file with a URL on each line, and a URL whose host has an address for each.
     servers_file: str | None = None
     servers_dns: str | None = None
@@ -122,11 +129,18 @@ class Model(Section, frozen=True):
     has_reused_name: bool = False
     # The context of the roomiest model that the cluster has removed, if that is more than its own.
     lost_context_tokens: int = 0
+    # What each tenant's `cache_salt` is made from, if keys belong to tenants and they do not share.
+    cache_secret: str | None = None
 
     @property
     def asked_for(self) -> str:
         """What its servers are asked for as `model`."""
         return self.model or self.name
+
+    @property
+    def separates_tenants(self) -> bool:
+        """Whether a tenant's prompts must gain nothing from what another's have cached."""
+        return self.cache_secret is not None
 
     @property
     def takes_images(self) -> bool:
@@ -142,7 +156,7 @@ class Model(Section, frozen=True):
         return self.queries.get(server, server)
 
 
-NOT_IN_FILES = ("id", "queries", "locked", "has_reused_name", "lost_context_tokens")
+NOT_IN_FILES = ("id", "queries", "locked", "has_reused_name", "lost_context_tokens", "cache_secret")
 # An adapter takes all its other settings from its base.
 OWN_TO_ADAPTERS = ("name", "model", "base", "listed_only", "id", "has_reused_name")
 # By tenant: the names of the only models that may see its text.

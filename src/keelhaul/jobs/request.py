@@ -111,6 +111,11 @@ class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.needs is not None or self.for_each is not None or self.repeat is not None
 
     @property
+    def needs_tools(self) -> bool:
+        """Whether its model must see its tools."""
+        return bool(self.tools) and self.tool_choice != "none"
+
+    @property
     def is_bounded(self) -> bool:
         return self.min_model is not None or self.max_model is not None
 

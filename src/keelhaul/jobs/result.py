@@ -1,11 +1,22 @@
 """What a step produced, and why it ran where it did."""
 
+import enum
+
 import msgspec
 
 from keelhaul.jobs.messages import ToolCall
 
 # The `finish_reason` that marks a skipped step. Clients see it as the step's status.
 SKIPPED = "skipped"
+
+
+class Hidden(enum.IntEnum):
+    """The counts that tenants are not shown, since they could tell of another tenant's prompts."""
+
+    NOTHING = 0
+    CACHED_TOKENS = 1
+    # `prompt_tokens` too.
+    BOTH_COUNTS = 2
 
 
 class Option(msgspec.Struct, frozen=True, gc=False):
@@ -67,6 +78,8 @@ class StepResult(msgspec.Struct, frozen=True, gc=False):
     stop_sequence: str | None = None
     # With "length": whether the limit fell in text that followed the calls, so that all are whole.
     cut_after_calls: bool = False
+    # A `Hidden`. Releases before 0.8.0 let all tenants share one cache.
+    hidden_counts: int = Hidden.CACHED_TOKENS
 
     @property
     def chars(self) -> int:

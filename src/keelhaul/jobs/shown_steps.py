@@ -4,12 +4,26 @@ import msgspec
 
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import StepRequest
-from keelhaul.jobs.result import SKIPPED, StepResult
+from keelhaul.jobs.result import SKIPPED, Hidden, StepResult
 from keelhaul.jobs.step_ids import StepId, index_of, item_id, item_of, round_id, round_of
-from keelhaul.jobs.view import AwaitedCall, CompletedStep, PendingStep, SkippedStep, Step
+from keelhaul.jobs.view import (
+    AwaitedCall,
+    CompletedStep,
+    PendingStep,
+    SkippedStep,
+    Step,
+    StepWithHiddenCache,
+    StepWithHiddenCounts,
+)
 
 # Many steps may run for the items of one output, so whole items could make a view of gigabytes.
 _ITEM_CHARS = 200
+_HIDDEN_COUNTS = StepResult.__struct_fields__.index("hidden_counts")
+_SHAPES: dict[int, type[CompletedStep]] = {
+    Hidden.NOTHING: CompletedStep,
+    Hidden.CACHED_TOKENS: StepWithHiddenCache,
+    Hidden.BOTH_COUNTS: StepWithHiddenCounts,
+}
 
 
 def shown_steps(progress: JobProgress, first: int = 0) -> list[Step]:
@@ -62,6 +76,7 @@ def _shown(step: StepRequest, result: StepResult | None, turn: int) -> Step:
         return PendingStep(step.kind, step.name)
     if result.finish_reason == SKIPPED:
         return SkippedStep(step.kind, result.output, step.name)
-    shown = CompletedStep(step.kind, *msgspec.structs.astuple(result))
+    fields = list(msgspec.structs.astuple(result))
+    shown = _SHAPES[fields.pop(_HIDDEN_COUNTS)](step.kind, *fields)
     shown.model, shown.name, shown.turn = result.model or None, step.name, turn
     return shown

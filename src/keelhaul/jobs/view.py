@@ -59,6 +59,19 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_de
     status: ClassVar[Literal["completed"]] = "completed"
 
 
+# A step has its counts under these names only until the API has seen who reads it. A path that
+# passed that over would thus lose a count, and not show it.
+HIDDEN = "hidden "
+
+
+class StepWithHiddenCache(CompletedStep):
+    cached_tokens: int = msgspec.field(default=0, name=f"{HIDDEN}cached_tokens")
+
+
+class StepWithHiddenCounts(StepWithHiddenCache):
+    prompt_tokens: int | None = msgspec.field(default=None, name=f"{HIDDEN}prompt_tokens")
+
+
 class SkippedStep(msgspec.Struct, tag_field="status", tag="skipped", omit_defaults=True):
     kind: str
     # The output of the step that its `skip_if` says to use.

@@ -19,7 +19,7 @@ from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Crash
 from keelhaul.jobs.request import JobRequest
-from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.result import Hidden, StepResult
 from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of
 from keelhaul.money.funds import Funds
 from keelhaul.routing.model_ids import ModelIds
@@ -207,6 +207,7 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     # The tokens of the prompt and of the output, if the server's total is more than its two counts.
     # Their split is a guess, so routers do not learn from it.
     whole_counts: tuple[int, int] | None = None
+    hidden_counts: Hidden = Hidden.CACHED_TOKENS
 
 
 class Fault(enum.Enum):
@@ -249,6 +250,8 @@ class Failure(msgspec.Struct, frozen=True, gc=False):
     cut_prompt: bool = False
     # The server had answered 200, and sent the error in the stream.
     is_in_stream: bool = False
+    # The step was not sent, since a probe has shown that its model would not see its tools there.
+    drops_tools: bool = False
 
 
 @dataclass(slots=True)

@@ -145,9 +145,16 @@ class PolicyRouter:
     def confine(self, now: float, tenants: TenantModels) -> None:
         if tenants != self.state.permits.tenants:
             self.state.permits.tenants = tenants
-            forget_allowed_models(self.state)
-            for step in [step for model in self.state.models for step in model.waiting]:
-                self._recheck(now, step)
+            self._recheck_waiting(now)
+
+    def _recheck_waiting(self, now: float) -> None:
+        forget_allowed_models(self.state)
+        for step in [step for model in self.state.models for step in model.waiting]:
+            self._recheck(now, step)
+
+    def _review_blind_servers(self, now: float) -> None:
+        if self.state.permits.blind.review(now, self.state.models):
+            self._recheck_waiting(now)
 
     def confirm(self, now: float, attempt: Attempt) -> bool:
         if self.allows(attempt):
@@ -300,6 +307,12 @@ class PolicyRouter:
             if attempt.is_control:
                 self._end_control(now, attempt, failure)
                 return
+            if failure.drops_tools:
+                # Nothing was sent, so this costs the step no attempt and the server no blame.
+                self.state.permits.blind.add(now, attempt.host)
+                self._review_blind_servers(now)
+                self.preempt(now, attempt)
+                return
             is_crowded_out = failure.cache_was_full or failure.fault is Fault.OVERLOADED
             if is_crowded_out and not attempt.task.is_background:
                 self._dispatcher.room.clear(now, attempt.host)
@@ -335,6 +348,7 @@ class PolicyRouter:
         self.state.predictor.feedback(whole, correct)
 
     def tick(self, now: float) -> None:
+        self._review_blind_servers(now)
         self._watch.tick(now)
         self._retries.tick(now)
         self.state.predictor.tick(now)

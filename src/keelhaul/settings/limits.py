@@ -192,6 +192,9 @@ def with_limits_of_models(model: Model, limits: Sequence[Model], left_out: list[
         if model.is_ordered and not limit.is_ordered:
             left_out.append(_needs_apply(f"the end of {limit.name}'s listed_only"))
             model = replace(model, listed_only=True)
+        if model.shared_cache and not limit.shared_cache and limit.base is None:
+            left_out.append(_needs_apply(f"the shared_cache of {model.name}"))
+            model = replace(model, shared_cache=False)
         if limit.cost is None or limit.budget_per_day is None:
             continue
         if model.cost is None or model.budget_per_day is None:

@@ -6,6 +6,7 @@ only to the servers that its own file gives with it, so no change of the setting
 another address.
 """
 
+import hashlib
 from collections.abc import Iterable, Mapping
 from typing import TypeVar, cast
 
@@ -93,6 +94,8 @@ def in_force(settings: Settings, file: Config, own: Mapping[int, Model] | None =
     """The file, with the cluster's entries in place of its own. A key's `token` is its digest."""
     entries, salt = settings.entries, settings.salt
     own = own_entries(settings, file, {}) if own is None else own
+    has_tenants = bool(settings.issued_keys) or any(key.tenant is not None for key in entries.keys)
+    cache_secret = hashlib.blake2b(key=salt, digest_size=16, person=b"prefix caches").hexdigest()
     models = []
     for committed in entries.models:
         entry = own.get(committed.id, Model(committed.name))
@@ -108,6 +111,8 @@ def in_force(settings: Settings, file: Config, own: Mapping[int, Model] | None =
             model = replace(model, has_reused_name=True)
         if settings.removed_context_tokens > model.context_tokens and model.base is None:
             model = replace(model, lost_context_tokens=settings.removed_context_tokens)
+        if has_tenants and not model.shared_cache and model.base is None:
+            model = replace(model, cache_secret=cache_secret)
         models.append(model)
     return replace(as_config(entries, file), models=tuple(models))
 
@@ -169,6 +174,7 @@ def _without_secrets(model: Model) -> Model:
         locked=(),
         has_reused_name=False,
         lost_context_tokens=0,
+        cache_secret=None,
     )
 
 

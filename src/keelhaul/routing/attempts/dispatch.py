@@ -45,6 +45,7 @@ MOST_STANDING_ASIDE = 64
 RECONSIDER = 0.3
 TRUSTED_WAIT = 0.06
 TOO_LONG = ("context_exceeded", "No model allowed for it has room for its prompt and output.")
+NO_TOOLS = "It has tools, and no model that it may use would see them."
 NOT_THE_TENANTS = "None of the models that may run it is among its tenant's `models`."
 
 
@@ -215,6 +216,8 @@ class Dispatcher:
                 since = max(since, history.first_without_model_at)
             elif now - since < REMOVED_MODEL_S:
                 self._record_lack_of_model(now, step, since)
+        elif state.permits.but_for_tools(task.request, step.index):
+            code, cause, since = "rejected", NO_TOOLS, -math.inf
         elif state.permits.for_any_tenant(task.request, step.index):
             code, cause, since = "rejected", NOT_THE_TENANTS, -math.inf
         else:

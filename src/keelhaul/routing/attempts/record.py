@@ -59,6 +59,7 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
         completion.reasoning,
         completion.stop_sequence,
         completion.cut_after_calls,
+        completion.hidden_counts,
     )
 
 

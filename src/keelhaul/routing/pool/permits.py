@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from keelhaul.config.permitted import accepted_with, permitted_ranks, tried_models
 from keelhaul.config.schema import Model, TenantModels, with_adapters_filled_in
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+from keelhaul.routing.pool.blind_servers import BlindServers
 
 
 class Permits:
@@ -12,12 +13,14 @@ class Permits:
         # With the adapters.
         self.models: Sequence[Model] = ()
         self.tenants: TenantModels = {}
-        self.has_adapters = self.has_listed_only = False
+        self.blind = BlindServers()
+        self.has_adapters = self.has_listed_only = self._has_toolless = False
 
     def configure(self, models: Sequence[Model]) -> None:
         self.models = with_adapters_filled_in(models)
         self.has_adapters = any(model.base for model in models)
         self.has_listed_only = any(model.listed_only and not model.base for model in models)
+        self._has_toolless = any(model.tools is False for model in models)
 
     def is_free(self, request: JobRequest, index: int) -> bool:
         """Whether the step may use every model that has servers of its own, as most may."""
@@ -26,9 +29,14 @@ class Permits:
             or request.steps[index].is_restricted
             or request.sends_images(request.steps[index])
             or (request.tenant or DEFAULT_TENANT) in self.tenants
+            or ((self._has_toolless or self.blind.models) and request.steps[index].needs_tools)
         )
 
     def of(self, request: JobRequest, index: int) -> list[Model]:
+        own = self.but_for_tools(request, index)
+        return list(filter(self._sees_tools, own)) if request.steps[index].needs_tools else own
+
+    def but_for_tools(self, request: JobRequest, index: int) -> list[Model]:
         listed = self.tenants.get(request.tenant or DEFAULT_TENANT)
         own = self.for_any_tenant(request, index)
         return own if listed is None else [model for model in own if model.name in listed]
@@ -39,3 +47,7 @@ class Permits:
         step, then = request.steps[index], accepted_with(request, index)
         own = [self.models[rank] for rank in permitted_ranks(step, self.models, then, tried=tried)]
         return [model for model in own if model.takes_images] if request.sends_images(step) else own
+
+    def _sees_tools(self, model: Model) -> bool:
+        is_blind = (model.base or model.name) in self.blind.models
+        return not is_blind if model.tools is None else model.tools

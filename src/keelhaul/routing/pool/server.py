@@ -222,9 +222,11 @@ class Server:
         """False if a crash here could not be blamed on this step, or on just one of two.
 
         Also false while it has told this step to wait, or the step may have crashed enough others.
-        One that has cut the step's prompt never may.
+        One that has cut the step's prompt never may, nor one that would drop its tools.
         """
         if self in step.history.cut_at or now < step.history.refused_until.get(self, now):
+            return False
+        if self.url in step.job.permits.blind.urls and step.request.needs_tools:
             return False
         if step.job.footprint is not None and not step.job.footprint.may_reach(now, self):
             return False

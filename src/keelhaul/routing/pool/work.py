@@ -189,7 +189,8 @@ class Step(msgspec.Struct, eq=False):
         """Whether it rules out some servers."""
         history, footprint = self.history, self.job.footprint
         is_confined = footprint is not None and (footprint.lost_on or footprint.paces_trials)
-        return bool(history.avoided or history.crashes or is_confined)
+        shuns_blind = self.job.permits.blind.is_any_model_mixed and self.request.needs_tools
+        return bool(history.avoided or history.crashes or is_confined or shuns_blind)
 
     def open_losses(self, now: float) -> list[Loss]:
         """Those of its requests after which the server has neither worked nor gone down."""

@@ -165,7 +165,7 @@ class ModelServer:
         stem = texts.pop() if texts and self._continues and chat.continue_final_message else ""
         return Prompt(
             "\n\n".join(texts),
-            msgspec.json.encode(chat.tools).decode() if self._serving and chat.tools else "",
+            msgspec.json.encode(chat.tools).decode() if chat.tools else "",
             stem,
             chat.model if chat.model in self._adapters else None,
             chat.cache_salt,

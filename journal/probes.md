@@ -1,0 +1,46 @@
+# Probing servers for tools and for tenants' caches
+
+## The problems
+
+A trial of 0.7.0 as a new user found two faults that need nothing to be broken.
+
+- **Tools that the model never sees.** llama.cpp 9222 with SmolLM2 counted 45 prompt tokens with 0, 1, 10 or 40 tools. Beside a server that called tools, 3 of 3 idle chats made their call.
+  With eight at once, 11 of 32 did not, and 8 of 32 in a second run. They got 200 and a made-up answer, so a staging test passed and production failed.
+- **A cache that tells.** A second tenant saw 24 of 55 tokens cached for a record that the first never sent, 39 of 54 for the first's record with a wrong mark, and 53 of 54 for the same text.
+
+A setting alone would have left the default unsafe, so Keelhaul has to find out how each server behaves.
+
+## One mechanism
+
+`backends/probes.py` asks a question of a server once, shares the verdict, and asks again after a possible restart. The requests go one at a time, in the slot of the attempt that needs the verdict.
+Probing every server at start was ruled out: any process may come to hold any server, most pools never see a tool, and the requests would fill slots that nobody had counted.
+
+## Tools
+
+| option | outcome |
+| --- | --- |
+| llama.cpp's `/props`, which has `supports_tools` | It covers one server, and a proxy may hide it. |
+| Ask for a call | A weak model that sees its tools may make none. A forced call may come from a grammar alone. |
+| Compare counts after a reply that made no call | It sends fewer probes, but a live stream's made-up text has gone out by then. |
+| Compare counts before the first step with tools | Chosen. A sound server gets two requests of one token, and none while its replies hold calls. |
+
+Equal counts alone are no proof. A proxy that makes its counts up, or counts only messages, would then lose every step with tools. So a longer prompt must raise the count, and a last request asks for a call.
+A server that gives no usable counts is trusted, since nothing shows it to be at fault. That is a gap, and `tools = false` is its remedy.
+
+The router keeps the verdict for 30 s, and the step that finds it out pays no attempt. Without that memory, each step would first queue for the model that cannot run it.
+
+## Caches
+
+The salt is sent without asking first, since vLLM heeds it even when it reports no counts. Asking first would have cost every server a request, and a tenant's first job the wait.
+A refusal starts a probe, and only the probe can turn salts off, so no tenant's request can. Whether the server heeds salts is asked only once a reply has a count to hide.
+
+The obvious probe is a hit with one salt and a miss with another. It would pass two kinds of server that ignore salts: a balancer that sends the second salt to another replica, and a cache that other traffic has just emptied.
+So two other salts send only the first half of the text, and the first salt must then still hit the second half. A balancer that picks at random among three replicas would still pass about one time in 40, by my arithmetic.
+
+Whether a count may be shown is stored with the step. A view gives such a count another name, which the API removes for a tenant and restores for an operator. A path that skipped the API would thus lose the count, and not leak it.
+
+## On a real llama.cpp
+
+Two servers ran a one-layer model with random weights, one with a chat template that holds tools and one without. The probes depend on the server and its template, and not on the weights.
+`keelhaul check` warned of the right one. With eight chats at once, 32 of 32 ran on the other. Both servers took `cache_salt` and ignored it: an operator's key saw 84 of 85 tokens cached for a second tenant's copy of a text, and that tenant saw none.
+No real vLLM or SGLang was run.
