@@ -94,6 +94,10 @@ def versions(name, switches, breaks=None):
     return Case(name, switches, breaks, model="versions.pml", depth=1_000_000)
 
 
+def quiet(name, switches, breaks=None):
+    return Case(name, switches, breaks, model="quiet.pml", depth=1_000_000)
+
+
 def generations(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "generations.pml", 1_000_000)
 
@@ -181,6 +185,7 @@ MUST_HOLD = [
     growth("a disk from before a growth", ""),
     growth("its later partitions", "PARTITIONS"),
     versions("an upgrade", ""),
+    quiet("quiet followers", ""),
     bucket("uploads by two leaders", "LATE"),
     bucket("late erasures of two jobs", "LATE DELETABLE=2", large=True),
     bucket("no loss without conditions", "LATE DELETABLE=2 NO_CONDITIONS ONLY_LOSS", large=True),
@@ -264,6 +269,11 @@ MUST_FAIL = [
     rollbacks("a hung worker's node is ignored", "SIX UNHEARD_ARE_DROPPED", FORGOTTEN),
     rollbacks("reports carry no verdict", "REPORTS_SAY_NOTHING", FORGOTTEN),
     restarts("a vouch lasts", "VOUCH_LASTS N=3 THAWS", FORGOTTEN),
+    quiet("the leader's word is not taken", "NO_VOUCHING", "live_peer_stays_in_reach"),
+    quiet("a follower wakes only without a leader", "WAKES_LATE", "live_peer_stays_in_reach"),
+    quiet("a follower that wakes is not told", "IGNORES_THE_AWAKE", "live_peer_stays_in_reach"),
+    quiet("an old word counts as new", "VOUCHES_FOR_NOW", "dead_peer_goes_with_the_leader"),
+    quiet("the leader's doubts are ignored", "IGNORES_DOUBTS", "dead_peer_is_missed"),
     versions("old links stay", "NO_GATE", MISREADS),
     versions("old links close at the commit", "GATE_AT_COMMIT", MISREADS),
     versions("only new links are refused", "GATE_ONLY_AT_THE_GREETING", MISREADS),

@@ -50,7 +50,8 @@ class Laggards:
                 self._judge(now, peer, last)
         # A backlog of work may follow the lead, so it must be far worse to count.
         allowed_s = limits.busy_lag_s if heartbeat.means.is_busy else limits.lag_s
-        is_late = now - echo > max(allowed_s, _FACTOR * detector.quorum_round_trip_s)
+        round_trip_s = heartbeat.round_trip_s(now, detector.me)
+        is_late = round_trip_s > max(allowed_s, _FACTOR * detector.quorum_round_trip_s)
         if is_late:
             record.late_since = min(record.late_since, now)
         else:
