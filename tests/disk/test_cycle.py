@@ -31,3 +31,37 @@ def test_a_late_small_cluster_keeps_a_short_cycle_until_it_refuses_jobs(is_refus
     cycle = Cycle(0.0, 0.0)
     cycle.observe(0.0, 3, 0.0, 0.03, is_refusing=is_refusing)
     assert 1000 * cycle.length_s == pytest.approx(length_ms)
+
+
+def lengths_under_ms(nodes, partitions, rates):
+    """One for each second, in which a partition gets that many entries and has CPU to spare."""
+    cycle, entries, lengths = Cycle(0.0, 0.0), 1_000_000, []
+    for now, rate in enumerate([0, *rates]):
+        entries += rate
+        cycle.count(now, entries, nodes * partitions)
+        cycle.observe(now, nodes, 0.0, 0.0)
+        lengths.append(1000 * cycle.length_s)
+    return lengths
+
+
+@pytest.mark.parametrize(
+    ("nodes", "partitions", "rate", "length_ms"),
+    [
+        (3, 1, 800, 3.125),
+        (3, 1, 2000, 12.5),
+        (12, 1, 500, 12.5),
+        (12, 1, 2500, 50),
+        (12, 16, 125, 50),
+    ],
+)
+def test_it_follows_the_size_and_load_of_the_cluster(nodes, partitions, rate, length_ms):
+    assert set(lengths_under_ms(nodes, partitions, [rate] * 10)[5:]) == {length_ms}
+
+
+def test_a_burst_doubles_it_only_once_and_a_lull_shortens_it_at_once():
+    assert lengths_under_ms(3, 1, [100_000, 0]) == [3.125, 6.25, 3.125]
+    assert lengths_under_ms(12, 1, [2500] * 6 + [10])[-2:] == [50, 12.5]
+
+
+def test_a_load_near_a_threshold_does_not_make_it_flap():
+    assert set(lengths_under_ms(12, 1, [1800, 1400] * 10)[8:]) == {50}

@@ -1,6 +1,7 @@
-"""How long a commit cycle is: short while there is CPU to spare, and longer as it runs out.
+"""How long a commit cycle is: short in a small or quiet cluster, and longer in a large, busy one.
 
-A cycle costs every node a write and a heartbeat, however few entries it has.
+A cycle costs every node a write and a heartbeat, however few entries it has. It also lengthens as
+this process's CPU runs out. See journal/a-beat-that-follows-the-load.md.
 """
 
 from keelhaul.admission.load import AIM_S
@@ -13,6 +14,10 @@ _SHORTER_CYCLES = (3, CYCLE_S / 4), (6, CYCLE_S / 2)
 _SHORT_BOUNDS, _LONG_BOUNDS = (0.4, 0.2), (0.8, 0.6)
 _LONGEST_S = 2 * CYCLE_S
 _MEASURED_S = 0.5
+# The load asks for this much for each entry that the cluster's nodes together apply in a second.
+# It doubles a cycle on reaching twice its length, and halves it below this share of its length.
+_LENGTH_S_AN_ENTRY, _SHORTENS_BELOW = 2.5e-6, 0.7
+_LONGEST_FOR_LOAD_S = 4 * CYCLE_S
 # For processes that run late. It is reached well before admission refuses jobs.
 _MOST_STRETCH, _LATE_AT_LONGEST_S = 3, AIM_S / 2
 
@@ -20,7 +25,22 @@ _MOST_STRETCH, _LATE_AT_LONGEST_S = 3, AIM_S / 2
 class Cycle:
     def __init__(self, now: float, cpu_s: float) -> None:
         self.length_s = self._affordable_s = _SHORTER_CYCLES[0][1]
+        # What the load alone asks for. It changes seldom, so executors are told of it.
+        self.for_load_s = self.length_s
         self._measured_at, self._cpu_s = now, cpu_s
+        self._counted: tuple[float, int] | None = None
+
+    def count(self, now: float, entries: int, copies: int) -> None:
+        """`entries` is the log's length. The cluster has so many `copies` of all its partitions."""
+        then, before = self._counted = self._counted or (now, entries)
+        if now - then < _MEASURED_S:
+            return
+        self._counted = now, entries
+        wanted_s = _LENGTH_S_AN_ENTRY * copies * (entries - before) / (now - then)
+        if wanted_s >= 2 * self.for_load_s:
+            self.for_load_s = min(2 * self.for_load_s, _LONGEST_FOR_LOAD_S)
+        while self.for_load_s > max(wanted_s / _SHORTENS_BELOW, _SHORTER_CYCLES[0][1]):
+            self.for_load_s /= 2
 
     def observe(
         self, now: float, nodes: int, cpu_s: float, late_s: float, *, is_refusing: bool = False
@@ -39,7 +59,8 @@ class Cycle:
         shortage = min(late_s / _LATE_AT_LONGEST_S, 1.0) ** 2
         # A small cluster gives up its shorter cycle sooner than refuse more jobs.
         stretched_s = CYCLE_S if is_refusing else usual_s
-        self.length_s = max(cycle_s, stretched_s * round(1 + shortage * (_MOST_STRETCH - 1)))
+        stretched_s *= round(1 + shortage * (_MOST_STRETCH - 1))
+        self.length_s = max(cycle_s, stretched_s, self.for_load_s)
 
 
 def _bounds(cycle_s: float) -> tuple[float, float]:

@@ -65,6 +65,11 @@ class GroupCommit:
         return self._checkpoints.live_bytes
 
     @property
+    def cycle_s(self) -> float:
+        """The cycle that the load asks for, or 0 from a follower."""
+        return self._pace.for_load_s if self._replica.leads else 0.0
+
+    @property
     def failure(self) -> str:
         return self._failure or self._checkpoints.failure
 
@@ -81,9 +86,11 @@ class GroupCommit:
             self._send(self._replica.keep_alive(now))
             self._mesh.pulse()
 
-    def economize(self, late_s: float, *, is_refusing: bool) -> None:
+    def economize(self, late_s: float, partitions: int, *, is_refusing: bool) -> None:
         """Call each tick, with the worse of this process's lateness and its executors'."""
         now, nodes = self._loop.time(), len(self._replica.others) + 1
+        entries = sum(shard.log.last_index for shard in self._replica.shards)
+        self._pace.count(now, entries, nodes * partitions)
         self._pace.observe(now, nodes, time.process_time(), late_s, is_refusing=is_refusing)
 
     def advance(self, now: float) -> list[Event]:

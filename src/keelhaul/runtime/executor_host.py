@@ -98,6 +98,7 @@ class ExecutorHost:
         self._client.will_be_watched, self._client.load = will_be_watched, load
         self._client.spare_s = self._spare_s
         self._outputs = OutputBatching(load, self._deliver, self._pump)
+        self.hear_cycle = self._outputs.hear_cycle
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._shared_slots = shared_slots
         # When it last had slots, and when it last heard what other processes fill.

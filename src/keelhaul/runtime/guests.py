@@ -41,6 +41,8 @@ class Members(msgspec.Struct, array_like=True, tag=33):
     term: int = 0
     generations: Generations = Generations((1,), 1)
     token: bytes = b""
+    # From a leader: how often it commits under the present load.
+    cycle_s: float = 0.0
 
 
 def read_guest(greeting: bytes) -> Guest | None:

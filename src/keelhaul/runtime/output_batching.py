@@ -41,20 +41,26 @@ class OutputBatching:
         self._added_at = -math.inf
         # Running means of the time between outputs, and of the time that a batch takes.
         self._gap_s, self._flush_s = CYCLE_S, 0.0
+        self._cycle_s, self._cycles_s = CYCLE_S, dict[int, float]()
         self._outputs: dict[Attempt, Completion] = {}
         self._timer: asyncio.TimerHandle | None = None
 
+    def hear_cycle(self, partition: int, cycle_s: float) -> None:
+        """Cycles fall on multiples of their lengths, so the shortest is in time for them all."""
+        self._cycles_s[partition] = cycle_s
+        self._cycle_s = max(min(self._cycles_s.values()), CYCLE_S)
+
     def add(self, attempt: Attempt, completion: Completion) -> None:
-        self._outputs[attempt] = completion
+        self._outputs[attempt], cycle_s = completion, self._cycle_s
         last_at, self._added_at = self._added_at, self._loop.time()
-        self._gap_s += _SMOOTHING * (min(self._added_at - last_at, 4 * CYCLE_S) - self._gap_s)
+        self._gap_s += _SMOOTHING * (min(self._added_at - last_at, 4 * cycle_s) - self._gap_s)
         if self._timer is None:
             longest_s = LONGEST_WAIT_WHILE_REFUSING_S if self.is_refusing else LONGEST_WAIT_S
             wait_s = longest_s * min(self._load.late_s / AIM_S, 1.0) ** 2
             # With fewer than two outputs a cycle, most would have none to share the wait with.
-            if self._gap_s < CYCLE_S / 2:
-                ahead_s = min(2 * self._flush_s + _TRAVEL_S, CYCLE_S / 2)
-                wait_s = until_tick_s(CYCLE_S, ahead_s) + wait_s // CYCLE_S * CYCLE_S
+            if self._gap_s < cycle_s / 2:
+                ahead_s = min(2 * self._flush_s + _TRAVEL_S, cycle_s / 2)
+                wait_s = until_tick_s(cycle_s, ahead_s) + wait_s // cycle_s * cycle_s
             self._timer = self._loop.call_later(wait_s, self._flush)
         elif len(self._outputs) >= LARGEST_BATCH:
             self._timer.cancel()

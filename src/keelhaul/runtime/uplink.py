@@ -178,6 +178,8 @@ class Uplink:
 
     def _hear_members(self, node: str, members: Members) -> None:
         self._told[node] = members
+        if members.cycle_s and self._executor is not None:
+            self._executor.hear_cycle(self._guest.partition, members.cycle_s)
         if node == self._machine or self._guest.profile.is_runner:
             self.on_generations(members.generations)
         # Nodes may know one member by different addresses, and this process's own node knows best.
