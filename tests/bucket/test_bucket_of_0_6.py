@@ -31,12 +31,12 @@ def test_its_uploads_outlast_upgrades_a_recovery_and_their_indexes(tmp_path):
             if turn == 1:
                 back_up(m, "n1", command=command)
                 backed_up = dict(jobs)
+                indexes = [name for name in objects(bucket) if name.endswith("/index")]
 
         restore(m, "n1")
         recover(m, "n1", cluster=CLUSTER, archive=settings)
         assert statuses(m, "n1", backed_up) == {200}
         assert m.run("adopt-bucket", "--url", m.url("n1")).returncode == 0
-        indexes = [name for name in objects(bucket) if name.endswith("/index")]
         bucket.delete(indexes)
         assert within(60, lambda: set(indexes) <= set(bucket.names("")))
         assert statuses(m, "n1", backed_up) == {200}

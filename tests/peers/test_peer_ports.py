@@ -20,6 +20,7 @@ from keelhaul.config.schema import Cluster, Key, Tls, split_address
 from keelhaul.local.layout import write_config
 from keelhaul.peers.calls import Call
 from keelhaul.peers.link import framed
+from keelhaul.peers.protocol import FULL_STOP
 from keelhaul.peers.requests import ReadFeed
 
 NODES = ["n1", "n2", "n3"]
@@ -111,7 +112,10 @@ def test_releases_refuse_each_other_say_so_and_stay_up(tmp_path, version, has_tl
         m.start("n1")
         m.start_runner("runner")
         everyone = [*NODES, "runner"]
-        assert within(30, lambda: all("another version" in m.log(each) for each in everyone))
+        said = dict.fromkeys(everyone, "another version") | dict.fromkeys(
+            ["n1", "runner"], FULL_STOP
+        )
+        assert within(30, lambda: all(words in m.log(each) for each, words in said.items()))
         time.sleep(3)
         assert all(map(m.alive, everyone)) and not m.is_ready("n1")
         m.wait_ready("n2", "n3")

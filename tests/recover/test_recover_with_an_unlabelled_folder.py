@@ -37,7 +37,7 @@ def story(folder, *, was_recovered):
         # These stand for the time that a real archive takes to copy.
         for node in "n2", "n3":
             m.way(node, "n1").lag(0.2)
-        m.start("n1", file=file)
+        m.start("n1", file=file, command=release("0.7.0"))
         assert within(30, lambda: is_a_members(m.folder("n1")))
         m.kill("n2", "n3")
         time.sleep(1)

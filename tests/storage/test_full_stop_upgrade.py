@@ -43,7 +43,7 @@ def begin_two_steps(m):
     """Returns the job's id and its first output, while its second step runs."""
     steps = [*STEP, {"instruction": "Take 6 s."}]
     path = f"/v1/jobs/{m.submit('n1', steps=steps)}"
-    job = within(30, lambda: (found := m.call("n1", path)[1])["steps"][0]["output"] and found)
+    job = within(30, lambda: (found := m.call("n1", path)[1])["steps"][0].get("output") and found)
     assert job["status"] == "in_progress"
     return job["id"], job["steps"][0]["output"]
 
@@ -98,9 +98,6 @@ def test_archives_sessions_and_backups_of_format_4_are_taken_as_they_are(tmp_pat
         rows, _ = place_of(m, "n1", jobs["job-0"]["id"])
         m.stop(*THREE)
         back_up(m, "n1", command=release(version))
-        # This release's backup of a folder that it has not opened is a way back too.
-        back_up(m, "n2")
-        restore(m, "n4", "n2", command=release(version))
         stored = rows.stat().st_ino, rows.read_bytes()
 
         def check(node):

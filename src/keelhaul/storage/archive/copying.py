@@ -42,8 +42,7 @@ def copy(source: Path, target: Path, as_of: int | None) -> bool:
         # A segment that is sealed after this is not in the copy's manifest, and is found by name.
         if (manifest := files.read_checked(source / MANIFEST_FILE)) is None:
             raise Damaged(f"{source / MANIFEST_FILE} is missing")
-        version = files.format_of(source / MANIFEST_FILE)
-        files.write_atomically(target / MANIFEST_FILE, manifest, version)
+        files.write_atomically(target / MANIFEST_FILE, manifest)
         texts, into = sorted(folder.glob("*.rows"), reverse=True), target / SEGMENTS_FOLDER
         # The journals set the moment of the copy. Whatever they name is in the text by then.
         open_sizes = {}
