@@ -137,7 +137,12 @@ def test_an_empty_disk_does_not_recover_from_an_old_one_that_is_itself_recoverin
 
 
 def test_a_node_that_copies_a_log_and_wins_does_not_set_its_clock_back():
-    cluster = Script(5, shards=1)
+    # Timing decides who wins, so this goes on until a node that had to copy the log does.
+    assert any(winner_keeps_the_clock(seed) in (0, 2) for seed in range(10))
+
+
+def winner_keeps_the_clock(seed):
+    cluster = Script(5, shards=1, seed=seed)
     for node in cluster.pick(0, 2):
         cluster.kill(node)
     assert cluster.within(2, cluster.is_led)
@@ -150,9 +155,9 @@ def test_a_node_that_copies_a_log_and_wins_does_not_set_its_clock_back():
         cluster.start(node)
     assert cluster.within(8, cluster.is_led)
     (leader,) = cluster.leaders(0)
-    assert leader.me in (0, 2)
     clock_s = leader.replica.shards[0].clock(leader.now)
     assert clock_s - cluster.timeline.now == pytest.approx(lead_s, abs=0.1)
+    return leader.me
 
 
 def test_a_vouch_does_not_cover_a_machine_that_thaws_after_it_was_replaced():

@@ -59,9 +59,11 @@ class Quiet:
             self._fellows.discard(node)
 
     def ask_for_due_heartbeats(self, now: float) -> None:
+        if now - self._told_awake_at >= self._limits.heartbeat_s * 0.9:
+            self.ask_for_heartbeats(now)
+
+    def ask_for_heartbeats(self, now: float) -> None:
         limits, outbox = self._limits, self._outbox
-        if now - self._told_awake_at < limits.heartbeat_s * 0.9:
-            return
         if self._fellows and now - self._told_all_at < limits.quiet_s - limits.heartbeat_s / 2:
             self._told_awake_at = now
             outbox.tell.update([n for n in self._detector.others if n not in self._fellows])
