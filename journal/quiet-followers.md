@@ -24,10 +24,18 @@ Its first version passed even without them, because its round was shorter than i
 
 These are times to a new leader in the simulator, with twelve nodes, as the mean and the worst of eight seeds, in ms.
 
-FAILOVER_TABLE
+| what fails | talking | quiet |
+| --- | --- | --- |
+| The leader is killed | 11; 11 | 11; 12 |
+| It loses power | 442; 472 | 445; 481 |
+| So do four others, at random | 475; 519 | 468; 519 |
+| So do the four that would lead next | 467; 500 | 462; 498 |
+| It is killed as those four lose power | 451; 474 | 423; 452 |
+| It is killed up to 1.2 s after they do | 148; 428 | 176; 457 |
+| It hands over | 9; 10 | 9; 10 |
 
 **The first design was slower in the sixth row** (a mean of 242 ms against 148). A follower stopped vouching for a dead fellow only once the leader had given up on it, and then waited a whole time-out of its own.
-The leader now also names the peers that have used up half of their silence, and followers take back what they had assumed.
+The leader now also names the peers that have used up half of their silence, and followers take back what they had assumed. That news waits for its next heartbeat, which is the difference that is left.
 
 ## What else had to change
 
@@ -38,4 +46,4 @@ The leader now also names the peers that have used up half of their silence, and
 
 ## The gain
 
-See [idle-work.md](idle-work.md).
+It has not been measured alone yet.
