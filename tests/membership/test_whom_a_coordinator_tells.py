@@ -35,7 +35,7 @@ async def told(terms):
     send = AsyncMock(side_effect=Problem(503, "unavailable", "Try another."))
     uplink.to_others._send = uplink.to_trusted._send = send
     with pytest.raises(Problem):
-        await worker._ask_any_node(1, LearnMembership(Membership.founding("abc")), object)
+        await worker.ask_any_node(1, LearnMembership(Membership.founding("abc")), object)
     return {call.args[0] for call in send.call_args_list}
 
 

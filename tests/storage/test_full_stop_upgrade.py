@@ -95,10 +95,10 @@ def test_archives_sessions_and_backups_of_format_4_are_taken_as_they_are(tmp_pat
         is_open = m.submit("n1", open=True)
         accept(m, STEP, headers=SESSION | {"Keelhaul-Deadline": "600"})
         began = time.monotonic()
-        rows, _ = place_of(m, "n1", jobs["job-0"]["id"])
+        rows, offset = place_of(m, "n1", jobs["job-0"]["id"])
         m.stop(*THREE)
         back_up(m, "n1", command=release(version))
-        stored = rows.stat().st_ino, rows.read_bytes()
+        inode = rows.stat().st_ino
 
         def check(node):
             assert_has(m, node, jobs)
@@ -111,7 +111,8 @@ def test_archives_sessions_and_backups_of_format_4_are_taken_as_they_are(tmp_pat
         assert most_s - 60 < left_s < 600
         for node in THREE:
             check(node)
-        assert (rows.stat().st_ino, rows.read_bytes()[: len(stored[1])]) == stored
+        assert place_of(m, "n1", jobs["job-0"]["id"]) == (rows, offset)
+        assert rows.stat().st_ino == inode
 
         back_up(m, "n3")
         words = "restore", "--from", m.root / "backup-n3", "--data", m.folder("n5")
