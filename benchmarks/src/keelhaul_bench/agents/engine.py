@@ -32,6 +32,7 @@ from keelhaul.sim.world.truth import Outcome
 from keelhaul_bench.agents import traffic
 from keelhaul_bench.agents.conversations import Conversation, distinct_text, tool_call
 from keelhaul_bench.agents.prompts import Tokenizer
+from keelhaul_bench.agents.proxy import Proxy
 from keelhaul_bench.agents.schedule import Arrival
 from keelhaul_bench.agents.worlds import CONTEXT_TOKENS, AgentWorld, Fleet
 from keelhaul_bench.routing.arrivals import Fate
@@ -159,7 +160,8 @@ class Engine:
             return
         client.task = task
         self.at(self.now + COMMIT_S, self._begin, client, task)
-        self.at(self.now + task.request.time_limits_s[0], self._time_out, client, task)
+        if not isinstance(self.router, Proxy):
+            self.at(self.now + task.request.time_limits_s[0], self._time_out, client, task)
 
     def _begin(self, client: Client, task: Task) -> None:
         if client.task is task:

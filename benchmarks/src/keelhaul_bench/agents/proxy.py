@@ -17,7 +17,7 @@ from keelhaul_bench.agents.rules import Rule
 
 
 class Proxy:
-    """The part of `Router` that the engine calls. It refuses nothing, and sends each step once."""
+    """The part of `Router` that the engine calls. It sends each step once, and has no limits."""
 
     def __init__(self, rule: Rule) -> None:
         self._rule = rule

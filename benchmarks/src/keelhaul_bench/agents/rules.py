@@ -49,14 +49,13 @@ class Rule(ABC):
     def open(self, now: float, request: JobRequest, texts: Sequence[str]) -> tuple[str, str]:
         """The model and the server for a prompt that is made of these texts."""
         key = conversation_key(request)
-        if named := request.steps[0].models:
-            # It names an adapter, and those are all on the weakest model's servers.
-            self._models[key] = next(iter(self._servers))
-        elif key not in self._models:
+        named = request.steps[0].models
+        if key not in self._models:
             due = self._given.total() + 1
             model = max(self._shares, key=lambda name: due * self._shares[name] - self._given[name])
-            self._models[key] = model
-            self._given[model] += 1
+            # Work that names an adapter counts toward the weakest model, which has them all.
+            self._models[key] = next(iter(self._servers)) if named else model
+            self._given[self._models[key]] += 1
         server = self._pick(now, key, self._models[key], texts)
         self._in_flight[server] += 1
         return named[0] if named else self._models[key], server

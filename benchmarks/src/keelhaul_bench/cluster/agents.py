@@ -38,11 +38,11 @@ def measure_agents(setup: Setup, system: System, folder: Path) -> Figures:
         urls = {fleet.name: spec.urls(fleet.name) for fleet in world.fleets}
         target = Servers(rule_named(system.rule, urls, plan.could_carry), setup.speed)
         with LocalPool(spec, log=folder / "pool.log") as pool:
-            return _measure(pool, target, plan.arrivals, float)
+            return offer(pool, target, plan.arrivals)
     cluster = Cluster(workers=setup.workers)
     with staged(folder, spec, setup.nodes, command=system.command, cluster=cluster) as stage:
         nodes = Nodes(stage.cluster.urls, setup.speed)
-        figures = _measure(stage.pool, nodes, plan.arrivals, stage.nodes_cpu_s)
+        figures = offer(stage.pool, nodes, plan.arrivals, stage.nodes_cpu_s)
         for name, child in stage.cluster.children.items():
             child.require_alive(f"Node {name}")
         reserved, streams = stage.leftovers()
@@ -65,8 +65,11 @@ def pool_of(world: AgentWorld, setup: Setup) -> PoolSpec:
     )
 
 
-def _measure(
-    pool: LocalPool, target: Target, arrivals: list[Arrival], nodes_cpu_s: Callable[[], float]
+def offer(
+    pool: LocalPool,
+    target: Target,
+    arrivals: list[Arrival],
+    nodes_cpu_s: Callable[[], float] = lambda: 0.0,
 ) -> Figures:
     began_s, began_cpu_s, began_own_s = time.monotonic(), nodes_cpu_s(), time.process_time()
     clients = uvloop.run(_drive(pool.spec, target, arrivals))
