@@ -1,6 +1,6 @@
 """Holds the `cache-aware` rule against sglang-router itself, on simulated servers.
 
-    python benchmarks/routing/real_sglang_router.py PYTHON WORLD [SPEED] [CACHE_THRESHOLD]
+    python benchmarks/routing/real_sglang_router.py PYTHON WORLD [SPEED]
 
 PYTHON is an interpreter that has sglang-router, as in benchmarks/peers/requirements.txt. Both get
 the same sessions, behind the same split of models. It prints a line of figures for each.
@@ -41,8 +41,8 @@ def start_router(stack, python, urls, tuning):
     return f"http://127.0.0.1:{port}/v1"
 
 
-def main(python, number, speed="10", cache_threshold="0.3"):
-    world, tuning = agent_world(int(number), 9), Tuning(cache_threshold=float(cache_threshold))
+def main(python, number, speed="10"):
+    world, tuning = agent_world(int(number), 9), Tuning.best_for(["sessions"])
     for name in "cache-aware", "sglang-router":
         spec = pool_of(world, Setup(speed=float(speed), servers_per_process=5))
         plan = schedule(world, ["sessions"], 1000 + int(number))

@@ -41,7 +41,7 @@ def pool():
 async def answers_checked(pool, works, target=Servers):
     urls = {fleet.name: pool.spec.urls(fleet.name) for fleet in WORLD.fleets}
     async with aiohttp.ClientSession() as http:
-        rule = rule_named("sticky", urls, [1.0] * len(urls))
+        rule = rule_named("sticky", urls, [1.0] * len(urls), traffic.KINDS)
         clients = Clients(http, target(rule, SPEED), pool.spec.world(), SPEED)
         for number, work in enumerate(works):
             work.deadline_s = 60 * SPEED

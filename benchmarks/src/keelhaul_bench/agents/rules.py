@@ -11,12 +11,11 @@ from dataclasses import dataclass
 from random import Random
 
 from keelhaul.jobs.request import JobRequest
+from keelhaul_bench.agents.traffic import SESSIONS
 
 
 @dataclass(frozen=True)
 class Tuning:
-    """The defaults did best on the open worlds: see journal/agents-benchmark.md."""
-
     # From the strongest model down, each takes work until it is this full. Any more is shared out.
     fill: float = 0.7
     # For `sticky`: a conversation counts toward its server's load for this long after a reply.
@@ -25,6 +24,13 @@ class Tuning:
     cache_threshold: float = 0.3
     balance_abs_threshold: float = 64
     balance_rel_threshold: float = 1.5
+
+    @classmethod
+    def best_for(cls, kinds: Sequence[str]) -> "Tuning":
+        """What missed least on the open worlds. journal/agents-benchmark.md has the others."""
+        if len(kinds) > 1:
+            return cls(balance_abs_threshold=6)
+        return cls(fill=0.6 if SESSIONS in kinds else 0.85)
 
 
 def conversation_key(request: JobRequest) -> int:

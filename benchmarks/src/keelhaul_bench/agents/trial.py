@@ -5,7 +5,7 @@ import pkgutil
 import time
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import cast
 
 import numpy as np
@@ -27,11 +27,13 @@ def is_rule(router: str) -> bool:
     return router.partition("/")[0] in RULES
 
 
-def rule_named(name: str, servers: dict[str, list[str]], could_carry: Sequence[float]) -> Rule:
-    """`sticky/fill=0.9` is that rule with one field of its `Tuning` changed."""
+def rule_named(
+    name: str, servers: dict[str, list[str]], could_carry: Sequence[float], kinds: Sequence[str]
+) -> Rule:
+    """`sticky/fill=0.9` is that rule, tuned for these kinds of traffic but for one field."""
     rule, *settings = name.split("/")
     changes = {key: float(value) for key, _, value in (each.partition("=") for each in settings)}
-    return RULES[rule](servers, could_carry, Tuning(**changes))
+    return RULES[rule](servers, could_carry, replace(Tuning.best_for(kinds), **changes))
 
 
 @dataclass(frozen=True)
@@ -51,7 +53,7 @@ class AgentTrial:
             made = releases.released(releases.commit_of(router), self.seed)
         elif is_rule(router):
             servers = {fleet.name: fleet.urls for fleet in self.world.fleets}
-            made = Proxy(rule_named(router, servers, plan.could_carry))
+            made = Proxy(rule_named(router, servers, plan.could_carry, self.kinds))
         else:
             made = pkgutil.resolve_name(router)(self.seed)
         return Engine(self.world, plan.arrivals, cast(Router, made))

@@ -189,7 +189,8 @@ class Servers(Target):
         model, server = self._rule.open(self._speed * time.monotonic(), request, texts)
         body = _chat_body(request, model, messages=messages, max_tokens=LONGEST_OUTPUT_TOKENS)
         try:
-            async with http.post(f"{server}/chat/completions", data=body) as response:
+            url = f"{server}/chat/completions"
+            async with http.post(url, data=body, headers=_JSON) as response:
                 return await Reply().read(response), model
         finally:
             self._rule.close(self._speed * time.monotonic(), request, server)

@@ -36,7 +36,8 @@ def measure_agents(setup: Setup, system: System, folder: Path) -> Figures:
     spec = pool_of(world, setup)
     if system.rule:
         urls = {fleet.name: spec.urls(fleet.name) for fleet in world.fleets}
-        target = Servers(rule_named(system.rule, urls, plan.could_carry), setup.speed)
+        rule = rule_named(system.rule, urls, plan.could_carry, setup.traffic)
+        target = Servers(rule, setup.speed)
         with LocalPool(spec, log=folder / "pool.log") as pool:
             return offer(pool, target, plan.arrivals)
     cluster = Cluster(workers=setup.workers)
