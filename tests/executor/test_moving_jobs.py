@@ -282,7 +282,7 @@ def test_a_job_that_moves_after_each_failure_makes_the_attempts_that_it_would_ha
             return Failure(Fault.CONTEXT, "too long") if attempt.max_tokens > 1000 else None
         if trouble == "cut":
             cut = Failure(Fault.CONTEXT, "cut", cut_tokens=attempt.max_tokens)
-            return cut if attempt.max_tokens < 20_000 else None
+            return cut if attempt.max_tokens < 32_000 else None
         fault = Fault.REJECTED if trouble == "rejected" else Fault.UNUSABLE
         return None if attempt.model == "m0" else Failure(fault, "no")
 

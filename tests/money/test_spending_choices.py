@@ -152,3 +152,34 @@ def test_background_steps_that_give_way_again_and_again_cost_a_small_part_of_the
     pool.now += 6 * 3600
     pool.run(400)
     assert set(batch) <= set(pool.completed)
+
+
+@pytest.mark.parametrize("refuses_probes", [False, True])
+@pytest.mark.parametrize("thinking_s", [30, 330, 700])
+def test_a_paid_model_that_thinks_unseen_is_paid_once(thinking_s, refuses_probes):
+    pool = pool_with()
+    pool.run(20, 1, step=ONLY_PAID)
+    pool.servers["paid-0"].prefill_s = thinking_s
+    tasks = [pool.submit(step=ONLY_PAID, deadline_s=60) for _ in range(5)]
+    pool.servers["paid-0"].closing = refuses_probes
+    pool.run(thinking_s + 2)
+    assert [task.results[0].attempts for task in tasks] == [1] * 5
+    assert not any(attempt.is_side for attempt in pool.sent)
+
+
+def test_a_free_models_silence_sends_no_copy_to_a_paid_one():
+    pool = pool_with()
+    pool.run(20, 1)
+    pool.servers["free-0"].prefill_s = 15
+    task = pool.submit(deadline_s=12)
+    pool.run(17)
+    assert {attempt.model for attempt in pool.sent if attempt.task is task} == {"free"}
+
+
+def test_a_paid_stream_keeps_the_default_limit_and_ends_with_length_there():
+    pool = pool_with(contexts=(131_072, 131_072))
+    pool.servers["paid-0"].tokens_per_s, pool.length = 5000, lambda attempt: 9000
+    live, plain = pool.submit(step=ONLY_PAID, live=True), pool.submit(step=ONLY_PAID)
+    pool.run(6)
+    assert (live.results[0].finish_reason, live.results[0].output_tokens) == ("length", 8192)
+    assert (plain.results[0].finish_reason, plain.results[0].output_tokens) == ("stop", 9000)

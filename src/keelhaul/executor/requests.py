@@ -68,6 +68,7 @@ class Requests:
         self._off_slot.discard(attempt)
         branch = cast(Branch, attempt.task)
         branch.requests.remove(attempt)
+        branch.run.note_progress(attempt)
         if attempt.inputs.id == branch.step and not attempt.is_side:
             first, *later = *branch.spans, _span(now, attempt, activity)
             branch.spans = first, *later[1 - _SPANS_KEPT :]

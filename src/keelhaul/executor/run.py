@@ -19,7 +19,7 @@ from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sessions import pack_step
 from keelhaul.jobs.sizes import MAX_SHOWN_BYTES, shown_bytes
-from keelhaul.jobs.spans import Span, Unsettled, flattened
+from keelhaul.jobs.spans import NEWS_LASTS_S, Span, Unsettled, flattened
 from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of, item_of
 from keelhaul.leader.protocol import Claim, Output, fingerprints
 from keelhaul.routing.interface import Attempt, Task
@@ -27,6 +27,8 @@ from keelhaul.routing.interface import Attempt, Task
 # Each request has a copy of its job's text, so a large job runs fewer steps at once.
 _MOST_BRANCHES, _BRANCHES_BYTES = 512, 256 << 20
 # A failed job's record holds these.
+# Only a job that runs for longer than this costs its leader any news of its progress.
+_PROGRESS_NEWS_S = 120.0
 _MOST_SPANS = 128
 
 
@@ -94,6 +96,9 @@ class RunningJob:
     is_holding_back: bool = False
     # The `obstacle` that the leader was last told of.
     told_obstacle: str = ""
+    # Its age when a server last sent output or a keep-alive for it, and what the leader was told.
+    progress_s: float = 0.0
+    told_progress_s: float = 0.0
     # How often the router raised an error while it was working on this job.
     strikes: int = 0
     # Whether somebody watches its text.
@@ -136,7 +141,23 @@ class RunningJob:
 
     @property
     def times_out_at(self) -> float:
-        return self.accepted_at + self.request.time_limits_s[0]
+        """As far as its leader has been told."""
+        timeout_s = self.told_progress_s + self.request.time_limits_s[0]
+        return self.accepted_at + min(timeout_s, self.request.longest_s)
+
+    def has_news(self, now: float) -> bool:
+        """Whether its leader must hear what it is doing, to time it out and to say why."""
+        if now - self.accepted_at - self.told_progress_s > _PROGRESS_NEWS_S:
+            for branch in self.branches.values():
+                for attempt in branch.requests:
+                    self.note_progress(attempt)
+        has_got_on = self.progress_s - self.told_progress_s > _PROGRESS_NEWS_S
+        is_nearly_over = now > self.times_out_at - NEWS_LASTS_S
+        return has_got_on or is_nearly_over or self.obstacle != self.told_obstacle
+
+    def note_progress(self, attempt: Attempt) -> None:
+        if not attempt.is_side:
+            self.progress_s = max(self.progress_s, attempt.alive_at - self.accepted_at)
 
     @property
     def version(self) -> int:
@@ -167,7 +188,8 @@ class RunningJob:
         age_s, spans = round(now - self.accepted_at, 3), list(running)
         for step, branch in self.branches.items():
             spans += (*branch.spans, Span("queued", branch.ready_s, age_s, index_of(step)))
-        return Unsettled(age_s, tuple(flattened(spans, age_s)[-_MOST_SPANS:]), self.obstacle)
+        latest = tuple(flattened(spans, age_s)[-_MOST_SPANS:])
+        return Unsettled(age_s, latest, self.obstacle, self.progress_s)
 
     def as_task(self) -> Task:
         """For a router to learn from."""

@@ -27,6 +27,8 @@ MAX_TAG_CHARS = 128
 MAX_TIMEOUT_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 60.0
 DEFAULT_TIMEOUT_S = 900.0
+# A job whose time-out counts from its last progress still ends this long after its acceptance.
+LONGEST_DEFAULT_S = 6 * 3600.0
 BACKGROUND_TIMEOUT_S = 86_400.0
 DEFAULT_TENANT = "default"
 DEFAULT_KIND = "step"
@@ -179,6 +181,12 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
             timeout_s = self.timeout_s or BACKGROUND_TIMEOUT_S
             return timeout_s, self.deadline_s or timeout_s
         return self.timeout_s or DEFAULT_TIMEOUT_S, self.deadline_s or DEFAULT_DEADLINE_S
+
+    @property
+    def longest_s(self) -> float:
+        """How far past its acceptance its time-out can move. Only the default one moves at all."""
+        is_fixed = self.timeout_s is not None or self.open or self.priority == "background"
+        return self.time_limits_s[0] if is_fixed else LONGEST_DEFAULT_S
 
     @property
     def input_text(self) -> str:

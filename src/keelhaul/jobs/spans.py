@@ -56,13 +56,15 @@ class Unsettled(msgspec.Struct, frozen=True, array_like=True):
     # Of the steps that are not committed.
     spans: tuple[Span, ...] = ()
     obstacle: str = ""
+    # Its age when a server last sent output or a keep-alive for it.
+    progress_s: float = 0.0
 
     def at(self, age_s: float) -> "Unsettled":
         """What the job was doing a moment ago, it is taken to be doing still."""
         spans = self.spans
         if spans and spans[-1].to_s == self.age_s and 0 < age_s - self.age_s < NEWS_LASTS_S:
             spans = (*spans[:-1], replace(spans[-1], to_s=age_s))
-        return Unsettled(age_s, spans, self.obstacle)
+        return Unsettled(age_s, spans, self.obstacle, self.progress_s)
 
 
 def flattened(spans: Iterable[Span], until_s: float) -> list[Span]:

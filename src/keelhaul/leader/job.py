@@ -1,11 +1,13 @@
 """An unfinished job, as its leader tracks it. The text stays packed."""
 
 import enum
+import math
 
 import msgspec
 
 from keelhaul.jobs.packing import expanded_bytes, unpack_head
 from keelhaul.jobs.records import Accepted, Addition, Appended, RetrySpent
+from keelhaul.jobs.request import DEFAULT_TIMEOUT_S
 from keelhaul.jobs.session_table import Session
 from keelhaul.jobs.spans import Unsettled
 from keelhaul.jobs.step_ids import StepId
@@ -83,6 +85,9 @@ class LiveJob(msgspec.Struct, eq=False):
     appending: int = 0
     # From its acceptance until its last append. See `lateness.due_from_s`.
     appended_after_s: float = 0.0
+    # When it last got further, as far as this leader knows, and how far that can move its time-out.
+    progress_at: float = -math.inf
+    longest_s: float | None = None
     # Set once somebody has watched its provisional text.
     watchers: Subscriptions | None = None
     # For whoever observes its commits to keep what they need.
@@ -96,6 +101,21 @@ class LiveJob(msgspec.Struct, eq=False):
     def is_waiting(self) -> bool:
         """Whether it waits for its client, for the results of tools or for more steps."""
         return self.awaits_results or (self.is_open and self.proposed_steps == self.total_steps)
+
+    def times_out_at(self, now: float) -> float:
+        """Or else a time to ask again, since the request is not unpacked before that matters."""
+        soonest = self.accepted_at + self.timeout_s
+        if now <= soonest or self.progress_at <= self.accepted_at:
+            return soonest
+        if self.longest_s is None:
+            # The record shows any time-out of the caller's, unless that equals the default.
+            self.longest_s = self.timeout_s
+            if self.timeout_s == DEFAULT_TIMEOUT_S:
+                self.longest_s = unpack_head(self.record.body).longest_s
+        return min(self.progress_at + self.timeout_s, self.accepted_at + self.longest_s)
+
+    def note_progress(self, at: float) -> None:
+        self.progress_at = max(self.progress_at, at)
 
     def overdue_s(self, now: float) -> float:
         """How long it has been late. A job that waits for its client is not."""

@@ -6,6 +6,7 @@ monotonic clock. After each call, the driver performs `take_actions()` in order.
 """
 
 import enum
+import math
 from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
@@ -167,8 +168,17 @@ class Attempt:
         """Whether it went to an adapter, and so shows little of the model whose slot it has."""
         return self.config is not None and self.config.base is not None
 
+    @property
+    def alive_at(self) -> float:
+        """When its server last sent output or a keep-alive for it."""
+        return max(self.kept_alive_at or -math.inf, self.last_heard_at or -math.inf)
+
+    @property
+    def silent_since(self) -> float:
+        return self.started_at if self.last_heard_at is None else self.last_heard_at
+
     def silent_s(self, now: float) -> float:
-        return now - (self.started_at if self.last_heard_at is None else self.last_heard_at)
+        return now - self.silent_since
 
 
 class TaskError(Exception):

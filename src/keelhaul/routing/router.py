@@ -230,6 +230,8 @@ class PolicyRouter:
             self._follow_prefix(job, prompt_chars)
         else:
             job.prefix = None
+        if job.last_server or task.results:
+            job.note_progress(now)
         spent = 0 if job.last_server else task.inherited_failures
         task.streaming = None
         job.step = Step(job, index, request.steps[index], now, prompt_chars, job.step_tokens[0])
@@ -297,6 +299,7 @@ class PolicyRouter:
         if step.original is not None:
             self._dispatcher.end_side(now, run, draft)
             return
+        step.job.note_progress(ended_at)
         self._revise(step, model, completion.output_tokens)
         self.state.predictor.judge.keep(step, draft)
         self.state.predictor.voting.count(step)

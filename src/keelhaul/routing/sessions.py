@@ -110,11 +110,10 @@ def with_earlier_calls(task: Task) -> Task:
 def _is_due_with_session(request: JobRequest) -> bool:
     """False if the call has a limit of its own, toward which later calls do not count."""
     assert request.session is not None
-    timeout_s, deadline_s = request.time_limits_s
     has_own = request.open or (
         request.deadline_s is not None and not request.session.shares_deadline
     )
-    return not has_own and deadline_s <= TIMEOUT_MARGIN * timeout_s
+    return not has_own and request.time_limits_s[1] <= TIMEOUT_MARGIN * request.longest_s
 
 
 def _later_steps(calls: Sequence[LaterCall]) -> tuple[list[str], tuple[float, ...]]:

@@ -14,6 +14,7 @@ from keelhaul.routing.interface import Action, ReadGauges, Task
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.background_steps import BackgroundSteps
+from keelhaul.routing.pool.copy_budget import CopyBudget
 from keelhaul.routing.pool.footprint import Footprint
 from keelhaul.routing.pool.gauges import REFRESH_S
 from keelhaul.routing.pool.model import ModelState
@@ -60,6 +61,7 @@ class RouterState:
         self.stranded: dict[Step, None] = {}
         # By a job's id and time of acceptance, for as long as any of its steps is known here.
         self.footprints = WeakValueDictionary[tuple[str, float], Footprint]()
+        self.copy_budget = CopyBudget()
         self.slow_checks = SlowChecks(self.models)
         self.closing: deque[tuple[float, Server]] = deque()
         self.actions: list[Action] = []
@@ -127,6 +129,7 @@ class RouterState:
                 self.servers[url] = server
                 model.servers.append(server)
                 model.recount(server)
+        self.copy_budget.resize(len(self.servers))
         self.paid = [model for model in self.models if model.is_paid]
         self.backlog.set_apart(self.paid)
         by_name = {model.name: model for model in self.models if not model.is_paid}

@@ -343,7 +343,7 @@ class ExecutorHost:
 
     def _spare_s(self, attempt: Attempt) -> float:
         task = attempt.task
-        return task.accepted_at + _SCORED_PART * task.request.time_limits_s[0] - self._now()
+        return task.accepted_at + _SCORED_PART * task.request.longest_s - self._now()
 
     def _drafted(self, attempt: Attempt, offset: int, text: str) -> Audience | None:
         self._send_soon()

@@ -70,11 +70,35 @@ def test_a_stub_is_never_committed(prompt_tokens, own):
     assert pool.result(step=StepRequest(max_tokens=own)) == "unusable_output"
 
 
-def test_our_default_is_raised_after_it_cut_and_only_for_that_step():
-    pool = Pool(one_model(context=200_000), vllm(40_000, 200_000))
-    for _ in range(2):
-        assert pool.result().output_tokens == 40_000
-    assert [attempt.max_tokens for attempt in pool.sent] == [8192, 32_768, 131_072] * 2
+@pytest.mark.parametrize("live", [False, True])
+@pytest.mark.parametrize(("context", "prompt_tokens"), [(65_536, 20), (131_072, 50_000)])
+def test_a_step_with_no_limit_writes_a_long_output_in_one_request(context, prompt_tokens, live):
+    pool = Pool(one_model(context=context), streaming(vllm(60_000, context, prompt_tokens)))
+    assert pool.result(text="why " * prompt_tokens, live=live).output_tokens == 60_000
+    assert len(pool.sent) == 1
+
+
+def test_a_step_that_our_caution_cut_gets_all_of_the_context():
+    pool = Pool(one_model(context=65_536), vllm(65_000, 65_536))
+    assert pool.result().output_tokens == 65_000
+
+
+@pytest.mark.parametrize("live", [False, True])
+@pytest.mark.parametrize(
+    "refusal",
+    [
+        Failure(Fault.CONTEXT, "too large", 400, most_output_tokens=16_384),
+        Failure(Fault.CONTEXT, "too large", 400),
+        Failure(Fault.REJECTED, "no", 400),
+    ],
+)
+def test_a_server_that_refuses_a_whole_context_is_soon_asked_for_less(refusal, live):
+    def answer(attempt):
+        return refusal if attempt.max_tokens > 16_384 else writing(8000, attempt)
+
+    pool = Pool(one_model(context=1_000_000), streaming(answer))
+    assert {pool.result(live=live).output_tokens for _ in range(20)} == {8000}
+    assert len(pool.sent) <= 20 + 3
 
 
 @pytest.mark.parametrize("context", [1500, 32_768, 10_000_000])
@@ -277,14 +301,14 @@ def test_a_limit_in_a_refusal_binds_no_other_step_until_that_one_has_kept_to_it(
 
     pool = Pool(one_model(1), answer)
     assert pool.result(text="odd") == "context_exceeded"
-    assert pool.result().attempts == 1 and pool.sent[-1].max_tokens == 8192
+    assert pool.result().attempts == 1 and pool.sent[-1].max_tokens > 31_000
 
 
 def test_a_live_step_that_the_default_limit_cuts_says_so():
-    pool = Pool(one_model(1, 131_072), streaming(vllm(8400, 131_072)))
+    pool = Pool(one_model(1, 1_000_000), streaming(vllm(300_000, 1_000_000)))
     assert pool.result(live=True) == "unusable_output"
-    assert "default limit of 8192 tokens" in pool.messages[pool.sent[-1].task]
-    assert pool.result(live=True, step=StepRequest(max_tokens=9000)).output_tokens == 8400
+    assert "default limit of 262144 tokens" in pool.messages[pool.sent[-1].task]
+    assert pool.result(live=True, step=StepRequest(max_tokens=400_000)).output_tokens == 300_000
 
 
 def test_a_limit_that_was_lowered_a_little_is_raised_again():

@@ -82,11 +82,13 @@ def test_a_huge_input_fails_without_being_sent():
     assert not pool.sent
 
 
-@pytest.mark.parametrize(("own", "sent"), [(None, 8192), (50, 50), (20_000, 20_000)])
-def test_max_tokens_is_the_steps_own_or_the_default(own, sent):
+@pytest.mark.parametrize(
+    ("own", "least", "most"), [(None, 31_000, 32_700), (50, 50, 50), (20_000, 20_000, 20_000)]
+)
+def test_max_tokens_is_the_steps_own_or_what_the_context_leaves(own, least, most):
     pool = ScriptedPool()
     pool.submit(step=StepRequest(max_tokens=own))
-    assert pool.sent[0].max_tokens == sent
+    assert least <= pool.sent[0].max_tokens <= most
 
 
 @pytest.mark.parametrize("chars_per_token", [1.0, 2.5, 4.0, 8.0])

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping
 
 from keelhaul.config.permitted import step_objection
 from keelhaul.jobs.step_ids import title_of
-from keelhaul.routing.attempts import memo, record, requests, starting_over, vetting
+from keelhaul.routing.attempts import copies, memo, record, requests, starting_over, vetting
 from keelhaul.routing.attempts.grading import Grading, TakeOutput
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
@@ -175,6 +175,8 @@ class Dispatcher:
         if self._state.paid and not (allowed := self.paid.narrow(now, step, allowed)):
             self._strand(step, {})
             return
+        if step.attempts and not (allowed := copies.narrow(now, step, allowed)):
+            return  # Its open requests are watched, which brings it back here.
         usable = eligible.usable(now, step, allowed)
         if step.job.task.is_background and usable:
             usable = {m: limit for m, limit in usable.items() if self.room.admits(now, step, m)}
@@ -272,7 +274,7 @@ class Dispatcher:
             allowed = fitting.suitable(step, self._state.models)
             if self._state.paid:
                 allowed = self.paid.narrow(now, step, allowed)
-            usable = eligible.usable(now, step, allowed)
+            usable = eligible.usable(now, step, copies.narrow(now, step, allowed))
             if job.task.is_background:
                 usable = self.room.for_second_attempt(now, step, usable)
             if not self._state.servers:
@@ -595,6 +597,8 @@ class Dispatcher:
     def _send(self, now: float, step: Step, choice: Choice, server: Server) -> None:
         requests.send(self._state, now, step, choice, server)
         choice.model.allowance.earn()
+        if step.attempts == 1:
+            self._state.copy_budget.earn()
         if step.companions and step.attempts == 1 and self._may_repeat(step):
             self.sides.accompany(now, step)
 

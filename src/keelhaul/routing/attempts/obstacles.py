@@ -24,8 +24,10 @@ class Obstacles:
 
 
 def _is_held_up(now: float, step: Step) -> bool:
-    if step.drafts or any(run.last_heard_at is not None and not run.stalled for run in step.runs):
+    if step.drafts or any(
+        run.last_heard_at is not None and not run.is_overdue for run in step.runs
+    ):
         return False
     is_blocked = step.ticket is not None and step.ticket.is_blocked
-    is_stalled = any(run.stalled for run in step.runs)
+    is_stalled = any(run.is_overdue for run in step.runs)
     return is_blocked or is_stalled or now - step.history.last_failure_at < _ERROR_LASTS_S

@@ -62,11 +62,12 @@ class Retries:
             failure = Failure(Fault.OVERLOADED, failure.message, failure.status)
         step, fault = run.step, failure.fault
         said = _note(now, run, failure)
+        step.history.fell_silent_on = None
         if run is run.task.streaming:
             if fault is not Fault.CONTEXT:
                 blame.note_failure(self._state, now, run, failure)
             code = _code(failure)
-            if fitting.was_cut_by_default(run, failure):
+            if fitting.was_cut_by_our_limit(run, failure):
                 code = _CODES[Fault.UNUSABLE]
                 said = f"The default limit of {run.max_tokens} tokens cut it. Set `max_tokens`."
             self._dispatcher.end_live_step(now, step, code, said)
@@ -152,7 +153,10 @@ class Retries:
         """`run` was closed for silence. It may only have been slow, so this is not counted."""
         failure = blame.silence(now, run)
         _note(now, run, failure)
-        run.host.strike(now, run, failure, self._state.rng)
+        if not run.step.runs:
+            run.step.history.fell_silent_on = run.host
+        if not blame.is_at_work(run):
+            run.host.strike(now, run, failure, self._state.rng)
         _note_setback(now, run, is_considered=False)
         self._retry(now, run.step)
 

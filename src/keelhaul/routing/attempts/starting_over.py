@@ -36,10 +36,10 @@ def is_needed_by_chat(draft: Draft) -> bool:
 def beats_waiting(state: RouterState, now: float, run: Run, silent_s: float) -> bool:
     """Whether to end a stalled request for the second attempt that cannot be made beside it."""
     job, rest_s = run.step.job, _rest_s(state, run)
-    left_s = run.task.accepted_at + run.task.request.time_limits_s[0] - now
+    left_s = job.times_out_at - now
     if left_s < rest_s or not _has_another_slot(state, run):
         return False
-    if run.host.down_at is not None and silent_s > LOST_PAUSED_S:
+    if run.host.down_at is not None and not run.is_kept_alive and silent_s > LOST_PAUSED_S:
         return True
     # The wait is for as long as the work at stake, so neither mistake costs more than double.
     if run.last_heard_at is not None and silent_s > max(

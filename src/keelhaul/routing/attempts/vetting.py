@@ -63,11 +63,12 @@ def _whole_first(step: Step, best: Draft) -> Draft:
 
 
 def _check_cut(run: Run, completion: Completion) -> Failure | None:
-    """Only the step's own `max_tokens` may cut an answer."""
+    """Only the step's own `max_tokens` may cut an answer, or a paid model's cut a plain stream."""
     tokens, prompt_tokens = completion.output_tokens, completion.prompt_tokens
     share = ESTIMATED_SHARE if prompt_tokens is None else COUNTED_SHARE
     has_reached_limit = tokens + 1 >= share * run.max_tokens
-    if has_reached_limit and run.max_tokens == run.step.request.max_tokens:
+    is_own = run.max_tokens == run.step.request.max_tokens
+    if has_reached_limit and (is_own or _is_paid_stream(run, completion)):
         return _check_uncounted_cut(run, completion)
     # Some servers stop where their context ends, and do not refuse a request that asks for more.
     model = run.choice.model
@@ -80,6 +81,14 @@ def _check_cut(run: Run, completion: Completion) -> Failure | None:
     cut_tokens = run.max_tokens if has_reached_limit else tokens
     message = f"the output was cut at {cut_tokens} tokens, which was all the room that it had"
     return Failure(Fault.CONTEXT, message, prompt_tokens=prompt_tokens, cut_tokens=cut_tokens)
+
+
+def _is_paid_stream(run: Run, completion: Completion) -> bool:
+    """Its client has the text, which cannot be made again with more money."""
+    step = run.step.request
+    is_plain = completion.tool_calls is None and step.response_format is None
+    is_shown = run is run.task.streaming and step.max_tokens is None
+    return run.choice.model.is_paid and is_shown and is_plain
 
 
 def _check_uncounted_cut(run: Run, completion: Completion) -> Failure | None:

@@ -3,7 +3,7 @@
 import math
 
 from keelhaul.clock import PauseAwareClock
-from keelhaul.routing.attempts import requests, starting_over
+from keelhaul.routing.attempts import copies, pulse, requests, silence, starting_over
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
 from keelhaul.routing.culprits import works_on_step
@@ -24,18 +24,9 @@ PROBES_AT_ONCE = 25
 IDLE_FADE = 0.9
 # A server that ignores probes may still run steps, so one is tried now and then.
 SILENT_CANARY_S = 10.0
-UNMEASURED_PREFILL_S = 12.0
-# Short prompts can suggest that a long one takes hours to read, so patience has this bound.
-MOST_READING_S = 120.0
-MAX_LIVE_ATTEMPTS = 3
 SECOND_PATIENCE = 3
-# A request is closed for silence only after this many times its patience. A live server gets
-# longer, because it may be thinking unseen or held up by a neighbour's prefill.
-ABANDON_FACTOR = 10
-ABANDON_LIVE_S = 120.0
-ABANDON_THINKING_S = 300.0
-# A live stream cannot be made again, so it gets this long even on a server that fails its probes.
-STREAM_DOWN_S = 8.0
+# A probe that fails sooner than this was refused, and did not time out.
+REFUSED_S = 1.0
 
 
 class Watchdog:
@@ -107,15 +98,15 @@ class Watchdog:
             # It takes no new connection but finishes its requests, as in a graceful shutdown.
             server.probe_at = now + (0.0 if server.may_be_crashing else QUIET_S[0])
             return
+        server.is_refusing = now - sent_at < REFUSED_S
         if server.down_at is None:
             server.down_at = now
             server.breaker.canary_at = now + SILENT_CANARY_S
             server.model.recount(server)
             self._retries.crashed(now, server, sent_at)
             self._inspect_runs(now, server)
-        if now - sent_at < 1.0:
-            # The probe failed at once, so the connection was refused, and a step would be refused
-            # too.
+        if server.is_refusing:
+            # A step would be refused too.
             server.breaker.canary_at = now + SILENT_CANARY_S
 
     def _probe(self, now: float, server: Server) -> None:
@@ -154,7 +145,8 @@ class Watchdog:
                 is_pause = heard_at > self.clock.woke_at and not run.is_being_judged
                 if is_pause and now - heard_at > run.longest_pause_s:
                     run.longest_pause_s = now - heard_at
-            if now - heard_at >= SUSPECT_S or run.stalled or server.down_at is not None:
+            was_overdue = run.overdue_since is not None
+            if now - heard_at >= SUSPECT_S or was_overdue or server.down_at is not None:
                 quiet.append(run)
         server.inspect_at = now + CALM_INSPECTION_S if speed.samples and not quiet else now
         server.hear(last_heard_at)
@@ -178,83 +170,69 @@ class Watchdog:
     def _inspect_silence(self, now: float, run: Run) -> None:
         step, server = run.step, run.host
         silent_s = min(run.silent_s(now), now - self.clock.woke_at)
-        patience_s = _patience_s(run)
-        if silent_s >= patience_s:
+        patience_s = silence.patience_s(run)
+        if silent_s >= patience_s and not run.is_kept_alive:
             server.note_stall(now, run.task.id)
+        step.job.note_progress(run.alive_at)
+        if run.overdue_since is not None and not run.is_overdue:
+            self._resume(now, run)
         if run is run.task.streaming:
-            if run.stalled:
-                self._resume(now, run)
-            most_s = max(ABANDON_FACTOR * patience_s, ABANDON_LIVE_S)
-            if server.down_at is not None:
-                most_s = max(patience_s, STREAM_DOWN_S)
-            if silent_s > most_s:
-                cause = f"Its server sent nothing for {silent_s:.0f} s."
+            if silence.breaks_stream(now, run, silent_s):
+                cause = f"Its server sent no text for {silent_s:.0f} s."
                 self._dispatcher.end_live_step(now, step, "attempts_exhausted", cause)
             return
-        if server.down_at is not None:
+        if is_down := server.down_at is not None and not run.is_kept_alive:
             patience_s = SILENCE_S if run.reason == CANARY else 0.0
         elif run.reason == "stalled" and run.last_heard_at is None and len(step.runs) > 1:
             # Two servers are silent on the same prompt, so it is probably just a long one.
             patience_s *= SECOND_PATIENCE
-        run.should_move = silent_s >= patience_s and starting_over.beats_waiting(
-            self._state, now, run, silent_s
-        )
-        if silent_s < patience_s:
-            if run.stalled and run.silent_s(now) < SILENCE_S:
-                self._resume(now, run)
+        if not run.is_overdue and (
+            silent_s < patience_s or (not is_down and silence.is_excused(now, run, patience_s))
+        ):
+            return
+        if run.is_pulse:
+            pulse.await_answer(self._state, self._dispatcher.sides, now, run, patience_s)
         elif step.original is not None:
             self._dispatcher.sides.close(now, run)
-        elif not run.stalled:
-            run.stalled = True
+        else:
+            self._inspect_overdue(now, run, silent_s)
+
+    def _inspect_overdue(self, now: float, run: Run, silent_s: float) -> None:
+        step, server = run.step, run.host
+        if not run.is_overdue:
+            run.overdue_since, run.was_overdue = run.silent_since, True
             run.task.obstacle = run.task.obstacle or f"Model {run.model} has fallen silent."
-            if now - server.heard_at >= SUSPECT_S:
+            if now - server.heard_at >= SUSPECT_S and not run.is_kept_alive:
                 self._retries.may_have_hung(now, run)
             step.history.avoided[server] = math.inf
-            others_stalled = all(other.stalled for other in step.runs)
-            if others_stalled and step.ticket is None and len(step.runs) < MAX_LIVE_ATTEMPTS:
-                step.reason = "stalled"
-                self._dispatcher.route(now, step)
-        elif silent_s > _abandon_s(now, run):
+        elif silence.is_lost(now, run, silent_s):
             step.history.silences += run is step.runs[0]
             requests.abandon(self._state, now, run)
             self._retries.fell_silent(now, run)
+            return
+        if any(blame.outruns(now, other, run) for other in step.runs):
+            server.outrun_at = now
+        is_unattended = step.ticket is None and all(other.is_overdue for other in step.runs)
+        if is_unattended and not step.history.is_given_up and copies.grant(self._state, now, step):
+            for other in step.runs:
+                other.stalled = True
+            step.reason = "stalled"
+            self._dispatcher.route(now, step)
+        elif any(other.stalled for other in step.runs):
+            run.stalled = True
+        if run.live:
+            run.should_move = starting_over.beats_waiting(self._state, now, run, silent_s)
+            pulse.take(self._state, self._dispatcher.sides, now, run)
 
     def _resume(self, now: float, run: Run) -> None:
-        """A stalled request is streaming again, so a second one that has not begun is needless."""
-        run.stalled = False
+        """An overdue request is streaming again, so a copy that has got less far is needless."""
+        run.stalled = run.should_move = False
+        run.overdue_since = None
         run.choice.model.speed.observe_pause(run.longest_pause_s)
         self._dispatcher.withdraw(run.step)
         for other in run.step.runs[:]:
-            if other is not run and other.last_heard_at is None:
+            is_behind = other.started_at > run.started_at and (
+                other.streamed_chars < run.streamed_chars
+            )
+            if other is not run and (other.last_heard_at is None or is_behind):
                 requests.close(self._state, now, other)
-
-
-def _patience_s(run: Run) -> float:
-    """The silence after which a second attempt starts."""
-    speed = run.choice.model.speed
-    if run.last_heard_at is not None:
-        usual_s = 4 * (speed.pause_s if speed.samples else max(speed.pause_s, speed.prefill_s))
-    elif speed.samples:
-        most_s = max(MOST_READING_S, 4 * speed.prefill_s)
-        usual_s = min(4 * speed.seconds(run.step.prompt_chars), most_s)
-    else:
-        usual_s = max(UNMEASURED_PREFILL_S, 4 * speed.prefill_s)
-    if run.last_heard_at is None:
-        usual_s += 1.5 * run.step.job.extra_prefill_s
-    return max(usual_s, SILENCE_S)
-
-
-def _abandon_s(now: float, run: Run) -> float:
-    """The silence after which a request is closed, to free its slot for another attempt."""
-    step, server, least_s = run.step, run.host, 0.0
-    if server.down_at is None:
-        is_oldest = run is step.runs[0]
-        if is_oldest and (len(step.runs) > 1 or step.awaits_verdicts(now)):
-            # The oldest request stays open, because it is the nearest to an answer, and later
-            # attempts cover the case that it is lost.
-            return math.inf
-        if run.last_heard_at is None:
-            least_s = ABANDON_THINKING_S if is_oldest else ABANDON_LIVE_S
-        elif is_oldest and server.model.config.slots > 1:
-            least_s = ABANDON_LIVE_S
-    return max(ABANDON_FACTOR * _patience_s(run), least_s) * 2.0 ** min(step.history.silences, 10)

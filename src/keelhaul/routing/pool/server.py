@@ -78,7 +78,12 @@ class Server:
     first_stall_at: float = math.inf
     last_stall_at: float = -math.inf
     stalled_jobs: set[str] = field(default_factory=set)
+    # When a copy of one of its silent requests was last seen to stream on another server.
+    outrun_at: float = -math.inf
+    pulse_taken_at: float = -math.inf
     down_at: float | None = None
+    # Whether its last probe was refused at once, which shows that its machine is still there.
+    is_refusing: bool = False
     # The last two times that it came back from being down, in order.
     returned_at: tuple[float, float] = (-math.inf, -math.inf)
     inspect_at: float = -math.inf
@@ -116,6 +121,10 @@ class Server:
     @property
     def healthy(self) -> bool:
         return self.down_at is None and not self.breaker.tripped and not self.is_resting
+
+    @property
+    def is_outrun(self) -> bool:
+        return self.outrun_at > max(self.heard_at, self.controlled_at)
 
     @property
     def is_resting(self) -> bool:

@@ -33,6 +33,8 @@ class StepHistory(msgspec.Struct, eq=False):
     first_denied_at: float = math.inf
     # How often its oldest request was closed for silence. Each doubles the next one's time.
     silences: int = 0
+    # The server of that request, until an attempt fails in some other way.
+    fell_silent_on: Server | None = None
     stop_loops: bool = True
     # Whether its last failure was of a kind that passes, such as a 500, and so worth waiting out.
     awaits_recovery: bool = False
@@ -83,7 +85,8 @@ class StepHistory(msgspec.Struct, eq=False):
     fits: dict[ModelState, Fit] = {}
     # By URL: the limits that servers gave in refusing it, which may only echo its own text.
     stated: dict[str, ServerProfile] = {}
-    # The limit on its output if it has none of its own. It is raised after it has cut one.
+    # If it has no limit of its own: a paid model's, and the least that others are asked for. It is
+    # raised after an output was cut.
     default_tokens: int = DEFAULT_MAX_TOKENS
     first_full_cache_at: float = math.inf
     has_guessed_limit: bool = False

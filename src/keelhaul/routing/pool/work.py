@@ -31,6 +31,7 @@ TIMEOUT_MARGIN = 0.8
 LEAST_DEADLINE_S = 0.1
 # A request that has been silent for this long reserves nothing.
 SILENCE_S = 3.0
+KEEP_ALIVE_GAP_S = 1.0
 # A request's remaining length is predicted again once about half of it has come. This is the
 # characters to wait for each predicted token, at four to a token.
 REVISION_CHARS = 2.0
@@ -73,6 +74,8 @@ class RoutedJob:
     began_at: float = field(init=False)
     deadline_s: float = field(init=False)
     due_at: float = field(init=False)
+    # When it times out unless it gets further, and when it aims to have done so.
+    times_out_at: float = field(init=False)
     last_chance_at: float = field(init=False)
     # If its deadline is a guess, the variance of that guess's logarithm.
     deadline_variance: float = 0.0
@@ -104,13 +107,23 @@ class RoutedJob:
         self.tenant = self.task.request.tenant or DEFAULT_TENANT
         timeout_s, deadline_s = self.task.request.time_limits_s
         self.began_at = self.task.accepted_at + self.task.appended_after_s
-        allowed_s = min(deadline_s, TIMEOUT_MARGIN * timeout_s) - self.task.appended_after_s
+        allowed_s = min(deadline_s, TIMEOUT_MARGIN * self.task.request.longest_s)
+        allowed_s -= self.task.appended_after_s
         self.deadline_s = max(allowed_s, LEAST_DEADLINE_S)
         self.due_at = self.began_at + self.deadline_s
         if self.task.is_background:
             # Its time has the usual price even with no deadline, or a long job would take hours.
             self.deadline_s = min(self.deadline_s, DEFAULT_DEADLINE_S)
+        self.times_out_at = self.task.accepted_at + timeout_s
         self.last_chance_at = self.task.accepted_at + TIMEOUT_MARGIN * timeout_s
+
+    def note_progress(self, at: float) -> None:
+        request = self.task.request
+        timeout_s = request.time_limits_s[0]
+        times_out_at = min(at + timeout_s, self.task.accepted_at + request.longest_s)
+        if times_out_at > self.times_out_at:
+            self.last_chance_at += times_out_at - self.times_out_at
+            self.times_out_at = times_out_at
 
     @property
     def has_deadline(self) -> bool:
@@ -319,6 +332,13 @@ class Run(Attempt):
     # Its server's `request_s` as it began, and that server's mean number of requests once it ends.
     request_s_before: float = 0.0
     batch_size: float = 0.0
+    # The start of a silence that has become too long, and whether any has.
+    overdue_since: float | None = None
+    was_overdue: bool = False
+    # Until when other prompts on its server explain its silence.
+    excused_until: float = -math.inf
+    # Whether it is a control request that only asks whether a silent server still works.
+    is_pulse: bool = False
     # Whether its server has gone down under it.
     has_crashed: bool = False
     live: bool = True
@@ -327,6 +347,21 @@ class Run(Attempt):
     # The model that was asked to grade its output, and how long the output was held for that.
     judge: str = ""
     judged_s: float = 0.0
+
+    @property
+    def is_overdue(self) -> bool:
+        return self.overdue_since == self.silent_since
+
+    @property
+    def is_kept_alive(self) -> bool:
+        """Bytes that come with the reply's head, or just after a token, do not count."""
+        return self.alive_at > self.silent_since + KEEP_ALIVE_GAP_S
+
+    @property
+    def is_on_lost_server(self) -> bool:
+        """A server that refuses probes but leaves this connection open is stopping gracefully."""
+        down_at = self.host.down_at
+        return down_at is not None and not self.host.is_refusing and self.alive_at < down_at
 
     def answered_at(self, now: float) -> float:
         """When its server was done, if its output is judged now."""

@@ -8,7 +8,6 @@ import msgspec
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.step_history import DEFAULT_MAX_TOKENS
 from keelhaul.routing.pool.work import Draft
 from keelhaul.routing.statistics.effects import Effect
 from keelhaul.routing.statistics.features import Features
@@ -17,6 +16,7 @@ from keelhaul.routing.statistics.probability import bounded
 from keelhaul.routing.statistics.regression import Regression
 from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, OVERALL, Table
 
+MOST_PREDICTED_TOKENS = 1 << 16
 GUESSED_LOG_TOKENS = math.log(100)
 STEP_RATE = 0.02
 JOB_RATE = 0.005
@@ -89,7 +89,7 @@ class Lengths:
         labels = forecast.features.steps[first : len(steps)]
         for (_, kind, detail), step in zip(labels, steps[first:], strict=True):
             mean = 1 + math.exp(log_mean + weights[kind] + weights[detail])
-            limit = step.max_tokens or DEFAULT_MAX_TOKENS
+            limit = step.max_tokens or MOST_PREDICTED_TOKENS
             tokens.append(mean if mean < limit else limit)
         return tokens
 

@@ -16,6 +16,9 @@ from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Choice, RoutedJob, Run, Step
 
 TEMPLATE_TOKENS = 32
+LONGEST_TEMPLATE_TOKENS = 1024
+# A prompt seldom has this many times its estimated tokens.
+CAUTION = 1.25
 # How much too low an estimate of a prompt's tokens often is.
 ESTIMATE_ERROR = 0.1
 # No tokenizer gives more characters to a token of ordinary text, or of padding, so a prompt that is
@@ -145,8 +148,10 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
     is_free = step.job.permits.is_free(step.job.task.request, step.index)
     is_plain = is_free and not (step.history.fits or step.history.barred)
     ample = step.wanted_tokens
+    if step.request.max_tokens is None:
+        ample = max(ample, math.ceil(ROOM_MARGIN * step.tokens))
     if is_plain and fits_all(_most_prompt_tokens(step), ample, models):
-        return dict.fromkeys(models, ample)
+        return {model: _wanted(step, model) for model in models}
     allowed = allowed_models(step, models)
     if not _needs_most_room(step):
         ample = min(ample, math.ceil(ROOM_MARGIN * step.tokens))
@@ -207,7 +212,22 @@ def _limit(step: Step, model: ModelState) -> int:
     if (tokens := room(step, model)) < 1:
         # An estimate of no room at all may be wrong, so the request is sent and the server decides.
         tokens = max(model.config.context_tokens // 16, 1)
-    return min(tokens, step.wanted_tokens)
+    return min(tokens, _wanted(step, model))
+
+
+def _wanted(step: Step, model: ModelState) -> int:
+    """A step with no limit of its own asks a free model for all that is likely to be taken."""
+    if step.request.max_tokens is not None or model.is_paid:
+        return step.wanted_tokens
+    return max(_spare_tokens(step, model, model.config.context_tokens), step.wanted_tokens)
+
+
+def _spare_tokens(step: Step, model: ModelState, context_tokens: int) -> int:
+    """Servers refuse a limit that passes their context, so the prompt's length is overestimated."""
+    if (prompt_tokens := _most_prompt_tokens(step)) > context_tokens // 16:
+        cautious = CAUTION * _estimated_prompt_tokens(step, model)
+        prompt_tokens = min(prompt_tokens, max(int(cautious), context_tokens // 16))
+    return min(context_tokens - prompt_tokens - LONGEST_TEMPLATE_TOKENS, MOST_DEFAULT_TOKENS)
 
 
 def profile_for(step: Step, model: ModelState, url: str) -> ServerProfile:
@@ -219,14 +239,20 @@ def max_tokens_on(server: Server, step: Step, choice: Choice) -> int:
     """The model's `max_tokens`, within the limits that this server has shown to earlier steps.
 
     If those leave the step too little room, it asks regardless, and the server has the last word.
-    So does a live step, which could not recover from a limit that was wrong.
+    A live step could not recover from a limit that was wrong, so it keeps all that it asked for
+    itself, or else the default.
     """
     model = choice.model
     profile = model.profiles[server.url]
-    if profile.room(0) == math.inf or model in step.history.fits or step.job.task.is_live:
+    if profile.room(0) == math.inf or model in step.history.fits:
         return choice.max_tokens
     tokens = profile.room(_ample_prompt_tokens(step, model))
-    return int(tokens) if 1 <= tokens < choice.max_tokens else choice.max_tokens
+    if tokens > step.wanted_tokens and profile.context_tokens < math.inf:
+        spare = _spare_tokens(step, model, int(profile.context_tokens))
+        tokens = min(tokens, max(spare, step.wanted_tokens))
+    if step.job.task.is_live or tokens < 1:
+        tokens = max(tokens, step.wanted_tokens)
+    return int(min(tokens, choice.max_tokens))
 
 
 def note_accepted(run: Run, completion: Completion) -> None:
@@ -269,13 +295,14 @@ def _is_within_accepted(run: Run) -> bool:
     )
 
 
-def was_cut_by_default(run: Run, failure: Failure) -> bool:
-    """Whether the default `max_tokens` cut the output, well before the end of the context."""
+def was_cut_by_our_limit(run: Run, failure: Failure) -> bool:
+    """Whether a limit of the router's cut the output, well before the end of the context."""
     used_tokens = (
         failure.prompt_tokens or _ample_prompt_tokens(run.step, run.choice.model)
     ) + run.max_tokens
     is_short = LEAST_GROWTH * used_tokens < run.choice.model.config.context_tokens
-    return failure.cut_tokens == run.max_tokens == run.step.history.default_tokens and is_short
+    is_ours = run.step.request.max_tokens is None
+    return failure.cut_tokens == run.max_tokens and is_ours and is_short
 
 
 def was_cut_by_untested_guess(run: Run, cut_tokens: int | None) -> bool:
@@ -306,8 +333,10 @@ def guess_at_limit(run: Run) -> bool:
     if run.max_tokens <= LEAST_GUESSED_TOKENS and not fit.cut_tokens:
         del step.history.fits[model]
         return False
-    fit.refusals += 1
     fit.refused_tokens = min(fit.refused_tokens, run.max_tokens)
+    if _falls_back_to_default(run, fit):
+        return True
+    fit.refusals += 1
     if fit.cut_tokens:
         fit.room = int(fit.cut_tokens + fit.refused_tokens) // 2
     else:
@@ -315,6 +344,13 @@ def guess_at_limit(run: Run) -> bool:
     if fit.room <= LEAST_GROWTH * fit.cut_tokens:
         step.history.barred.add(model)
     return True
+
+
+def _falls_back_to_default(run: Run, fit: Fit) -> bool:
+    """If a server takes no whole context as a limit, and does not say what it would take."""
+    if is_above := run.max_tokens > run.step.wanted_tokens and not fit.cut_tokens:
+        fit.room = run.step.wanted_tokens
+    return is_above
 
 
 def is_momentary(now: float, run: Run, failure: Failure) -> bool:
@@ -349,7 +385,7 @@ def note_overflow(now: float, run: Run, failure: Failure, models: Sequence[Model
     else:
         _ask_for_more(run, failure.cut_tokens, failure.prompt_tokens, fit)
     growth = LEAST_GROWTH if fit.refusals else 1.0
-    if min(fit.room, step.wanted_tokens) <= growth * fit.cut_tokens:
+    if min(fit.room, _wanted(step, model)) <= growth * fit.cut_tokens:
         _give_up_on_server(run, fit)
     shown = profile_for(step, model, run.server).room(0)
     if not fit.cut_tokens and shown >= model.config.context_tokens:
@@ -399,7 +435,9 @@ def _ask_for_less(run: Run, failure: Failure, fit: Fit) -> None:
     if stated == math.inf:
         fit.unexplained.append(model.profiles[run.server])
     estimated = model.config.context_tokens - _ample_prompt_tokens(step, model)
-    if fit.cut_tokens:
+    if _falls_back_to_default(run, fit):
+        fit.refusals -= 1
+    elif fit.cut_tokens:
         fit.room = (fit.cut_tokens + run.max_tokens) // 2
     elif step.job.task.is_live and 1 <= estimated < run.max_tokens:
         # It had asked for more than the estimate.
@@ -420,7 +458,7 @@ def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit
     fit.cut_tokens = max(fit.cut_tokens, cut_tokens)
     if step.request.max_tokens is None and LEAST_GROWTH * cut_tokens >= step.history.default_tokens:
         step.history.default_tokens = min(
-            DEFAULT_GROWTH * step.history.default_tokens, MOST_DEFAULT_TOKENS
+            DEFAULT_GROWTH * max(step.history.default_tokens, cut_tokens), MOST_DEFAULT_TOKENS
         )
     if cut_tokens < run.max_tokens:
         fit.room = 0  # the server stopped at the end of its context

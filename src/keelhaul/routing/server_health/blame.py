@@ -111,8 +111,22 @@ def note_answer(state: RouterState, now: float, run: Run) -> None:
             server.strike(now, run, failure, state.rng)
     step.history.rejections.clear()
     for other in step.runs:
-        if other.stalled and other.host.down_at is None and now - other.host.heard_at > SILENCE_S:
+        if other.stalled and other.host.down_at is None and outruns(now, run, other):
+            state.copy_budget.refund()
+            other.host.outrun_at = now
             other.host.strike(now, other, silence(now, other), state.rng)
+
+
+def outruns(now: float, copy: Run, silent: Run) -> bool:
+    """Whether the copy shows that the other's silence is due to its server, and not its prompt."""
+    is_prompt = copy.last_heard_at is not None and not copy.was_overdue
+    is_mute = now - silent.host.heard_at > SILENCE_S and not is_at_work(silent)
+    return is_prompt and is_mute and copy.choice.model is silent.choice.model
+
+
+def is_at_work(silent: Run) -> bool:
+    """Whether the request's server has shown, without any output, that it still works."""
+    return silent.is_kept_alive or silent.host.controlled_at > silent.silent_since
 
 
 def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
