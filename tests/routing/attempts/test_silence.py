@@ -93,7 +93,7 @@ def test_copies_share_one_budget():
         pool.run(0.3)
     pool.run(60)
     assert pool.is_idle() and not (pool.failures or pool.refusals)
-    assert 400 < len(pool.sent) - before <= 1.1 * 400
+    assert 400 < sum(not attempt.is_control for attempt in pool.sent[before:]) <= 1.1 * 400
 
 
 def test_all_the_requests_on_a_stuck_server_get_copies_beyond_the_budget():
