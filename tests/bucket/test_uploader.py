@@ -11,6 +11,7 @@ from support.memory_bucket import FaultyStore
 from keelhaul.api.service import Mending
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Expired
+from keelhaul.jobs.unstored import UnstoredJob
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.stub import reading
 from keelhaul.storage.bucket import upload
@@ -63,6 +64,27 @@ async def test_the_bucket_ends_up_with_just_the_kept_jobs(tmp_path, seed):
         leader.propose(0, 0, Expired(1e9))
         await leader.run(leader.uploader.expire)
         assert not any("/uploads/" in name for name in store.contents())
+
+
+async def test_an_unstored_job_never_goes_there_and_later_ones_wait_for_its_deletion(tmp_path):
+    def uploaded():
+        uploads = leader.ledger.uploads.kept
+        return [row.index for e in uploads for row in upload.read(bucket, e, places_in(store, e))]
+
+    store = FaultyStore(random.Random(0))
+    bucket = Bucket(lambda: store)
+    async with leading(tmp_path, store, b"a") as leader:
+        for _ in range(3):
+            leader.end_job()
+        first, row, last = leader.kept.values()
+        leader.ledger.unstored.add(UnstoredJob(row.key_hash, row.job_id, row.index, row.ended_s))
+        for _ in range(2):
+            await leader.run(leader.uploader.upload)
+            assert uploaded() == [first.index]
+        leader.delete(row.index)
+        await leader.run(leader.uploader.upload)
+        assert uploaded() == [first.index, last.index]
+        assert not leader.ledger.uploads.count_erasures()
 
 
 async def test_a_look_finds_the_home_missing_only_once_there_is_one(tmp_path):

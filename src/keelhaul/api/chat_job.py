@@ -123,7 +123,7 @@ def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatR
     check_steps(request)
     check_models(request.steps, config, tenant)
     check_image_models(request, config, tenant)
-    if (headers := SessionHeaders.of(call.http.headers)) is not None:
+    if (headers := SessionHeaders.of(call.http)) is not None:
         request = headers.apply(
             request,
             has_deadline=chat.deadline_s is not None,

@@ -72,6 +72,7 @@ class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
     prompt_cache_key: str | None = None
     # As at OpenAI, it stands in for a missing `prompt_cache_key`.
     user: str | None = None
+    store: bool | None = None
 
     # These are accepted only with values that ask for the default behaviour.
     n: Literal[1] | None = None
@@ -82,7 +83,6 @@ class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
     logprobs: bool | None = None
     top_logprobs: Literal[0] | None = None
     # These are accepted and ignored, since no value of them can change the answer.
-    store: bool | None = None
     safety_identifier: str | None = None
     prompt_cache_retention: str | None = None
     prompt_cache_options: Ignored = None
@@ -140,6 +140,7 @@ def to_job(
         tenant=tenant,
         live=is_live and runs_once(steps, place) and follows_every_wait(steps, place),
         metadata=chat.metadata or {},
+        is_unstored=chat.store is False,
         prompt_cache_key=(chat.prompt_cache_key or chat.user or "")[:MAX_LABEL_CHARS] or None,
     )
 

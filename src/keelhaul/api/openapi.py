@@ -8,7 +8,7 @@ import msgspec
 
 from keelhaul.api import limits
 from keelhaul.api.route import Route
-from keelhaul.api.session_headers import SECONDS
+from keelhaul.api.session_headers import SECONDS, TAG_LIST
 from keelhaul.api.shapes import NamedTagQuery, ProblemDetails
 from keelhaul.jobs.request import MAX_LABEL_CHARS
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
@@ -44,6 +44,7 @@ _HEADERS = {
     "Keelhaul-Deadline": {"type": "string", "pattern": SECONDS},
     "Keelhaul-Workflow": _LABEL,
     "Keelhaul-Step": _LABEL,
+    "Keelhaul-Tags": {"type": "string", "pattern": TAG_LIST},
     "If-None-Match": {"type": "string"},
     "Last-Event-ID": {"type": "string", "pattern": "^[0-9]{0,18}$"},
 }

@@ -52,9 +52,8 @@ class Checkpoints:
 
     @property
     def live_bytes(self) -> int:
-        """What every checkpoint holds: the unfinished jobs and the sessions."""
-        ledgers = [shard.ledger for shard in self._replica.shards]
-        return sum([e.live_bytes + e.sessions.size + e.earlier_releases.size for e in ledgers])
+        """What every checkpoint holds, such as the unfinished jobs and the sessions."""
+        return sum([shard.ledger.image_bytes for shard in self._replica.shards])
 
     def begin_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown, live = self._wal.segment_bytes, self.live_bytes

@@ -109,12 +109,14 @@ class Uploader:
             self._lost |= dict.fromkeys(uploads)
 
     async def upload(self) -> None:
-        """All that has ended so far.
+        """All that has ended so far, up to the first job that must not be stored.
 
         The ledger notes each deletion that follows the announcement, and the archive has applied
         the earlier ones before it is read. So none leaves its text in the bucket.
         """
         shard, end, end_s = self._shard, self._shard.commit, self._shard.ledger.last_ended_s
+        if (unstored := shard.ledger.unstored.first) is not None:
+            end, end_s = unstored.index - 1, unstored.ended_s
         if end_s <= max(self._done_s, shard.ledger.expired_through_s) or shard.lacks_rows:
             return
         if self._link.settings and self._link.settings.local_s == math.inf:

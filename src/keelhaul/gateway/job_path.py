@@ -32,6 +32,7 @@ from keelhaul.gateway.results import Results
 from keelhaul.gateway.session_answers import SessionAnswers
 from keelhaul.gateway.text_window import TextWindow
 from keelhaul.gateway.traffic import read_traces
+from keelhaul.gateway.unstored_jobs import UnstoredJobs
 from keelhaul.jobs.problem import Lag, Problem, outgrown
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import AllowedAppend, JobRequest
@@ -79,6 +80,7 @@ class JobPath:
         self._new_text = TextWindow(lambda: replica.quorum_sync_s)
         self._lists = room_for_lists()
         self.front = Front(replica, jobs, caller, condition, read_barrier)
+        self._unstored = UnstoredJobs(replica, self.serve)
         self._sessions = SessionAnswers(replica, jobs, self.front, read_barrier, self._list_jobs)
 
     def serve_peer(
@@ -208,6 +210,7 @@ class JobPath:
 
     def tick(self) -> None:
         self._leading.clock.read()
+        self._unstored.tick()
         if self._condition.tick():
             self._jobs.wake_jobs()
         self._review_lead()
@@ -224,6 +227,7 @@ class JobPath:
     def end_waits(self) -> None:
         self._review_lead()
         self.front.closing = True
+        self._unstored.close()
         self._jobs.wake_jobs()
 
 

@@ -158,4 +158,5 @@ def _record(key_hash: bytes, request: JobRequest) -> Accepted:
         is_attended=request.attended,
         has_scoped_key=True,
         call=call,
+        is_unstored=request.is_unstored,
     )

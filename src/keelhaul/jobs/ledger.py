@@ -45,6 +45,7 @@ from keelhaul.jobs.row import Row
 from keelhaul.jobs.session_table import SessionsImage, SessionTable
 from keelhaul.jobs.sessions import is_session_tag
 from keelhaul.jobs.step_ids import StepId
+from keelhaul.jobs.unstored import Unstored, UnstoredImage, UnstoredJob
 from keelhaul.jobs.uploads import Uploads
 
 # A smaller background job counts as this size, so that the limit on bytes also limits their number.
@@ -72,6 +73,7 @@ class LedgerImage(msgspec.Struct, array_like=True):
     sessions: SessionsImage = []
     # See `EarlierReleases.last_ended_s`. Those releases leave it out, since all jobs were theirs.
     earlier_ended_s: float | None = None
+    unstored: UnstoredImage = []
 
 
 class History(list[Entry]):
@@ -195,6 +197,7 @@ class Ledger:
         self.last_created_at = image.last_created_at
         self.documents = dict(image.documents)
         self.uploads = image.uploads.copy()
+        self.unstored = Unstored(image.unstored)
         jobs = list(map(acceptance, self.live.values()))
         self.sessions = SessionTable(image.sessions, jobs)
         self.earlier_releases = EarlierReleases(
@@ -235,6 +238,8 @@ class Ledger:
                 self.live_bytes += begun.size
                 if not 0 < self.last_created_at - record.created_at < MOST_CLOCK_ERROR_S:
                     self.last_created_at = record.created_at
+                if self.unstored.jobs:
+                    self.unstored.jobs.pop(record.key_hash, None)
                 if record.tags:
                     self._index_call(begun)
                 if record.call is not None:
@@ -261,6 +266,7 @@ class Ledger:
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.key_hash, entry.time_s, counted=record.counted))
             self.uploads.note_deletion(record.row)
+            self.unstored.jobs.pop(record.key_hash, None)
         elif isinstance(record, Labelled):
             tenant, verdict = record.tenant, record.verdict
             self._add_row(Row(index, record.key_hash, entry.time_s, tenant=tenant, facts=verdict))
@@ -268,6 +274,7 @@ class Ledger:
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
             self.uploads.expire(record.through_s)
+            self.unstored.expire(record.through_s)
             self._drop_sessions(entry.time_s)
         elif record is None:
             self._drop_sessions(entry.time_s)
@@ -299,6 +306,18 @@ class Ledger:
             repacked, facts = summary.repacked, timed(summary.facts, accepted, whole)
         repacked = with_times(repacked, history[0].time_s, time_s) if repacked else b""
         return Entry(term, time_s, record, repacked, len(history), facts)
+
+    @property
+    def needs_clock(self) -> bool:
+        """Whether anything here ends at some time, so that the clock is worth saving."""
+        return bool(self.live or self.sessions or self.unstored.jobs)
+
+    @property
+    def image_bytes(self) -> int:
+        """About the most that every image takes, without its rows."""
+        return (
+            self.live_bytes + self.sessions.size + self.earlier_releases.size + self.unstored.size
+        )
 
     def live_candidates(self, tag: str | None) -> list[History]:
         """Oldest first: the live jobs that have this tag, and perhaps others."""
@@ -343,6 +362,7 @@ class Ledger:
             *rest,
             sessions=self.sessions.image(),
             earlier_ended_s=earlier.last_ended_s,
+            unstored=self.unstored.image(),
         )
 
     def _drop_sessions(self, time_s: float) -> None:
@@ -365,6 +385,8 @@ class Ledger:
             self.growth_order.remove(key_hash)
         if history.is_blank:
             return
+        if job.is_unstored:
+            self.unstored.add(UnstoredJob(key_hash, job.job_id, index, end.time_s))
         failed = isinstance(end.record, Failed)
         # Another entry may have come between the leader's repacking and this one's commit.
         is_foreseen = end.repacked_entries == len(history) - 1

@@ -74,6 +74,8 @@ class Accepted(_Record, frozen=True, tag=1):
     # False before format 5, when a key's job answered a repeat in any session.
     has_scoped_key: bool = False
     call: Call | None = None
+    # See `JobRequest.is_unstored`.
+    is_unstored: bool = False
 
     @property
     def nonce(self) -> str:

@@ -35,7 +35,14 @@ def is_repeat(request: JobRequest, stored: JobRequest) -> bool:
     request, stored = request.without_headers(), stored.without_headers()
     if stored.messages is None and request.format_1_digest is not None:
         request = _as_in_format_1(request)
-    ignored: tuple[str, ...] = (*_INCIDENTAL, "attended", "format_1_digest", "settings_version")
+    ignored: tuple[str, ...] = (
+        *_INCIDENTAL,
+        "attended",
+        "format_1_digest",
+        "settings_version",
+        # Releases up to 0.7.0 took no note of `store`.
+        "is_unstored",
+    )
     if request.overrides_digest is not None and request.overrides_digest == stored.overrides_digest:
         # Any difference in these comes from an edit of the workflow.
         ignored += _FROM_A_WORKFLOW

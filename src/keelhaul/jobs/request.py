@@ -286,6 +286,8 @@ class JobRequest(JobFields, frozen=True):
     # For the submit and each append that names a model: the index of its first step, and the models
     # that it was accepted with. A name may mean another model by the time that the step runs.
     model_lists: tuple[tuple[int, ModelList], ...] = ()
+    # Whether it was sent with `store: false`. It is then deleted soon after its end.
+    is_unstored: bool = False
     session: SessionCall | None = None
     before_headers: BeforeHeaders | None = None
     # Its steps need at least the settings that it, or an append, was accepted under. Every job
@@ -315,6 +317,7 @@ class JobRequest(JobFields, frozen=True):
             self,
             workflow=before.workflow,
             deadline_s=before.deadline_s,
+            tags=self.tags[: before.own_tags],
             steps=tuple(steps),
             session=None,
             before_headers=None,

@@ -61,6 +61,8 @@ class BeforeHeaders(msgspec.Struct, frozen=True, array_like=True):
     deadline_s: float | None
     # By index, for the steps that were relabelled. None stands for the default.
     kinds: dict[int, str | None]
+    # How many of its tags are the body's. None stands for all.
+    own_tags: int | None = None
 
 
 def earlier_step(kind: str, depth: int, step: StepResult) -> EarlierStep:

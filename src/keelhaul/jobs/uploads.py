@@ -57,11 +57,6 @@ class Uploads(msgspec.Struct, array_like=True):
             del self.kept[:count]
             self.to_erase = {row for row in self.to_erase if row > self.expired}
 
-    def last_before(self, time_s: float) -> Upload | None:
-        """The last whose jobs had all ended before then."""
-        count = bisect_left(self.kept, time_s, key=attrgetter("last_ended_s"))
-        return self.kept[count - 1] if count else None
-
     def between(self, after: int, through: int) -> list[Upload]:
         first = bisect_right(self.kept, after, key=_THROUGH)
         return self.kept[first : bisect_left(self.kept, through, key=attrgetter("after"))]

@@ -45,7 +45,7 @@ class Merger:
         """Repairs the rows that cannot be read. Returns the jobs of those that no folder has."""
         number = logs[0].number
         recent = [row for shard in logs for row in shard.ledger.rows_since(0)]
-        lost = {row.index for row in self._unreadable_rows(number)}
+        lost = {row.index for row in rows_of(self._archive, number) if row.is_lost}
         copies = self._sources.rows(logs[0], min(lost) - 1, max(lost)) if lost else ()
         for row in chain(recent, copies):
             if row.index in lost and self._archive.mend(number, row):
@@ -75,17 +75,20 @@ class Merger:
         ranges = self._held(number).plus(end, end).gaps_held_by(offered)
         return [(after, min(through, end)) for after, through in ranges if after < end]
 
-    def _unreadable_rows(self, number: int) -> Iterator[Row]:
-        for after, end in self._held(number).ranges():
-            stand_ins: dict[tuple[int, int], Row] = {}
-            while after < end:
-                try:
-                    page = self._archive.copy_page(number, after, _PAGE_BYTES, stand_ins)
-                except DamagedRow as damage:
-                    if (lost := self._archive.stand_in(number, damage.index)) is None:
-                        raise
-                    stand_ins[number, damage.index] = lost
-                else:
-                    after = page.through
-                    stand_ins = {at: row for at, row in stand_ins.items() if row.index > after}
-                    yield from (row for row in page.rows if row.is_lost)
+
+def rows_of(archive: Archive, shard: int, past: int = 0) -> Iterator[Row]:
+    """Those that the archive has on disk past an index. One that cannot be read `is_lost`."""
+    for after, end in archive.archived().get(shard, Coverage()).ranges():
+        stand_ins: dict[tuple[int, int], Row] = {}
+        after = max(after, past)
+        while after < end:
+            try:
+                page = archive.copy_page(shard, after, _PAGE_BYTES, stand_ins)
+            except DamagedRow as damage:
+                if (lost := archive.stand_in(shard, damage.index)) is None:
+                    raise
+                stand_ins[shard, damage.index] = lost
+            else:
+                after = page.through
+                stand_ins = {at: row for at, row in stand_ins.items() if row.index > after}
+                yield from page.rows

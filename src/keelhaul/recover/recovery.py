@@ -44,6 +44,7 @@ from keelhaul.recover.reused_keys import (
 )
 from keelhaul.recover.salvage import Findings, hidden_jobs, salvaged
 from keelhaul.recover.survivors import Survivor
+from keelhaul.recover.unstored import with_unstored
 from keelhaul.storage import files
 from keelhaul.storage.backup import CONTENTS_FILE, INCOMPLETE_FILE
 from keelhaul.storage.bucket.client import Bucket
@@ -213,9 +214,9 @@ def _restart(
         with noting_read_errors() as errors:
             for shard, ended in zip(salvage.shards, salvage.findings.ended, strict=True):
                 term = next_term(max(shard.log.last.term, ended.term), alone.number, Random())
-                checkpoints.append(
-                    first_checkpoint(shard, salvage.archive, term, alone.founding, found.ended_jobs)
-                )
+                archive = salvage.archive
+                first = first_checkpoint(shard, archive, term, alone.founding, found.ended_jobs)
+                checkpoints.append(with_unstored(first, archive, shard.commit))
             reused = later_keys(data, alone, partition)
             checkpoints = without_jobs_of(reused, checkpoints, salvage.archive)
         if errors and not force:
