@@ -6,11 +6,14 @@ import pytest
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.admission.door import likeness
-from keelhaul.jobs.messages import Message
+from keelhaul.jobs.messages import FunctionCall, Message, ToolCall
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sessions import EarlierStep, SessionCall
+from keelhaul.routing.interface import Task
 from keelhaul.routing.prediction import calls_left
 from keelhaul.routing.prediction.calls_left import CallsLeft
+from keelhaul.routing.sessions import with_earlier_calls
 from keelhaul.sim.world import WORLDS
 from keelhaul_bench.routing import agents
 from keelhaul_bench.routing.cases import Case
@@ -137,6 +140,15 @@ def test_feedback_teaches_about_the_earlier_calls():
         return task.results[0].routing[0].options[0].confidence
 
     assert confidence("small") < confidence("large") - 0.1
+
+
+def test_feedback_takes_a_call_whose_job_used_a_tool_between_its_steps():
+    call = ToolCall("a", "function", FunctionCall("look", "{}"))
+    steps = StepRequest(), StepRequest(output="Seen.", tool_call_id="a"), StepRequest()
+    task = Task("job", JobRequest("Go.", steps, **continuing(earlier=earlier())), 0.0)
+    for calls in (call,), None, None:
+        task.commit(StepResult("Text.", "small", None, 1, "stop", 1, tool_calls=calls))
+    assert with_earlier_calls(task).progress.is_complete
 
 
 def test_overload_refuses_new_sessions_and_no_call_of_one_that_has_begun():

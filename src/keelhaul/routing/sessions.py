@@ -103,7 +103,9 @@ def with_earlier_calls(task: Task) -> Task:
     assert task.request.session is not None
     earlier = task.request.session.earlier
     whole = _as_one_job(task, earlier, ())
-    whole.progress = JobProgress(whole.request, [*map(_result, earlier), *task.results])
+    # The restated job lacks the results of tools, and would wait for them after a call.
+    own = [replace(result, tool_calls=None) for result in task.results]
+    whole.progress = JobProgress(whole.request, [*map(_result, earlier), *own])
     return whole
 
 
