@@ -147,6 +147,23 @@ def test_the_deadline_counts_from_the_first_call_on_any_node(urls, name):
         assert client.run("Hello.", [{"instruction": "Go on."}], session=name).deadline_s < 40
 
 
+@pytest.mark.parametrize("is_proxied", [False, True])
+def test_an_agents_turns_share_a_partition_with_no_header(urls, name, is_proxied):
+    def turn(task, count):
+        messages = [{"role": "user", "content": f"Task {task}."}]
+        for number in range(count):
+            function = {"name": "look", "arguments": "{}"}
+            call = {"id": f"call_{number}", "type": "function", "function": function}
+            messages.append({"role": "assistant", "tool_calls": [call]})
+            messages.append({"role": "tool", "tool_call_id": call["id"], "content": "Seen."})
+        headers = {"request-id": f"{name} {task} {count}"} if is_proxied else {}
+        return run(urls[count % 3], "chat/completions", {"messages": messages}, **headers)["id"]
+
+    homes = [{partition(turn(task, count), 2) for count in (1, 2, 3)} for task in range(24)]
+    assert {*map(len, homes)} == {1} and set.union(*homes) == {0, 1}
+    assert (turn(0, 4) == turn(0, 4)) == is_proxied
+
+
 def test_a_late_call_runs_and_says_how_late(urls, name):
     run(urls[0], session=name, deadline=0.5)
     time.sleep(1.5)

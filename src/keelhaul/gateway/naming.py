@@ -50,6 +50,12 @@ def hash_call(cluster_id: bytes, tenant: str, session: str, key: str | None, sha
     return hash_key(cluster_id, tenant, session)[:4] + in_first_shard.to_bytes(4) + own[8:]
 
 
+def in_conversation(key_hash: bytes, cluster_id: bytes, tenant: str, conversation: bytes) -> bytes:
+    """The key hash, changed to name the partition of the conversation's other turns."""
+    scoped = msgspec.msgpack.encode((tenant, conversation))
+    return hashlib.blake2b(scoped, digest_size=4, key=cluster_id).digest() + key_hash[4:]
+
+
 def random_key_hash() -> bytes:
     return os.urandom(_KEY_HASH_BYTES)
 

@@ -18,6 +18,7 @@ from keelhaul.api.service import (
     ClusterHealth,
     DrawnKey,
     Growth,
+    HiddenKey,
     MembershipChange,
     Mending,
     NodeState,
@@ -40,7 +41,13 @@ from keelhaul.gateway.earlier_sessions import Exhausted, SessionPast
 from keelhaul.gateway.host import Host
 from keelhaul.gateway.intake import Intake, sender_of
 from keelhaul.gateway.listing import TimedPage, newest
-from keelhaul.gateway.naming import hash_call, hash_key, key_hash_of_id, random_key_hash
+from keelhaul.gateway.naming import (
+    hash_call,
+    hash_key,
+    in_conversation,
+    key_hash_of_id,
+    random_key_hash,
+)
 from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
 from keelhaul.gateway.secret_check import SecretCheck
@@ -49,6 +56,7 @@ from keelhaul.gateway.text_window import TextWindow
 from keelhaul.gateway.traffic import TrafficSampler, pool_of
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums
+from keelhaul.jobs.conversation import conversation_of
 from keelhaul.jobs.full_disks import gravest, stops_only_new_jobs
 from keelhaul.jobs.open_calls import ToolResult
 from keelhaul.jobs.packing import pack_request
@@ -121,6 +129,9 @@ class NodeService(Generic[_Worker]):
             shards = layout.shards or len(layout.founders)
             key_hash = hash_call(layout.key_id, tenant, name, key, shards)
             past = SessionPast(worker, self._exhausted, context, tenant, name, key_hash, unscoped)
+        elif (key is None or isinstance(key, HiddenKey)) and (talk := conversation_of(request)):
+            # A client's own key must find its job whatever the body, to refuse another one.
+            key_hash = in_conversation(key_hash, layout.key_id, tenant, talk)
         if self.config.trials:
             request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
         if request.trial is not None or any(step.names_models for step in request.steps):
