@@ -5,8 +5,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import islice
 
-from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
+from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.unstored import UnstoredJob
@@ -18,7 +18,7 @@ _AT_ONCE, _A_SWEEP = 256, 16_384
 
 
 class UnstoredJobs:
-    def __init__(self, replica: Replica, erase: Callable[[Erase], Awaitable[object]]) -> None:
+    def __init__(self, replica: ReplicaStatus, erase: Callable[[Erase], Awaitable[object]]) -> None:
         self._replica, self._erase = replica, erase
         self._now = asyncio.get_running_loop().time
         self._sweep: asyncio.Task[None] | None = None
