@@ -14,9 +14,11 @@ from keelhaul.cli._simulation import POSITIVE, Number, supervising
 from keelhaul.local.processes import KEELHAUL
 from keelhaul_bench.agents.traffic import KINDS
 from keelhaul_bench.agents.trial import is_rule
+from keelhaul_bench.cluster.breakdown import measure_breakdown
 from keelhaul_bench.cluster.figures import Figures, WrongResult
 from keelhaul_bench.cluster.scenarios import SCENARIOS
 from keelhaul_bench.cluster.setup import System
+from keelhaul_bench.cluster.steady import measure_steady
 
 _LISTING = "\b\nScenarios:\n" + "\n".join(f"  {n:13} {s.about}" for n, s in SCENARIOS.items())
 
@@ -72,6 +74,7 @@ _LISTING = "\b\nScenarios:\n" + "\n".join(f"  {n:13} {s.about}" for n, s in SCEN
     help="A folder on the disk to test. Default: the temporary folder.",
 )
 @click.option("--json", "as_json", is_flag=True, help="Print a JSON line for each run.")
+@click.option("--breakdown", is_flag=True, help="Print where the time goes instead. Needs Linux.")
 def command(
     scenarios: tuple[str, ...],
     versions: tuple[str, ...],
@@ -83,12 +86,17 @@ def command(
     scale: float,
     scratch: str | None,
     as_json: bool,
+    breakdown: bool,
     **chosen: Any,
 ) -> None:
     """Measure real clusters on this machine through the HTTP API. The default is `real`.
 
     At full scale this wants 32 cores.
     """
+    if breakdown and (as_json or peers):
+        raise click.UsageError("--breakdown does not go with --json or --peer.")
+    if breakdown and any(SCENARIOS[name].measure is not measure_steady for name in scenarios):
+        raise click.UsageError("--breakdown needs a scenario with a steady load, such as real.")
     systems = [] if without_self else [System("keelhaul", KEELHAUL)]
     systems += [_system(text, None) for text in versions]
     systems += [_system(text, peer_processes) for text in peers]
@@ -104,8 +112,12 @@ def command(
             for system in systems:
                 click.echo(f"{name}: {system.name}, run {seed} of {repeats}", err=True)
                 with supervising(), tempfile.TemporaryDirectory(dir=scratch) as folder:
+                    arguments = replace(setup, seed=seed), system, Path(folder)
                     try:
-                        figures = scenario.measure(replace(setup, seed=seed), system, Path(folder))
+                        if breakdown:
+                            click.echo(measure_breakdown(*arguments))
+                            continue
+                        figures = scenario.measure(*arguments)
                     except WrongResult as error:
                         raise click.ClickException(f"{system.name}: {error}") from error
                 runs[system.name].append(figures)

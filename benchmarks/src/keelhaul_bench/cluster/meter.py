@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
+from prometheus_client.samples import Sample
 
 from keelhaul.local.fetch import fetch
 from keelhaul.local.processes import Child
@@ -67,16 +68,22 @@ def disk_bytes(stage: Stage) -> int:
 
 
 def elections(stage: Stage) -> float | None:
-    """Shards taken over so far, which is the one figure that the nodes must tell us."""
+    """Shards taken over so far, which only the nodes can tell."""
     counts = []
     for url in stage.cluster.urls:
-        status, text = fetch(f"{url}/metrics")
-        if status != 200:
+        if (won := samples(url, "keelhaul_elections_won")) is None:
             return None
-        for family in text_string_to_metric_families(text.decode()):
-            if family.name == "keelhaul_elections_won":
-                counts += [sample.value for sample in family.samples]
+        counts += [sample.value for sample in won]
     return sum(counts) if counts else None
+
+
+def samples(url: str, metric: str) -> list[Sample] | None:
+    """None if the node does not answer."""
+    status, text = fetch(f"{url}/metrics")
+    if status != 200:
+        return None
+    families = text_string_to_metric_families(text.decode())
+    return [sample for family in families if family.name == metric for sample in family.samples]
 
 
 def require_right(stage: Stage, report: Report) -> None:

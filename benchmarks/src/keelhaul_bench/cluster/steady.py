@@ -1,14 +1,16 @@
 """Cost and latency under a steady load, or none."""
 
 import time
-from dataclasses import replace
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from keelhaul.sim.load.ledger import Event, Rows
-from keelhaul.sim.load.report import Report, spread
-from keelhaul.sim.load.run import LoadRun
+from keelhaul.sim.load.report import Report, Summary, spread
+from keelhaul.sim.load.run import LoadPlan, LoadRun
 from keelhaul.sim.servers.record import read_records
 from keelhaul.sim.servers.spec import USUAL_LOAD
+from keelhaul.sim.stage import Stage
 from keelhaul_bench.cluster import clients, meter
 from keelhaul_bench.cluster.figures import Figures, WrongResult, milliseconds, prefixed
 from keelhaul_bench.cluster.meter import Reading
@@ -20,10 +22,32 @@ _SETTLE_S = 10.0
 _MARGIN_S = 0.5
 _MOST_UNFINISHED = 0.002
 _LOOSE_ENDS = "unanswered", "unfinished"
-_MOST_CLOCK_STEP_S = 0.005
+MOST_CLOCK_STEP_S = 0.005
 
 
-def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
+@dataclass(frozen=True)
+class SteadyRun:
+    plan: LoadPlan
+    # The Unix time at which the load began, and how far the wall clock was stepped after that.
+    began_at: float
+    clock_step_s: float
+    # These three are from the start and the end of the measured span.
+    first: Reading
+    last: Reading
+    midway: Summary
+    report: Report
+    rows: Rows
+    elections: float | None
+    disk_bytes: int
+
+
+def run_steady(
+    setup: Setup,
+    system: System,
+    folder: Path,
+    watch: Callable[[Stage, float], None] | None = None,
+) -> SteadyRun:
+    """`watch` is called as the measured span begins, with the seconds that it may take."""
     with setup.staged(system, folder, record=True) as stage:
         plan = setup.plan(
             stage,
@@ -40,12 +64,27 @@ def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
             for name in stage.cluster.names[: setup.killed]:
                 stage.cluster.children.pop(name).kill()
             first = meter.read(stage, run.children)
+            if watch is not None:
+                watch(stage, setup.warmup_s + setup.measure_s - run.elapsed_s)
             run.wait_until(setup.warmup_s + setup.measure_s)
             last, midway = meter.read(stage, run.children), run.so_far()
             report, rows = run.report(), run.rows()
             clock_step_s = time.time() - run.elapsed_s - began_at
         meter.require_right(stage, report)
         elections, disk_bytes = meter.elections(stage), meter.disk_bytes(stage)
+    if elections is None or elections_before is None or setup.killed:
+        elections = None
+    else:
+        elections -= elections_before
+    return SteadyRun(
+        plan, began_at, clock_step_s, first, last, midway, report, rows, elections, disk_bytes
+    )
+
+
+def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
+    run = run_steady(setup, system, folder)
+    plan, report, rows = run.plan, run.report, run.rows
+    began_at, first, last = run.began_at, run.first, run.last
     seen = SeenSteps(read_records(folder / "records"))
     last_token_s = {
         job: at - began_at
@@ -62,19 +101,19 @@ def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
         **_gaps(seen, rows, first.at, last.at),
         **across_clocks(
             clients.notices(rows, last_token_s) | clients.live_chats(rows, first_token_s),
-            clock_step_s,
+            run.clock_step_s,
         ),
         **milliseconds("busy_reply", report.warm.busy_reply_s),
-        "clients_waiting": midway.acknowledged * plan.waiters - midway.notified,
+        "clients_waiting": run.midway.acknowledged * plan.waiters - run.midway.notified,
         **_outcomes(report),
         "last_chat_ended_after_offers_s": _last_chat_end_s(rows, plan.duration_s),
         **clients.admitted(rows, setup.warmup_s, setup.warmup_s + setup.measure_s),
     }
-    if elections is not None and elections_before is not None and not setup.killed:
-        figures["elections"] = elections - elections_before
+    if run.elections is not None:
+        figures["elections"] = run.elections
     if not system.is_peer:
         figures["largest_node_mib"] = last.largest_node_mib
-        figures["disk_kb_a_job"] = disk_bytes / 1000 / report.total.acknowledged
+        figures["disk_kb_a_job"] = run.disk_bytes / 1000 / report.total.acknowledged
     return figures
 
 
@@ -100,7 +139,7 @@ def across_clocks(figures: Figures, clock_step_s: float) -> Figures:
 
     Servers note Unix times and clients monotonic ones, so those times would be off by the step.
     """
-    if abs(clock_step_s) <= _MOST_CLOCK_STEP_S:
+    if abs(clock_step_s) <= MOST_CLOCK_STEP_S:
         return figures
     kept = {name: None if "token_to_client" in name else value for name, value in figures.items()}
     return kept | {"wall_clock_stepped_by_s": clock_step_s}

@@ -73,6 +73,7 @@ class Customer:
         self._world, self._waiters, self._sticky = plan.world(), plan.waiters, plan.sticky
         self._nodes, self._ledger, self._started_at = nodes, ledger, started_at
         self._model_ids = dict(plan.model_ids)
+        self._urls = [url.rstrip("/") for url in plan.urls]
         self._limit_s = plan.duration_s + plan.drain_s
         self._read = self._read_events if plan.follow == "events" else self._poll
 
@@ -82,7 +83,7 @@ class Customer:
         if request.live and request.session is None:
             await self._chat(request, due_s)
             return
-        event, is_sent = Event.UNANSWERED, False
+        event, node, is_sent = Event.UNANSWERED, None, False
         if self._feed is not None:
             request = replace(request, tags=(self._feed.tag,))
         try:
@@ -92,7 +93,14 @@ class Customer:
         finally:
             if not is_sent:
                 self._ledger.notes.count(NEVER_SENT)
-            self._ledger.add(event, due_s, self._since(due_s), deadline_s=request.deadline_s)
+            self._ledger.add(
+                event,
+                due_s,
+                self._since(due_s),
+                job=int(digest(request.input), 16),
+                deadline_s=request.deadline_s,
+                node=self._number(node),
+            )
         if job is None:
             return
         request = as_read(request)
@@ -219,10 +227,13 @@ class Customer:
     async def _watch(
         self, job: SeenJob, home: NodeLink | None, input_digest: str, due_s: float
     ) -> SeenJob | None:
+        node = None
         if self._feed is not None:
             ended: SeenJob | None = await self._feed.end_of(job.id)
+        elif job.ended:
+            ended = job
         else:
-            ended = job if job.ended else await self._await_end(job.id, home)
+            ended, node = await self._await_end(job.id, home)
         self._ledger.add(
             Event.NOTIFIED,
             due_s,
@@ -230,6 +241,7 @@ class Customer:
             job=int(input_digest, 16),
             slot_waits=ended.slot_waits if ended else 0,
             notice_s=time.time() - ended.created_at - (ended.duration_s or 0) if ended else 0,
+            node=self._number(node),
         )
         return ended
 
@@ -298,16 +310,18 @@ class Customer:
         self._ledger.notes.count(f"rejected: {error}")
         return Event.REJECTED
 
-    async def _await_end(self, job_id: str, home: NodeLink | None) -> SeenJob | None:
+    async def _await_end(
+        self, job_id: str, home: NodeLink | None
+    ) -> tuple[SeenJob | None, NodeLink]:
         tries = 0
         while True:
             node = home or self._nodes.next()
             try:
                 if (job := await self._read(node, job_id)).ended:
-                    return job
+                    return job, node
             except _SETBACKS as error:
                 if isinstance(error, _Refused) and error.status == 404:
-                    return None
+                    return None, node
                 tries += 1
                 await self._back_off("read", node, error, tries)
 
@@ -358,6 +372,9 @@ class Customer:
 
     def _note(self, event: Event, due_s: float) -> None:
         self._ledger.add(event, due_s, self._since(due_s))
+
+    def _number(self, node: NodeLink | None) -> int:
+        return -1 if node is None else self._urls.index(node.url)
 
     def _since(self, due_s: float) -> float:
         return max(0.0, time.monotonic() - self._started_at - due_s)

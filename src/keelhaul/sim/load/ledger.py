@@ -51,6 +51,8 @@ ROW = np.dtype(
         # Whether it is a live chat's, and that chat's longest wait between two pieces of text.
         ("live", "?"),
         ("pause_s", "f4"),
+        # Which of the plan's URLs acknowledged the job, or told of its end. It is -1 if unknown.
+        ("node", "i2"),
     ]
 )
 Rows = NDArray[np.void]
@@ -100,9 +102,10 @@ class Ledger:
         notice_s: float = 0.0,
         live: bool = False,
         pause_s: float = 0.0,
+        node: int = -1,
     ) -> None:
         row = event, due_s, after_s, steps, right, on_time, job, slot_waits, deadline_s or math.inf
-        self._pending.append((*row, notice_s, live, pause_s))
+        self._pending.append((*row, notice_s, live, pause_s, node))
 
     def flush(self) -> None:
         with self._path.open("ab") as file:
