@@ -2,6 +2,7 @@
 
 It begins at the Unix time START_AT, and calls the URLs, or else the nodes. OUT always holds counts
 and histograms for each 10 s of offers so far, which, unlike percentiles, add up over machines.
+At the end it prints the causes of refusals, failures and repeated requests.
 """
 
 import json
@@ -20,7 +21,7 @@ from keelhaul.sim.load.run import LoadPlan, LoadRun
 INTERVAL_S = 10
 # Each bucket is 2% wider than the last.
 EDGES_S = np.concatenate([[0], 0.0001 * 1.02 ** np.arange(830)])
-TIMED = Event.OFFERED, Event.ACKNOWLEDGED, Event.BUSY, Event.COMPLETED
+TIMED = "offered", "acknowledged_jobs", "acknowledged_chats", "streamed", "busy", "completed"
 
 
 def is_sampled(job):
@@ -34,8 +35,11 @@ def counters(rows, intervals):
     completed = picked["completed"]
     picked |= {"right": completed & rows["right"], "on_time": completed & rows["on_time"]}
     picked["good"] = picked["right"] & picked["on_time"]
+    # A chat's status line waits up to a second for text, so it says little about the commit.
+    picked["acknowledged_chats"] = picked["acknowledged"] & rows["live"]
+    picked["acknowledged_jobs"] = picked["acknowledged"] & ~rows["live"]
     arrays = {name: np.bincount(interval[of], minlength=intervals) for name, of in picked.items()}
-    for name in (event.name.lower() for event in TIMED):
+    for name in TIMED:
         of = picked[name]
         bucket = np.searchsorted(EDGES_S, rows["after_s"][of], side="right") - 1
         cells = np.bincount(

@@ -43,7 +43,10 @@ def print_load(loads, start, end):
         f"refused {1 - total['acknowledged'] / max(1, total['offered']):.2%},",
         f"miss {1 - total['good'] / max(1, total['offered']):.2%},",
         f"late {1 - total['on_time'] / max(1, total['completed']):.2%},",
-        f"ack ms {percentiles(total['acknowledged_times'])},",
+        f"ack ms {percentiles(total['acknowledged_jobs_times'])},",
+        f"chats {total['acknowledged_chats']},",
+        f"their status ms {percentiles(total['acknowledged_chats_times'])},",
+        f"their first text ms {percentiles(total['streamed_times'])},",
         f"lag ms {percentiles(total['offered_times'])},",
         f"job s {percentiles(total['completed_times'], 1)}",
     )

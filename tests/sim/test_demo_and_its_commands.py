@@ -111,6 +111,16 @@ def test_the_headline_benchmark_verifies_and_times_live_chats(launch):
     assert figures["chat_first_text_p50_ms"] > figures["chat_first_token_to_client_p50_ms"] > -5
 
 
+def test_the_cluster_benchmark_shows_where_the_time_goes(launch):
+    options = "--scale 0.002 --nodes 1 --workers 1 --speed 8 --warmup 0.5 --measure 3 --drain 30"
+    child = launch("bench", "cluster", "--breakdown", *options.split())
+    assert child.wait(200) == 0, child.last_output()
+    rows = [line.split(" | ") for line in child.log.read_text().splitlines()]
+    means = {name: cells[0] for name, *cells in rows if cells}
+    assert float(means["whole"]) > float(means["limit"]) > 0
+    assert any(name.startswith("1 leader") for name in means)
+
+
 def test_the_overload_benchmark_judges_admitted_jobs_in_both_runs(launch):
     options = "--scale 0.002 --nodes 1 --speed 12 --warmup 0.5 --measure 6 --drain 0.5 --json"
     figures = result_of(launch("bench", "cluster", "overload", *options.split()))

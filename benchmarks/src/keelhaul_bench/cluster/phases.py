@@ -45,8 +45,7 @@ def split(requests: Iterable[Exchange], due_at: float, told_at: float) -> Timeli
         first, moved_on_at = step[0], following[0].started if following else told_at
         job.gaps_s.append(first.started - at)
         answers = [each for each in step if each.outcome in WHOLE_ANSWERS]
-        # An answer that came after the job had moved on was not the one waited for.
-        at = max((each.ended for each in answers if each.ended <= moved_on_at), default=moved_on_at)
+        at = _end_of(step, moved_on_at)
         first_ended_at = min(first.ended, at)
         job.seconds["first attempts"] += first_ended_at - first.started
         job.seconds["second attempts"] += at - first_ended_at
@@ -57,6 +56,17 @@ def split(requests: Iterable[Exchange], due_at: float, told_at: float) -> Timeli
     job.seconds["between steps"] = sum(job.gaps_s[1:])
     job.seconds["notice"] = told_at - at
     return job
+
+
+def _end_of(step: list[Exchange], moved_on_at: float) -> float:
+    """A step also waits for an attempt that it gives up, as it does when the deadline nears."""
+    ends = [
+        min(each.ended, moved_on_at)
+        for each in step
+        # An answer that came after the job had moved on was not the one waited for.
+        if each.ended <= moved_on_at or each.outcome not in WHOLE_ANSWERS
+    ]
+    return max(ends, default=moved_on_at)
 
 
 def _unserved_s(step: list[Exchange], ended_at: float) -> float:

@@ -106,9 +106,9 @@ def _tokens_used(stage: Stage) -> Counter[Worker]:
 
 
 def _role(stage: Stage, node: str, process: psutil.Process, has_run_steps: bool) -> str:
-    """A process that keeps a log has files open in its node's folder."""
+    """A process that keeps a log has files open in a subfolder of its node's folder."""
     folder, parts = stage.cluster.folder(node).resolve(), []
-    if any(folder in Path(file.path).parents for file in process.open_files()):
+    if any(folder in Path(file.path).parent.parents for file in process.open_files()):
         parts.append("leader" if _leads(stage.cluster.log(node), process.pid) else "follower")
     return "+".join(parts + ["executor"] * has_run_steps) or "API only"
 

@@ -301,9 +301,9 @@ class Customer:
         if not isinstance(error, _Refused):
             return None
         if error.code == "busy":
-            if call:
-                detail = re.sub(r"\d+", "N", error.detail)
-                self._ledger.notes.count(f"a session's {call} call got {error}: {detail}")
+            who = f"a session's {call} call" if call else "an offer"
+            detail = re.sub(r"\d+", "N", error.detail)
+            self._ledger.notes.count(f"{who} got {error}: {detail}")
             return None if self._is_patient else Event.BUSY
         if error.status >= 500:
             return None
