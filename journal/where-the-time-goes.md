@@ -150,6 +150,6 @@ Run 3 had exactly 11 followers and 12 executors. Its followers' shares were 27, 
 
 ## The whole tail, at a twentieth of the size
 
-One run with `--nodes 1 --workers 1 --scale 0.05 --rate 25 --warmup 30 --measure 50 --drain 270`, on three cores of a busy machine, let all but one of 1,288 jobs end. It missed 9.4%.
-Its 920 chains took 22 s at p50, 59 at p90 and 155 at p99, and the last over 291. NEW_NOTICE
+One run with the settings `--nodes 1 --workers 1 --scale 0.05 --rate 25 --warmup 30 --measure 50 --drain 270`, on three cores of a busy machine, let all but one of 1,288 jobs end. It missed 9.4%, so the jobs that were cut off probably add about two points to the misses at full size.
+Its 920 chains took 22 s at p50, 59 at p90 and 155 at p99, and the last over 291. Mending the flaw (†) took its notice from 5.7 s at p99 to 0.026, and from 26 s at the last to 0.053.
 The slowest 1% took 201 s against a limit of 112. Their requests took 17.6 s each, against 3.9 for all chains, on servers of the usual pace. So the end of the tail has the same cause as the part that the full-size runs saw.
