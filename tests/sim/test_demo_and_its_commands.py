@@ -112,7 +112,7 @@ def test_the_headline_benchmark_verifies_and_times_live_chats(launch):
 
 
 def test_the_cluster_benchmark_shows_where_the_time_goes(launch):
-    options = "--scale 0.002 --nodes 1 --workers 1 --speed 8 --warmup 0.5 --measure 3 --drain 30"
+    options = "--scale 0.002 --nodes 1 --workers 1 --speed 8 --warmup 0.5 --measure 3 --drain 3"
     child = launch("bench", "cluster", "--breakdown", *options.split())
     assert child.wait(200) == 0, child.last_output()
     rows = [line.split(" | ") for line in child.log.read_text().splitlines()]

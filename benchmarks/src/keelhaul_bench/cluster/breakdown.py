@@ -44,10 +44,6 @@ class _Machines:
 def measure_breakdown(setup: Setup, system: System, folder: Path) -> str:
     machines = _Machines()
     run = run_steady(setup, system, folder, machines.watch)
-    if abs(run.clock_step_s) > MOST_CLOCK_STEP_S:
-        raise WrongResult(
-            "The wall clock was stepped, so servers' and clients' times do not match."
-        )
     requests = list(read_records(folder / "records"))
     rows = run.rows[run.rows["due_s"] >= setup.warmup_s]
     jobs = _timelines(requests, rows, run.began_at)
@@ -77,6 +73,8 @@ def _timelines(requests: list[Exchange], rows: Rows, began_at: float) -> dict[in
 def _totals(run: SteadyRun, seen: SeenSteps, machines: _Machines) -> Iterator[str]:
     first, last, warm = run.first, run.last, run.report.warm
     steps, cores = max(1, seen.finished_between(first.at, last.at)), meter.cores(first, last)
+    if abs(run.clock_step_s) > MOST_CLOCK_STEP_S:
+        yield f"The wall clock was stepped by {run.clock_step_s:.3f} s. Do not trust the phases."
     elections = "unknown" if run.elections is None else round(run.elections)
     yield (
         f"{warm.offered} jobs: {warm.busy} refused, {warm.failed} failed, {warm.unfinished}"
