@@ -1,16 +1,21 @@
 """The `agents` rows: their traffic, their rival rules, and that a run repeats exactly."""
 
 from collections import Counter
+from dataclasses import replace
 
 import msgspec
 import pytest
 
 from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing import create_router
 from keelhaul_bench.agents import traffic
+from keelhaul_bench.agents.engine import Engine, TimeOuts
 from keelhaul_bench.agents.rules import CacheAware, Sticky, Tuning
+from keelhaul_bench.agents.schedule import Arrival
 from keelhaul_bench.agents.trial import AgentTrial
 from keelhaul_bench.agents.worlds import agent_world
+from keelhaul_bench.routing.arrivals import Fate
 
 SERVERS = {"small": ["s0", "s1"], "large": ["l0", "l1"]}
 ONE_MODEL = {"large": ["l0", "l1", "l2"]}
@@ -65,3 +70,20 @@ def test_a_mixed_run_settles_every_job_and_repeats_exactly(router):
     assert first.miss == pytest.approx(
         first.wrong + first.late + first.refused + first.failed, abs=0.001
     )
+
+
+@pytest.mark.parametrize(
+    ("time_outs", "fate"),
+    [(TimeOuts.FROM_PROGRESS, Fate.HIT), (TimeOuts.FROM_ACCEPTANCE, Fate.FAILED)],
+)
+def test_only_the_earlier_time_out_fails_a_long_stream(time_outs, fate):
+    world = agent_world(5, 2)
+    work = traffic.Clients(world, "reasoning", 1).next_work()
+    work.request = msgspec.structs.replace(work.request, deadline_s=None, timeout_s=None)
+    work.steps = [traffic.Step(replace(world.turn, harm=0), 50_000, reasoning_share=0.9)]
+    work.is_conversation, work.deadline_s = True, 5000
+    hardware = replace(world.fleets[0].hardware, token_ms=30)
+    world = replace(world, fleets=(replace(world.fleets[0], hardware=hardware),))
+    arrival = Arrival("long", work, 0.0, is_measured=True)
+    Engine(world, [arrival], create_router(0), time_outs).run()
+    assert arrival.fate is fate

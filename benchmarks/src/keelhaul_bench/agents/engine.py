@@ -3,6 +3,7 @@
 The router is told only what a real one could see: requests, streams and replies.
 """
 
+import enum
 import heapq
 from collections import Counter
 from collections.abc import Callable
@@ -32,7 +33,6 @@ from keelhaul.sim.world.truth import Outcome
 from keelhaul_bench.agents import traffic
 from keelhaul_bench.agents.conversations import Conversation, distinct_text, tool_call
 from keelhaul_bench.agents.prompts import Tokenizer
-from keelhaul_bench.agents.proxy import Proxy
 from keelhaul_bench.agents.schedule import Arrival
 from keelhaul_bench.agents.worlds import CONTEXT_TOKENS, AgentWorld, Fleet
 from keelhaul_bench.routing.arrivals import Fate
@@ -43,6 +43,16 @@ CLIENT_RETRIES = 2
 # Between its first token and its end, a stream's progress is this many ticks old at most.
 _TICKS_PER_READ = 4
 _CONTROL_PROMPT = [(0, 20)]
+
+
+class TimeOuts(enum.Enum):
+    """From when the node counts a call's default time-out."""
+
+    FROM_PROGRESS = enum.auto()
+    # As up to 0.7.0.
+    FROM_ACCEPTANCE = enum.auto()
+    # A rival rule has no node.
+    NONE = enum.auto()
 
 
 @dataclass(eq=False)
@@ -67,6 +77,8 @@ class Client:
     has_heard: bool = False
     # When the client first sent its present call.
     asked_at: float = 0.0
+    # When that call last had a token, a keep-alive or a commit.
+    progressed_at: float = 0.0
     tries: Counter[tuple[int, int]] = field(default_factory=Counter)
     # What each output for the current step stands for, and the server that wrote it.
     drafts: dict[str, tuple[Outcome, Server]] = field(default_factory=dict)
@@ -88,7 +100,9 @@ class Stream:
 
 
 class Engine:
-    def __init__(self, world: AgentWorld, arrivals: list[Arrival], router: Router) -> None:
+    def __init__(
+        self, world: AgentWorld, arrivals: list[Arrival], router: Router, time_outs: TimeOuts
+    ) -> None:
         self.world, self.arrivals, self.router, self.now = world, arrivals, router, 0.0
         self.servers = {
             url: Server(url, fleet, index, Scheduler(fleet.hardware))
@@ -100,6 +114,7 @@ class Engine:
         self.steps_by_model = [0] * len(world.fleets)
         # Steps after the first, and those of them that ran on another server than the one before.
         self.later_steps = self.moved_steps = 0
+        self._time_outs = time_outs
         self._tokenizer = Tokenizer(world.habits.chars_per_token)
         self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self._order = count()
@@ -158,10 +173,10 @@ class Engine:
         if refusal := self.router.admit(self.now, task):
             self._call_failed(client, Fate.REFUSED, refusal.retry_after_s)
             return
-        client.task = task
+        client.task, client.progressed_at = task, self.now
         self.at(self.now + COMMIT_S, self._begin, client, task)
-        if not isinstance(self.router, Proxy):
-            self.at(self.now + task.request.time_limits_s[0], self._time_out, client, task)
+        if self._time_outs is not TimeOuts.NONE:
+            self._time_out(client, task)
 
     def _begin(self, client: Client, task: Task) -> None:
         if client.task is task:
@@ -189,7 +204,7 @@ class Engine:
             self.steps_by_model[server.model_index] += 1
             self.later_steps += client.last_server is not None
             self.moved_steps += client.last_server not in (None, server)
-        client.last_server = server
+        client.last_server, client.progressed_at = server, self.now
         task.commit(commit.result)
         self.router.advance(self.now, task)
         if task.progress.is_complete:
@@ -208,7 +223,18 @@ class Engine:
         self.at(client.asked_at, self._call, client)
 
     def _time_out(self, client: Client, task: Task) -> None:
-        if client.task is task:
+        """Fails the call if its time is up, or else looks again when it will be."""
+        if client.task is not task:
+            return
+        timeout_s = task.request.time_limits_s[0]
+        due_at = task.accepted_at + timeout_s
+        if self._time_outs is TimeOuts.FROM_PROGRESS:
+            due_at = min(
+                client.progressed_at + timeout_s, task.accepted_at + task.request.longest_s
+            )
+        if self.now < due_at:
+            self.at(due_at, self._time_out, client, task)
+        else:
             self.router.drop(self.now, task)
             self._call_failed(client, Fate.FAILED)
 
@@ -294,6 +320,7 @@ class Engine:
         attempt, client, stream.sent_tokens = stream.attempt, stream.client, tokens
         attempt.streamed_chars = int(tokens * self.world.habits.chars_per_token)
         attempt.last_heard_at = self.now
+        self._note_progress(stream)
         if attempt.first_heard_at is None:
             attempt.first_heard_at = self.now
         if attempt.task.request.live and not (attempt.is_side or attempt.is_control):
@@ -310,6 +337,11 @@ class Engine:
             quiet_s = self.now - (attempt.kept_alive_at or attempt.started_at)
             if min(quiet_s, attempt.silent_s(self.now)) >= KEEP_ALIVE_S:
                 attempt.kept_alive_at = self.now
+                self._note_progress(stream)
+
+    def _note_progress(self, stream: Stream) -> None:
+        if not stream.attempt.is_side:
+            stream.client.progressed_at = self.now
 
     def _finish(self, stream: Stream) -> None:
         attempt, client, request = stream.attempt, stream.client, stream.request

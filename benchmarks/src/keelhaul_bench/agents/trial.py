@@ -12,7 +12,7 @@ import numpy as np
 
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Router
-from keelhaul_bench.agents.engine import Engine
+from keelhaul_bench.agents.engine import Engine, TimeOuts
 from keelhaul_bench.agents.proxy import Proxy
 from keelhaul_bench.agents.rules import RULES, Rule, Tuning
 from keelhaul_bench.agents.schedule import Arrival, schedule
@@ -47,16 +47,20 @@ class AgentTrial:
     def set_up(self, router: str) -> Engine:
         """`router` is ours, a rule, a release, @commit, or module:function of a seed."""
         plan = schedule(self.world, self.kinds, self.seed, self.length)
+        time_outs = TimeOuts.FROM_PROGRESS
         if router == OURS:
             made: object = create_router(self.seed)
         elif is_from_git(router):
-            made = releases.released(releases.commit_of(router), self.seed)
+            made = releases.released(commit := releases.commit_of(router), self.seed)
+            if not hasattr(releases.load(commit).jobs.request.JobRequest, "longest_s"):
+                time_outs = TimeOuts.FROM_ACCEPTANCE
         elif is_rule(router):
+            time_outs = TimeOuts.NONE
             servers = {fleet.name: fleet.urls for fleet in self.world.fleets}
             made = Proxy(rule_named(router, servers, plan.could_carry, self.kinds))
         else:
             made = pkgutil.resolve_name(router)(self.seed)
-        return Engine(self.world, plan.arrivals, cast(Router, made))
+        return Engine(self.world, plan.arrivals, cast(Router, made), time_outs)
 
     def run(self, router: str) -> Summary:
         # Nearly everything lives until a run ends, so collecting sooner only costs time.
