@@ -83,7 +83,8 @@ def test_only_the_earlier_time_out_fails_a_long_stream(time_outs, fate):
     work.steps = [traffic.Step(replace(world.turn, harm=0), 50_000, reasoning_share=0.9)]
     work.is_conversation, work.deadline_s = True, 5000
     hardware = replace(world.fleets[0].hardware, token_ms=30)
-    world = replace(world, fleets=(replace(world.fleets[0], hardware=hardware),))
+    fleet = replace(world.fleets[0], hardware=hardware, hides_reasoning=False)
+    world = replace(world, fleets=(fleet,))
     arrival = Arrival("long", work, 0.0, is_measured=True)
     Engine(world, [arrival], create_router(0), time_outs).run()
     assert arrival.fate is fate
