@@ -20,7 +20,7 @@ from keelhaul.jobs.prompt_size import PromptSize
 from keelhaul.jobs.repeated_requests import is_repeat
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Task
-from keelhaul.routing.pool.prefixes import Prefix
+from keelhaul.routing.pool.prompts import Prefix
 
 PNG = picture()
 KINDS = [
@@ -117,7 +117,7 @@ def test_a_prompt_drops_only_the_images_of_the_message_that_it_replaces():
 def test_images_that_differ_only_at_their_end_share_no_prefix_and_are_no_repeat():
     big = picture(size=(1400, 1400))
     first, again, other = [job(user(part(url_of(big + end)))) for end in (b"a", b"a", b"b")]
-    keys = [Prefix(Task("id", request, 0.0))._keys for request in (first, again, other)]
+    keys = [Prefix(Task("id", request, 0.0)).keys for request in (first, again, other)]
     assert keys[0] == keys[1] and len(keys[0]) > 5
     assert not set(keys[0]) & set(keys[2])
     assert affinity(first) == affinity(again) != affinity(other)

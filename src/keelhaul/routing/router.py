@@ -12,6 +12,7 @@ from keelhaul.config.schema import Model, TenantModels
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.jobs.step_ids import NO_STEP, index_of, item_of
 from keelhaul.money.funds import Funds
+from keelhaul.routing import kv_memory
 from keelhaul.routing.attempts import memo, record, requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.obstacles import Obstacles
@@ -38,7 +39,8 @@ from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.crashes import Loss
 from keelhaul.routing.pool.footprint import Footprint
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
+from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS
+from keelhaul.routing.pool.prompts import Prefix
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.work import RoutedJob, Run, Step
@@ -93,11 +95,14 @@ class PolicyRouter:
         # This is true until the router first hears from another that has slots.
         self._is_new = True
         self._seed = seed
+        self._ticks = 0
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         before = [(model, model.config) for model in self.state.models]
         configured = self.state.permits.models
         self.state.hold(now, models, slots)
+        for model in self.state.models:
+            kv_memory.measure(model)
         self._watch.regroup(now)
         self._dispatcher.grading.regroup()
         self.state.backlog.gauge()
@@ -106,7 +111,7 @@ class PolicyRouter:
             for model, config in before:
                 if (model.config.id, model.config.asked_for) != (config.id, config.asked_for):
                     self._forget_failures(model)
-            for step in [step for model, _ in before for step in model.waiting]:
+            for step in [step for model, _ in before for step in model.steps]:
                 self._recheck(now, step)
 
     def use_model_ids(self, model_ids: ModelIds) -> None:
@@ -149,7 +154,7 @@ class PolicyRouter:
 
     def _recheck_waiting(self, now: float) -> None:
         forget_allowed_models(self.state)
-        for step in [step for model in self.state.models for step in model.waiting]:
+        for step in [step for model in self.state.models for step in model.steps]:
             self._recheck(now, step)
 
     def _review_blind_servers(self, now: float) -> None:
@@ -226,10 +231,8 @@ class PolicyRouter:
             own = self.state.predictor.lengths.step_tokens(job.forecast, request.steps, index)[0]
             self._revise_own(job, own, job.step_tokens[1:])
         prompt_chars = task.inputs.prompt_chars()
-        if prompt_chars >= SHORTEST_PREFIX_CHARS:
-            self._follow_prefix(job, prompt_chars)
-        else:
-            job.prefix = None
+        if prompt_chars >= SHORTEST_PREFIX_CHARS or job.prefix is not None:
+            self._follow_prefix(now, job, prompt_chars)
         if job.last_server or task.results:
             job.note_progress(now)
         spent = 0 if job.last_server else task.inherited_failures
@@ -344,7 +347,10 @@ class PolicyRouter:
 
     def gauged(self, now: float, server: str, gauges: Gauges) -> None:
         if (known := self.state.servers.get(server) or self.state.leaving.get(server)) is not None:
+            size = known.gauges.latest.kv_tokens
             known.gauges.note(now, gauges)
+            if gauges.kv_tokens != size:
+                kv_memory.measure(known.model)
 
     def feedback(self, now: float, task: Task, correct: bool) -> None:
         whole = task if task.request.session is None else with_earlier_calls(task)
@@ -356,6 +362,8 @@ class PolicyRouter:
         self._retries.tick(now)
         self.state.predictor.tick(now)
         self.state.backlog.gauge()
+        self._ticks += 1
+        kv_memory.tick(self.state, now, self._ticks)
         self.policy.tick(now)
         self._dispatcher.tick(now)
         self._obstacles.tick(now)
@@ -512,14 +520,22 @@ class PolicyRouter:
         tokens, slots = self._step_tokens(task, forecast, 0), self.state.backlog.slots
         return self._outlook.ahead(task, tokens, slots, is_whole=is_whole)
 
-    def _follow_prefix(self, job: RoutedJob, prompt_chars: int) -> None:
-        if job.prefix is None:
+    def _follow_prefix(self, now: float, job: RoutedJob, prompt_chars: int) -> None:
+        task, claims, prefix = job.task, self.state.claims, job.prefix
+        is_followed = SHORTEST_PREFIX_CHARS <= prompt_chars <= LONGEST_PROMPT_CHARS
+        if prefix is None:
             is_cached = any(model.speed.prefill.is_cached for model in self.state.models)
-            if not is_cached and self.state.rng.random() >= FOLLOWED_WITHOUT_CACHES:
-                return
-        elif job.prefix.is_extended(job.task):
-            return
-        job.prefix = Prefix(job.task) if prompt_chars <= LONGEST_PROMPT_CHARS else None
+            is_followed &= is_cached or self.state.rng.random() < FOLLOWED_WITHOUT_CACHES
+        elif not (is_followed and prefix.extend(task)):
+            claims.pause(now, prefix)
+            prefix = None
+        if prefix is None and is_followed:
+            prefix = Prefix(task)
+            claims.begin(now, task.request, prefix)
+        if prefix is not None:
+            steps_left = len(task.request.steps) - task.index - 1 if task.progress.is_chain else 0
+            claims.foresee(task.request, prefix, steps_left)
+        job.prefix = prefix
 
     def _new_job(self, now: float, task: Task, *, is_whole: bool = False) -> RoutedJob:
         if task.request.session is not None:

@@ -14,6 +14,7 @@ from keelhaul.routing.interface import Action, ReadGauges, Task
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.background_steps import BackgroundSteps
+from keelhaul.routing.pool.claims import Claims
 from keelhaul.routing.pool.copy_budget import CopyBudget
 from keelhaul.routing.pool.footprint import Footprint
 from keelhaul.routing.pool.gauges import REFRESH_S
@@ -50,6 +51,7 @@ class RouterState:
         # The same time, not counting the change from a file's models to the cluster's at a start.
         self.saw_removal_at = -math.inf
         self.rests = rests.Rests()
+        self.claims = Claims()
         self.predictor = Predictor(self.models)
         # Steps that wait for any model, while every slot is taken.
         self.shared_queue = StepQueue()
@@ -144,7 +146,8 @@ class RouterState:
             server.model.recount(server)
             if not server.runs:
                 server.lost.clear()
-                server.model.prefixes.forget(server)
+                server.memory.clear()
+                server.model.adapters.forget(server)
         self.leaving = {url: server for url, server in old_servers.items() if server.runs}
 
 

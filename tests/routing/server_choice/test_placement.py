@@ -12,7 +12,6 @@ from keelhaul.jobs.messages import Message
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Task
-from keelhaul.routing.pool import prefixes
 
 CHARS_PER_S = 20_000
 
@@ -200,8 +199,7 @@ def test_one_hot_prefix_spreads_rather_than_queue_on_its_first_server():
     assert max(pool.ended_at[task] - task.accepted_at for task in pool.completed[150:]) < 2.5
 
 
-def test_a_hot_prefix_does_not_keep_the_servers_that_have_gone(monkeypatch):
-    monkeypatch.setattr(prefixes, "GONE_A_SWEEP", 4)
+def test_a_hot_prefix_does_not_keep_the_servers_that_have_gone():
     pool = CachingPool(one_model(2))
     for url in list(pool.servers) * 10:
         pool.router.hold(pool.now, pool.models, {url: 4})
@@ -209,11 +207,8 @@ def test_a_hot_prefix_does_not_keep_the_servers_that_have_gone(monkeypatch):
         pool.run(5)
     assert len(pool.completed) == 20
     state = pool.router.state
-    index = state.models[0].prefixes._holders
-    assert index
-    for holders in index.values():
-        assert state.servers[url] in holders
-        assert len(holders) <= 4
+    (segment,) = state.models[0].prefixes._segments.values()
+    assert list(segment.holders) == [state.servers[url]]
 
 
 def test_a_step_waits_only_briefly_for_a_warm_server_that_stays_full():

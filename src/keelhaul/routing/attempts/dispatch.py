@@ -66,7 +66,7 @@ class Dispatcher:
         # Steps that have an output and seek a better one, each with when it must make do.
         self._improving: dict[Step, float] = {}
 
-    def choices(self, step: Step, limits: MaxTokens) -> list[Choice]:
+    def choices(self, now: float, step: Step, limits: MaxTokens) -> list[Choice]:
         predictor, job = self._state.predictor, step.job
         if step.prospects.keys() != limits.keys():
             step.prospects = predictor.quality.prospects(job.forecast, step.index, limits)
@@ -74,15 +74,10 @@ class Dispatcher:
         for model, limit in limits.items():
             stretch = predictor.lengths.stretch(job.forecast, model)
             tokens = step.tokens * stretch if step.tokens * stretch < limit else limit
-            cached = stall_s = 0.0
-            if job.prefix is not None:
-                if job.permits.has_adapters:
-                    job.prefix.aim(model, fitting.asked_of(step, model))
-                cached = job.prefix.most_cached(model)
-                stall_s = placement.stall_s(step, model, cached)
-            seconds = model.speed.seconds(step.prompt_chars, tokens, cached) + job.extra_s
-            prospect = step.prospects[model]
-            choices.append(Choice(model, prospect, stretch, tokens, seconds, limit, stall_s))
+            seconds = model.speed.seconds(step.prompt_chars, tokens) + job.extra_s
+            choices.append(Choice(model, step.prospects[model], stretch, tokens, seconds, limit))
+        if job.prefix is not None or any(model.has_known_memory for model in limits):
+            placement.preview(now, step, choices)
         if self._state.paid:
             self.paid.charge(step, choices)
         if self._state.has_judges and self._may_repeat(step):
@@ -127,7 +122,7 @@ class Dispatcher:
         is_plain = not (step.attempts or self._state.slow_checks.holds_back(step))
         if not (is_plain and any(model.is_paid and model.open for model in usable)):
             return False
-        if choice := self.paid.way_out(now, step, choices := self.choices(step, usable)):
+        if choice := self.paid.way_out(now, step, choices := self.choices(now, step, usable)):
             self.withdraw(step)
             step.options = tuple([record.option(step, each) for each in choices])
             self._place(now, step, choice)
@@ -185,12 +180,12 @@ class Dispatcher:
                 if obstacle := self.room.obstacle(now, allowed):
                     ticket.is_blocked, step.job.task.obstacle = True, obstacle
                 return
-        choices = self.choices(step, usable)
+        choices = self.choices(now, step, usable)
         choice = self._policy.choose(now, step, choices) if choices else None
         if not step.options:
             step.options = tuple([record.option(step, each) for each in choices])
         if server := self.canaries.take(now, step, allowed, choice):
-            (canary,) = self.choices(step, {server.model: allowed[server.model]})
+            (canary,) = self.choices(now, step, {server.model: allowed[server.model]})
             if choice is None or not (step.job.task.is_live and server.breaker.fails_late):
                 step.reason = CANARY
                 requests.send(self._state, now, step, canary, server)
@@ -280,7 +275,7 @@ class Dispatcher:
             if not self._state.servers:
                 # The slots have moved, and the step may follow them.
                 usable = {model: limit for model, limit in allowed.items() if model.is_elsewhere}
-            if choices := self.choices(step, usable):
+            if choices := self.choices(now, step, usable):
                 choice = self._policy.try_again(now, step, choices)
         if choice is None:
             self._commit(now, step, self._policy.best_draft(step))
@@ -338,6 +333,8 @@ class Dispatcher:
         """Give the model's free slots to the steps that wait for it."""
         if self.grading.held:
             self.grading.fill(now, model)
+        if model.held_back:
+            self._serve_lines(now, model)
         stood_aside = 0
         while model.open and model.waiting:
             steps = model.queue.next_up(QUEUE_LOOKAHEAD, self._state.backlog.tenants)
@@ -369,7 +366,30 @@ class Dispatcher:
             choice.model.queue.serve(step)
             self.withdraw(step)
             self._send(now, step, choice, server)
-        return step.ticket is None
+        elif step.short_of is not None:
+            self._hold_back(now, step, choice)
+        return step.ticket is None or step in choice.model.held_back
+
+    def _hold_back(self, now: float, step: Step, choice: Choice) -> None:
+        """The step waits for a server's memory, and so keeps no other step from a slot."""
+        assert step.short_of is not None and step.ticket is not None
+        model, (server, need) = choice.model, step.short_of
+        if step not in model.held_back or model.held_back[step][1] is not server:
+            model.withdraw(step)
+            model.hold_back(step, choice, server, need)
+        if server.background:
+            self.room.clear(now, server)
+
+    def _serve_lines(self, now: float, model: ModelState) -> None:
+        """Offers memory that has come free to its server's line, and to the first of all lines."""
+        freed, model.freed = model.freed, {}
+        for line in [server.memory.line for server in freed]:
+            for step in heapq.nsmallest(QUEUE_LOOKAHEAD, line, key=line.__getitem__):
+                if step in line:
+                    self._take_slot(now, step, model.held_back[step][0])
+        for step in model.memory_queue.front(2):
+            if step in model.held_back:
+                self._take_slot(now, step, model.held_back[step][0])
 
     def refill(self, now: float, model: ModelState) -> None:
         """As `fill`, and if slots are left, offer them to steps that wait elsewhere."""
@@ -456,8 +476,8 @@ class Dispatcher:
             if model.slots:
                 self._shorten_queue(now, model)
                 self.refill(now, model)
-            elif model.waiting:
-                for step in list(itertools.islice(model.waiting, REROUTED_PER_TICK)):
+            elif model.waiting or model.held_back:
+                for step in model.steps[:REROUTED_PER_TICK]:
                     self._reroute(now, step)
         self._resort_shared_queue(now)
         self._serve_shared_queue(now, REROUTED_PER_TICK)
@@ -535,6 +555,8 @@ class Dispatcher:
             self.sides.cancel(now, job.task)
             self.stop(now, step)
             step.drop_outputs()
+        if job.prefix is not None:
+            self._state.claims.pause(now, job.prefix)
         self._state.backlog_of(job.task).leave(job)
         if self._state.paid:
             self.paid.forget(job)
@@ -565,6 +587,8 @@ class Dispatcher:
         if step.job.task.is_background:
             self._place_background(now, step, choice)
             return
+        if model.held_back and step.priority is None:
+            step.priority = self._policy.priority(now, step)
         if model.open and not model.waiting:
             server = self._policy.pick_server(now, step, choice)
             if server is not None:
@@ -575,7 +599,8 @@ class Dispatcher:
         wait_s = model.wait_s(step.priority)
         step.ticket = Ticket(step, choice)
         model.enqueue(step, choice, step.priority)
-        if self._policy.reconsiders:
+        if self._policy.reconsiders or model.has_known_memory:
+            wait_s += choice.memory_wait_s
             if len(step.options) > 1 and now < step.job.due_at:
                 wait_s = min(wait_s, TRUSTED_WAIT * step.job.deadline_s)
             until = now + max(2 * wait_s, RECONSIDER * choice.seconds, 0.2)

@@ -2,9 +2,9 @@
 
 import math
 
+from keelhaul.routing import kv_memory
 from keelhaul.routing.attempts import record
 from keelhaul.routing.interface import Close, FreeSlot, Send
-from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import JUDGE, REVISION_CHARS, SILENCE_S, Choice, Run, Step
 from keelhaul.routing.server_choice import fitting
@@ -40,8 +40,7 @@ def send(state: RouterState, now: float, step: Step, choice: Choice, server: Ser
         predicted_rest=choice.tokens,
         revise_at_chars=REVISION_CHARS * choice.tokens,
     )
-    if job.prefix is not None:
-        _note_prefill(now, run, job.prefix)
+    kv_memory.note_start(state, now, run)
     step.attempts, step.awaited = step.attempts + 1, None
     step.runs.append(run)
     run.request_s_before = server.request_s(now)
@@ -57,16 +56,6 @@ def send(state: RouterState, now: float, step: Step, choice: Choice, server: Ser
     model.recount(server)
     state.actions.append(Send(run))
     return run
-
-
-def _note_prefill(now: float, run: Run, prefix: Prefix) -> None:
-    server, step = run.host, run.step
-    run.cached_chars, run.matched_chars, run.match_age = prefix.match(server)
-    new_chars = max(step.prompt_chars - run.cached_chars, 0.0)
-    server.chars_read += new_chars
-    prefill_s = new_chars * server.model.speed.prefill.char_s
-    server.reading_until = max(server.reading_until, now) + prefill_s
-    prefix.note_read(server, step.prompt_chars - len(step.request.instruction))
 
 
 def release(state: RouterState, now: float, run: Run) -> None:
@@ -94,6 +83,7 @@ def _free_slot(state: RouterState, now: float, run: Run) -> None:
         tenants = state.backlog_of(run.task).tenants
         tenants.note_request(run.step.job.tenant, seconds, had_turn=had_turn)
     del server.runs[run]
+    kv_memory.note_end(now, run)
     server.ends_less_starts += now
     if now > run.started_at:
         run.batch_size = (server.request_s(now) - run.request_s_before) / (now - run.started_at)

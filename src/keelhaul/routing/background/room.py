@@ -11,7 +11,7 @@ from keelhaul.routing.interface import BackgroundRoom, Completion
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Run, Step
-from keelhaul.routing.server_choice import placement
+from keelhaul.routing.server_choice import memory_fit, placement
 from keelhaul.routing.server_choice.fitting import MaxTokens
 from keelhaul.routing.state import RouterState
 
@@ -118,7 +118,7 @@ class Room:
         """Beside normal jobs, background requests gather on servers of their own."""
         if not self.admits(now, step, choice.model):
             return None
-        if self.is_idle(choice.model) or step.is_choosy:
+        if self.is_idle(choice.model) or step.is_choosy or memory_fit.is_heavy(step, choice):
             return placement.pick(now, step, choice, self._state.rng)
         return max(choice.model.open, key=_apartness)
 

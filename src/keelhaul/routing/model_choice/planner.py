@@ -35,6 +35,9 @@ REDONE_LENGTH = 0.6
 MARKUP_POWER, BLIND_MARKUP_POWER, MOST_MARKUP = 0.4, 0.8, 3.0
 # Only a stated deadline allows a long queue. Another job's steps have this many run times each.
 UNDATED_RUNS = 3.5
+# The price of crowding a whole server's worth of others' prompts out of its memory for one turn,
+# and of each second that a conversation's move to another model takes, spread over its turns.
+RENT, MOVING_PRICE = 10.0, 0.02
 
 
 class Planner(Pacing):
@@ -144,6 +147,8 @@ class Planner(Pacing):
                 if step.priority is None:
                     step.priority = self.priority(now, step)
                 choice.wait_s = model.wait_s(step.priority)
+            if choice.memory_wait_s > choice.wait_s:
+                choice.wait_s = choice.memory_wait_s
         time_cost = self.time_cost(step.job)
         if step.comparison is not None:
             time_cost += self._opinions.time_cost(step, self._step_tokens)
@@ -156,7 +161,7 @@ class Planner(Pacing):
                 judge_price = self.prices.quote(choice.judge) if choice.judge.slots else 0.0
                 choice.judging_cost = (judge_price + time_cost) * choice.judging_s
             choice.cost = price * (seconds + choice.stall_s) + time_cost * (seconds + choice.wait_s)
-            choice.cost += choice.fee
+            choice.cost += choice.fee + RENT * choice.crowding + MOVING_PRICE * choice.moving_s
         return utility
 
 

@@ -5,11 +5,12 @@ from collections import defaultdict
 from itertools import chain, islice
 
 from keelhaul.config.schema import Model
+from keelhaul.routing.pool.adapters import Adapters
 from keelhaul.routing.pool.allowance import Allowance
 from keelhaul.routing.pool.degradation import Degradation
 from keelhaul.routing.pool.grades import Reputation
 from keelhaul.routing.pool.limits import ServerProfile
-from keelhaul.routing.pool.prefixes import PrefixIndex
+from keelhaul.routing.pool.prefixes import PrefixTree
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.step_queue import StepQueue
@@ -78,7 +79,35 @@ class ModelState:
         self._rests: list[float] | None = None
         self._rests_at = 0.0
         self.queue = StepQueue()
-        self.prefixes = PrefixIndex()
+        self.prefixes = PrefixTree()
+        self.adapters = Adapters()
+        # When it was last sent a request that takes much memory.
+        self.had_large_at = -math.inf
+        # When it was last sent a live step that any server could have read quickly.
+        self.had_hurried_at = -math.inf
+        # One slot's share of its smallest server's KV memory, if any server's is known.
+        self.slot_tokens = math.inf
+        # A few of those servers: the ones whose memory was lately the least wanted, in that order.
+        self.roomiest: list[Server] = []
+        # The memory of all those servers, and how much of it was lately wanted.
+        self.memory_tokens = self.wanted_tokens = 0.0
+        # For how long a request's memory is usually held.
+        self.turnover_s = 0.0
+        # The steps that wait for memory and not for a slot, each in the line of one server.
+        self.held_back: dict[Step, tuple[Choice, Server]] = {}
+        self.memory_queue = StepQueue()
+        # The servers whose lines may be able to move, since they were last served.
+        self.freed: dict[Server, None] = {}
+        self._held_count = 0
+
+    @property
+    def steps(self) -> list[Step]:
+        """All that wait for it."""
+        return [*self.waiting, *self.held_back]
+
+    @property
+    def has_known_memory(self) -> bool:
+        return self.slot_tokens < math.inf
 
     @property
     def tokens_in_flight(self) -> float:
@@ -132,6 +161,8 @@ class ModelState:
         slots = server.slots if server.healthy else 0
         self.slots += slots - server.counted_slots
         server.counted_slots = slots
+        if not slots and server.memory.line:
+            self.freed[server] = None
         taken = len(server.runs) - server.background + server.occupied
         taken = taken if taken < slots else slots
         self.taken += taken - server.counted_runs
@@ -184,7 +215,20 @@ class ModelState:
         self.waiting_tokens += choice.tokens
         self.queue.join(step, priority)
 
+    def hold_back(self, step: Step, choice: Choice, server: Server, need: float) -> None:
+        assert step.priority is not None
+        self._held_count += 1
+        self.held_back[step] = choice, server
+        server.memory.line[step] = step.priority, self._held_count, need
+        self.memory_queue.join(step, step.priority)
+
     def withdraw(self, step: Step) -> None:
+        if self.held_back and (held := self.held_back.pop(step, None)) is not None:
+            del (line := held[1].memory.line)[step]
+            if line:
+                self.freed[held[1]] = None
+            self.memory_queue.leave(step)
+            return
         self.queue.leave(step)
         tokens = self.waiting.pop(step).tokens
         self.waiting_tokens = self.waiting_tokens - tokens if self.waiting else 0.0

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from keelhaul.routing.pool.capacity import Capacity
+
 MEMORY = 200
 # The weight of the first guesses, as a spread of prompt lengths relative to their mean.
 PRIOR_SPREAD = 0.2
@@ -13,6 +15,11 @@ LEAST_HIT_RATE = 0.05
 # The time to the first token shows whether a prefix was cached only if a hit would save at least
 # this much.
 TELLING_S = 0.02
+# A request teaches the fit only if it waited for others at most this part of its own time.
+MOST_BEHIND = 0.2
+UNMEASURED_CHAR_S = 2e-5
+# A prompt that is read in this time holds up no other.
+QUICK_READING_S = 0.2
 
 
 def age_bin(chars_read_since: float) -> int:
@@ -36,21 +43,36 @@ class Prefill(msgspec.Struct):
     fixed_s: float = 0.0
     char_s: float = 0.0
     saved_s: float = 0.0
+    # The mean wait behind other prompts, which is left out of the fit.
+    delay_s: float = 0.0
     # By age: the share of a prefix that was still cached. Caches are assumed until disproved.
     hit_rates: list[float] = msgspec.field(default_factory=lambda: [1.0] * AGE_BINS)
     hit_samples: list[int] = msgspec.field(default_factory=lambda: [0] * AGE_BINS)
     # The same share, over all ages.
     usual_hit_rate: float = 1.0
+    capacity: Capacity = msgspec.field(default_factory=Capacity)
 
     @property
     def is_cached(self) -> bool:
         return self.usual_hit_rate > LEAST_HIT_RATE
 
     def seconds(self, chars: int, cached: float) -> float:
-        seconds = self.fixed_s + self.char_s * chars - self.saved_s * cached
+        seconds = self.delay_s + self.fixed_s + self.char_s * chars - self.saved_s * cached
         return seconds if seconds > 0 else 0.0
 
-    def observe(self, chars: int, cached: float, took_s: float) -> None:
+    def reading_s(self, chars: float) -> float:
+        """The time that uncached text takes. Long prompts may all come before any has ended."""
+        return chars * (self.char_s if self.samples else UNMEASURED_CHAR_S)
+
+    def observe(self, chars: int, cached: float, took_s: float, behind_s: float) -> None:
+        """`behind_s` is how long the server was expected to be reading other prompts first."""
+        delay_s, own_s = 0.0, self.seconds(chars, cached) - self.delay_s
+        is_behind = self.samples and behind_s > max(QUICK_READING_S, MOST_BEHIND * own_s)
+        if is_delayed := is_behind and took_s > own_s:
+            delay_s = min(took_s - own_s, 2 * behind_s)
+        self.delay_s += (delay_s - self.delay_s) / min(self.samples + 1, HIT_MEMORY)
+        if is_delayed:
+            return
         if self.samples:
             # The time is capped, so that one request which reasoned silently for minutes does not
             # skew the fit.

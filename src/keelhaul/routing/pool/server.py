@@ -11,6 +11,7 @@ from keelhaul.routing.interface import HUNG, Failure, Fault
 from keelhaul.routing.pool.breaker import SHOWN_S, Breaker
 from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, MAX_CRASHES, Loss
 from keelhaul.routing.pool.gauges import Readings
+from keelhaul.routing.pool.memory import Memory
 from keelhaul.routing.pool.work import SILENCE_S, RoutedJob, Run, Step
 
 if TYPE_CHECKING:
@@ -59,8 +60,9 @@ class Server:
     most_running: float = math.inf
     # The sum of what its runs reserve. `reserve` works it out afresh, so nothing can leak.
     reserved_tokens: float = 0.0
-    # The uncached text that it has been sent, which pushes older text out of its cache.
-    chars_read: float = 0.0
+    memory: Memory = field(init=False)
+    # The longest prompt that it has answered.
+    most_prompt_tokens: int = 0
     # When it should have read all the prompts that it has been sent.
     reading_until: float = 0.0
     # Its time for a request over its model's usual time. Failures add to it, and it fades.
@@ -111,6 +113,9 @@ class Server:
     counted_slots: int = 0
     counted_runs: int = 0
     is_open: bool = False
+
+    def __post_init__(self) -> None:
+        self.memory = Memory(self)
 
     @property
     def has_free_slot(self) -> bool:

@@ -17,7 +17,8 @@ from keelhaul.routing.pool.comparison import Comparison, Vote
 from keelhaul.routing.pool.crashes import MAX_CRASHES, Loss, is_past
 from keelhaul.routing.pool.footprint import Footprint
 from keelhaul.routing.pool.permits import Permits
-from keelhaul.routing.pool.prefixes import Prefix
+from keelhaul.routing.pool.prefixes import Segment
+from keelhaul.routing.pool.prompts import Prefix
 from keelhaul.routing.pool.step_history import StepHistory
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect, judged
@@ -158,6 +159,8 @@ class Step(msgspec.Struct, eq=False):
     plan: Plan | None = None
     # A full server that has its prompt cached, and until when it waits for a slot there.
     awaited: tuple[Server, float] | None = None
+    # The server whose memory it last chose to wait for, and the tokens that it needs there.
+    short_of: tuple[Server, float] | None = None
     # Why the next attempt is being made.
     reason: str = "first"
     # Its place in a queue, or among the steps that are backing off or have nowhere to go.
@@ -275,6 +278,11 @@ class Choice(msgspec.Struct, eq=False):
     max_tokens: int
     # The time that the other requests on its server would lose to its prefill, in all.
     stall_s: float = 0.0
+    # Where its server's KV memory is known: the wait for that, and the share of it that others'
+    # conversations would lose. The time to read again what another model has cached of its prompt.
+    memory_wait_s: float = 0.0
+    crowding: float = 0.0
+    moving_s: float = 0.0
     # A policy may fill these in: the price of a second, the wait for a slot, and the cost in all.
     price: float = 0.0
     wait_s: float = 0.0
@@ -328,6 +336,19 @@ class Run(Attempt):
     cached_chars: float = 0.0
     matched_chars: int = 0
     match_age: int = 0
+    # If that can show the size of the server's memory: the tokens that the server has used since.
+    tokens_since: float | None = None
+    # For how long its server should be reading other prompts, and when it should have read this.
+    behind_s: float = 0.0
+    read_by: float = 0.0
+    # The last of the segments that it holds in its server's memory, how much of those was held
+    # already by other requests, and the rest of its prompt.
+    segment: Segment | None = None
+    shared_chars: int = 0
+    own_chars: int = 0
+    # What it counts for in its server's `Memory.own_tokens` and `Memory.passing_tokens`.
+    own_tokens: float = 0.0
+    passing_tokens: float = 0.0
     longest_pause_s: float = 0.0
     # Its server's `request_s` as it began, and that server's mean number of requests once it ends.
     request_s_before: float = 0.0

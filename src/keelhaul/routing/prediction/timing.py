@@ -19,10 +19,11 @@ def measure(now: float, run: Run, completion: Completion, woke_at: float, teache
     is_text = not run.step.job.task.request.sends_images(run.step.request)
     if teaches and is_text and completion.prompt_tokens is not None:
         speed.observe_prompt(prompt_chars, completion.prompt_tokens)
+    run.host.most_prompt_tokens = max(run.host.most_prompt_tokens, completion.prompt_tokens or 0)
     cached: float = run.cached_chars
     if completion.cached_tokens is not None and completion.prompt_tokens:
         cached = prompt_chars * min(completion.cached_tokens / completion.prompt_tokens, 1.0)
-        run.host.chars_read += run.cached_chars - cached
+        run.host.memory.chars_read += run.cached_chars - cached
     if speed.samples:
         if run.started_at < woke_at:
             # This process was paused during the request, so its time says nothing about the server.
@@ -44,10 +45,13 @@ def _learn_cache(run: Run, cached: float, prefill_s: float, *, is_reported: bool
             share = prefill.timed_share(chars, run.matched_chars, prefill_s)
         if share is not None:
             prefill.observe_hit(run.match_age, share)
+            if is_reported and run.tokens_since is not None:
+                own = run.matched_chars / run.choice.model.speed.prompt_chars_per_token
+                prefill.capacity.observe(run.tokens_since, own, share)
     elif cached >= SHORTEST_PREFIX_CHARS and not prefill.is_cached:
         # The server has begun to cache, and what was learned no longer holds.
         prefill.expect_hits()
-    prefill.observe(chars, cached, prefill_s)
+    prefill.observe(chars, cached, prefill_s, run.behind_s)
 
 
 def _prefill_s(now: float, run: Run) -> float:

@@ -11,7 +11,7 @@ from keelhaul.routing.state import RouterState
 
 def count_waiting(state: RouterState) -> Counter[ModelState]:
     """A step with no model yet counts only for those that it may use, in proportion to slots."""
-    counts = Counter({model: len(model.waiting) for model in state.models})
+    counts = Counter({model: len(model.waiting) + len(model.held_back) for model in state.models})
     for models, steps in _undecided(state).items():
         weights = {model: model.slots for model in models if model.slots}
         weights = weights or dict.fromkeys(models, 1)

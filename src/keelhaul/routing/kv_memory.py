@@ -1,0 +1,175 @@
+"""Keeps the router's picture of each server's KV memory up to date."""
+
+import heapq
+import math
+from bisect import bisect_left
+
+from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
+from keelhaul.routing.pool.capacity import TELLING_CHARS
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.prefill import QUICK_READING_S
+from keelhaul.routing.pool.prefixes import EDGES
+from keelhaul.routing.pool.prompts import Prefix
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import REVISION_CHARS, Run
+from keelhaul.routing.server_choice import memory_fit
+from keelhaul.routing.state import RouterState
+
+# A model's servers are asked for their memory only while it gets requests of this many tokens.
+LARGE_TOKENS, LARGE_FOR_S = 3000, 600.0
+# No real server has less, so a gauge that says so is wrong.
+LEAST_TOKENS = 2048
+TICKS_PER_ROUND = 5
+ROOMIEST = 8
+# The time for which memory is held is a mean over requests that would fill this many servers.
+TURNOVER_SERVERS = 3.0
+
+
+def note_start(state: RouterState, now: float, run: Run) -> None:
+    """Call before the request is among its server's."""
+    server, step, model = run.host, run.step, run.choice.model
+    memory, prefix, pinned_chars = server.memory, step.job.prefix, 0
+    if prefix is not None:
+        pinned_chars = _pin(state, run, prefix)
+    new_chars = max(step.prompt_chars - run.cached_chars, 0.0)
+    memory.chars_read += new_chars
+    run.read_by, run.behind_s = now, max(server.reading_until - now, 0.0)
+    if step.prompt_chars >= SHORTEST_PREFIX_CHARS:
+        reading_s = model.speed.prefill.reading_s(new_chars)
+        run.read_by = server.reading_until = now + run.behind_s + reading_s
+    if run.task.is_live and model.speed.prefill.reading_s(step.prompt_chars) < QUICK_READING_S:
+        model.had_hurried_at = now
+    if run.config is not None and run.config.base is not None:
+        model.adapters.note_start(run.config.asked_for, server)
+    run.own_chars = max(step.prompt_chars - pinned_chars, 0)
+    if memory.tokens < math.inf:
+        run.own_tokens = memory_fit.need_tokens(step, run.choice, pinned_chars)
+        memory.own_tokens += run.own_tokens
+        if memory_fit.needs_ahead(step, server):
+            run.passing_tokens = memory_fit.need_tokens(step, run.choice, run.shared_chars)
+            memory.passing_tokens += run.passing_tokens
+    if prefix is not None or memory.tokens < math.inf:
+        memory.evict()
+    if step.prompt_chars / 4 + run.choice.tokens > LARGE_TOKENS:
+        if now - model.had_large_at > LARGE_FOR_S:
+            for each in model.servers:
+                state.read_gauges(now, each)
+        model.had_large_at = now
+
+
+def _pin(state: RouterState, run: Run, prefix: Prefix) -> int:
+    """Returns how many of the prompt's characters are now held in segments."""
+    server, model = run.host, run.choice.model
+    if run.config is not None and run.step.job.permits.has_adapters:
+        prefix.aim(model, run.config)
+    path = prefix.path(model)
+    match = prefix.match(path, server)
+    run.cached_chars, run.matched_chars, run.match_age = match.cached, match.kept, match.age
+    run.shared_chars = match.running
+    if (
+        match.kept >= TELLING_CHARS
+        and server.memory.stated_tokens == math.inf
+        and not model.is_paid
+    ):
+        run.tokens_since = server.memory.tokens_since(path)
+    if not prefix.keys:
+        return 0
+    known_blocks = bisect_left(EDGES, sum([chars for _, chars in path]))
+    run.segment = server.memory.pin(model.prefixes, prefix.keys_on(model))
+    if not run.is_side:
+        state.claims.settle(prefix, server, run.segment, known_blocks)
+    return EDGES[len(prefix.keys)]
+
+
+def note_end(now: float, run: Run) -> None:
+    """Call once the request is no longer among its server's."""
+    server = run.host
+    memory = server.memory
+    if run.segment is not None:
+        memory.unpin(run.segment)
+        run.segment = None
+    if run.config is not None and run.config.base is not None:
+        run.choice.model.adapters.note_end(run.config.asked_for)
+    if memory.tokens < math.inf:
+        model = server.model
+        weight = min(_held_tokens(run) / (TURNOVER_SERVERS * memory.whole_tokens), 1.0)
+        model.turnover_s += weight * (now - run.started_at - model.turnover_s)
+    if server.runs:
+        memory.own_tokens -= run.own_tokens
+        memory.passing_tokens -= run.passing_tokens
+    else:
+        memory.own_tokens = memory.passing_tokens = 0.0
+    if memory.line:
+        server.model.freed[server] = None
+
+
+def tick(state: RouterState, now: float, number: int) -> None:
+    state.claims.tick(now)
+    for model in state.models[number % TICKS_PER_ROUND :: TICKS_PER_ROUND]:
+        if now - model.had_large_at < LARGE_FOR_S:
+            for server in model.servers:
+                if server.counted_slots:
+                    state.read_gauges(now, server)
+                if server.runs:
+                    _revise(now, server)
+        if model.has_known_memory or model.speed.prefill.capacity.tokens < math.inf:
+            measure(model)
+
+
+def measure(model: ModelState) -> None:
+    """Call when the model's servers, their slots or their gauges have changed."""
+    prefill, least = model.speed.prefill, math.inf
+    guess = prefill.capacity.tokens if prefill.is_cached else math.inf
+    for server in model.servers:
+        memory, published = server.memory, server.gauges.latest.kv_tokens
+        if published is not None and published < max(LEAST_TOKENS, server.most_prompt_tokens):
+            published = None
+        memory.stated_tokens = model.config.kv_tokens or published or math.inf
+        memory.whole_tokens = model.config.kv_tokens or published or guess
+        memory.tokens = memory.whole_tokens * min(max(server.slots, 1) / model.config.slots, 1.0)
+        least = min(least, memory.whole_tokens)
+    model.slot_tokens = least / model.config.slots
+    servers = [s for s in model.servers if s.counted_slots and s.memory.tokens < math.inf]
+    fills = {server: _fill(server) for server in servers}
+    model.roomiest = heapq.nsmallest(ROOMIEST, servers, key=fills.__getitem__)
+    model.memory_tokens = sum([server.memory.tokens for server in servers])
+    model.wanted_tokens = sum([server.memory.tokens * fill for server, fill in fills.items()])
+
+
+def _fill(server: Server) -> float:
+    memory = server.memory
+    return (memory.wanted_tokens + memory.growth_tokens) / memory.tokens
+
+
+def _revise(now: float, server: Server) -> None:
+    """Works out afresh which prompts are being read, and what the growing outputs hold."""
+    memory, speed = server.memory, server.model.speed
+    if server.reading_until > now:
+        unread = [run.read_by for run in server.runs if run.first_heard_at is None]
+        server.reading_until = max(unread, default=now)
+    if memory.tokens == math.inf:
+        return
+    memory.own_tokens = tokens = token_seconds = 0.0
+    for run in server.runs:
+        written = run.streamed_chars / speed.chars_per_token
+        if not written and speed.samples:
+            # It may be reasoning unseen.
+            written = min(max(now - run.read_by, 0.0) / speed.token_s, run.max_tokens)
+        rest = run.predicted_rest - max(written - _written_at_revision(run), 0.0)
+        run.own_tokens = run.own_chars / speed.prompt_chars_per_token + written
+        run.own_tokens += memory_fit.UNWRITTEN * max(rest, 0.0)
+        memory.own_tokens += run.own_tokens
+        held = _held_tokens(run)
+        tokens, token_seconds = tokens + held, token_seconds + held * (now - run.started_at)
+    memory.age_s = token_seconds / max(tokens, 1.0)
+    memory.evict()
+
+
+def _held_tokens(run: Run) -> float:
+    shared_chars = run.step.prompt_chars - run.own_chars - run.shared_chars
+    return run.own_tokens + max(shared_chars, 0) / run.choice.model.speed.prompt_chars_per_token
+
+
+def _written_at_revision(run: Run) -> float:
+    chars = run.revise_at_chars - REVISION_CHARS * run.predicted_rest
+    return chars / run.choice.model.speed.chars_per_token

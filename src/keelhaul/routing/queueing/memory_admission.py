@@ -1,0 +1,76 @@
+"""Whether the servers' KV memory has room for a new job."""
+
+import math
+
+from keelhaul.admission.refusal import Refusal
+from keelhaul.routing.pool.claims import has_begun
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS
+from keelhaul.routing.pool.prompts import Prefix
+from keelhaul.routing.pool.work import RoutedJob
+from keelhaul.routing.server_choice import fitting, memory_fit
+from keelhaul.routing.state import RouterState
+
+# A prompt begins a conversation if it is this likely to be followed by another.
+LIKELY = 0.4
+# A new conversation is refused once this much of its models' memory is wanted. A larger one is
+# refused sooner, by this many times its share of a server.
+FULL, SIZE_BIAS = 1.4, 0.5
+NO_ROOM = "The model servers' memory is taken by conversations that have already begun."
+RETRY_S = 10.0
+
+
+def refusal(job: RoutedJob, state: RouterState) -> Refusal | None:
+    """One conversation too many has the prompts of all the others on its server read again."""
+    request = job.task.request
+    if not (models := _models_short_of_memory(job, state)) or has_begun(request):
+        return None
+    later = state.claims.habit(request, is_later=True)
+    if state.claims.habit(request, is_later=False).chance < LIKELY:
+        return None
+    chars = job.task.inputs.prompt_chars() + later.growth_chars * GROWTH_TURNS
+    need = chars / models[0].speed.prompt_chars_per_token
+    size, wanted = sum([m.memory_tokens for m in models]), sum([m.wanted_tokens for m in models])
+    if 2 * need < min([model.slot_tokens for model in models]):
+        return None
+    largest = max([model.roomiest[0].memory.whole_tokens for model in models])
+    is_idle = wanted < need
+    if is_idle or wanted / size + SIZE_BIAS * need / largest <= FULL or _is_known(job, state):
+        # The next count is a moment away, and many may come before it.
+        models[0].wanted_tokens += need
+        return None
+    return Refusal(NO_ROOM, RETRY_S)
+
+
+GROWTH_TURNS = 10
+
+
+def wait_s(job: RoutedJob, state: RouterState, turn: float) -> float:
+    """How long the job's first step would wait for memory, on the model where that is least."""
+    models = _models_short_of_memory(job, state)
+    if not (models and all(model.held_back for model in models)):
+        return 0.0
+    chars, least_s = job.task.inputs.prompt_chars(), math.inf
+    for model in models:
+        need = (
+            chars / model.speed.prompt_chars_per_token + memory_fit.UNWRITTEN * job.step_tokens[0]
+        )
+        for server in model.roomiest:
+            ahead = sorted([each for each in server.memory.line.values() if each[0] <= turn])
+            least_s = min(least_s, memory_fit.wait_s(server, need, [each[2] for each in ahead]))
+    return 0.0 if least_s and _is_known(job, state) else least_s
+
+
+def _models_short_of_memory(job: RoutedJob, state: RouterState) -> list[ModelState]:
+    """The working models that the job may use, or none if one of those has no known limit."""
+    if not any(model.has_known_memory for model in state.models) or not job.step_tokens:
+        return []
+    permitted = fitting.permitted_models(job, job.task.index, state.models)
+    models = [model for model in permitted if model.slots and not model.is_paid]
+    return models if all(model.roomiest for model in models) else []
+
+
+def _is_known(job: RoutedJob, state: RouterState) -> bool:
+    """Whether it goes on with a conversation, whose earlier turns a refusal would waste."""
+    is_short_enough = job.task.inputs.prompt_chars() <= LONGEST_PROMPT_CHARS
+    return is_short_enough and state.claims.continued_by(Prefix(job.task)) is not None

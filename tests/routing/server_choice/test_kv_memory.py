@@ -1,0 +1,283 @@
+"""Routing on servers whose limit is KV memory: conversations, long prompts and adapters."""
+
+import random
+from collections import Counter, OrderedDict, defaultdict
+
+import pytest
+from msgspec.structs import replace
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.config.schema import Model, with_adapters_filled_in
+from keelhaul.jobs.messages import Message
+from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.sessions import SessionCall
+from keelhaul.routing.interface import Gauges, ReadGauges
+
+KV_TOKENS, TOKENS_READ_PER_S = 100_000, 20_000
+ROOMY = (2_000_000,) * 3
+
+
+class MemoryPool(ScriptedPool):
+    """Each server caches whole messages, and evicts the idle ones that were used longest ago."""
+
+    def __init__(self, pool, gauges=None):
+        self.gauges = Gauges(KV_TOKENS) if gauges is None else gauges
+        super().__init__(pool)
+        self.caches, self.cached, self.most_held = defaultdict(OrderedDict), {}, 0
+        finished = self.router.finished
+
+        def finished_with_usage(now, attempt, completion):
+            self.caches[attempt.server].update(reversed(parts_of(attempt).items()))
+            finished(now, attempt, replace(completion, cached_tokens=self.cached[attempt]))
+
+        self.router.finished = finished_with_usage
+
+    def _perform(self, action):
+        if isinstance(action, ReadGauges):
+            self.router.gauged(self.now, action.server, self.gauges)
+        else:
+            super()._perform(action)
+
+    def _send(self, attempt):
+        parts, cache = parts_of(attempt), self.caches[attempt.server]
+        streams = self.servers[attempt.server].streams
+        held = {key: tokens for each in streams for key, tokens in parts_of(each).items()}
+        self.cached[attempt] = sum(parts[key] for key in parts if cache.pop(key, 0) or key in held)
+        held_tokens = sum((held | parts).values())
+        self.most_held = max(self.most_held, held_tokens)
+        while cache and held_tokens + sum(cache.values()) > KV_TOKENS:
+            cache.popitem(last=False)
+        super()._send(attempt)
+        if stream := streams.get(attempt):
+            stream.prompt_tokens = sum(parts.values())
+            stream.worked_s = (self.cached[attempt] - stream.prompt_tokens) / TOKENS_READ_PER_S
+
+    def prompt(self, tokens, **fields):
+        return self.submit(text=text(f"Prompt {next(self._ids)}", tokens), **fields)
+
+    def converse(self, count, seconds, *, has_ids=False, tokens=20_000):
+        """Starts a conversation each second. Returns the tasks of each that was not refused."""
+        talks = {}
+        for tick in range(10 * seconds):
+            if tick % 10 == 0 and (number := tick // 10) < count:
+                talks[number] = []
+            for number, tasks in list(talks.items()):
+                if tasks and self.ended_at.get(tasks[-1], self.now) + 1 + number % 3 > self.now:
+                    continue
+                messages = [Message("user", text(number, tokens))]
+                for turn in range(len(tasks)):
+                    messages += [
+                        Message("assistant", text("Reply", 100)),
+                        Message("user", text(turn, 100)),
+                    ]
+                call = SessionCall(str(number), has_begun=bool(tasks), depth=len(tasks))
+                step = StepRequest(tools=({"type": "function", "function": {"name": "act"}},))
+                fields = {"messages": tuple(messages), "session": call if has_ids else None}
+                if (task := self.submit(text="", step=step, live=True, **fields)) is not None:
+                    tasks.append(task)
+                else:
+                    assert not tasks, "a conversation that had begun was refused"
+                    del talks[number]
+            self.run(0.1)
+        return list(talks.values())
+
+    def cached_share(self, tasks):
+        attempts = [each for each in self.sent if each.task in tasks and not each.is_side]
+        return sum(map(self.cached.get, attempts)) / sum(a.prompt_chars / 4 for a in attempts)
+
+
+def parts_of(attempt):
+    request, parts, key = attempt.task.request, {}, 0
+    texts = [message.text for message in request.messages or ()] or [request.input]
+    for each in str(request.steps[0].tools), *texts:
+        parts[key := hash((key, each))] = len(each) // 4
+    return parts
+
+
+def text(title, tokens):
+    return f"{title} " + "word " * (4 * tokens // 5)
+
+
+def one_model(servers, **fields):
+    return [replace(models(servers, 32, ("only",), ROOMY)[0], **fields)]
+
+
+def warm(pool):
+    """Gauges are first read once a long prompt has come."""
+    pool.prompt(5000)
+    pool.run(3)
+    return pool
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_conversations_fill_the_strong_model_and_then_the_weak_and_stay_put(has_ids):
+    pool = MemoryPool(models(2, 32, contexts=ROOMY))
+    talks = pool.converse(12, 60, has_ids=has_ids)
+    assert len(talks) == 12
+    assert pool.cached_share({task for tasks in talks for task in tasks[1:]}) > 0.95
+    assert 6 <= [tasks[-2].results[0].model for tasks in talks].count("large") <= 8
+
+
+def test_where_servers_publish_nothing_their_cache_hits_show_their_memory():
+    pool = MemoryPool(models(2, 32, contexts=ROOMY), Gauges())
+    talks = pool.converse(12, 120)
+    assert pool.cached_share({task for tasks in talks for task in tasks[-8:]}) > 0.8
+
+
+def test_a_new_conversation_is_refused_while_begun_ones_need_all_the_memory():
+    pool = MemoryPool(one_model(2))
+    talks = pool.converse(30, 40)
+    assert 8 <= len(talks) <= 14
+    assert {refusal.retry_after_s for _, refusal in pool.refusals} == {10}
+    assert pool.submit(text=text("short", 50), workflow="other") is not None
+    pool.run(70)
+    assert len(pool.converse(4, 5)) == 4
+
+
+@pytest.mark.parametrize("is_published", [True, False])
+def test_long_prompts_wait_in_the_scheduler_until_they_fit(is_published):
+    pool = (
+        MemoryPool(one_model(2))
+        if is_published
+        else MemoryPool(one_model(2, kv_tokens=KV_TOKENS), Gauges())
+    )
+    tasks = [
+        warm(pool).prompt(40_000, deadline_s=600),
+        *[pool.prompt(40_000, deadline_s=600) for _ in range(11)],
+    ]
+    (load,) = pool.router.model_loads(pool.now)
+    assert (load.running, load.waiting) == (4, 8)
+    pool.run(15)
+    assert set(tasks) <= set(pool.completed) and pool.most_held <= KV_TOKENS
+
+
+def test_a_prefix_that_requests_share_counts_once():
+    pool = warm(MemoryPool(one_model(1)))
+    for number in range(10):
+        pool.submit(text=f"{text('shared', 60_000)} Question {number}")
+    assert pool.load("only-0").running == 10
+
+
+def test_short_steps_pass_a_long_one_without_starving_it():
+    pool = warm(MemoryPool(one_model(1)))
+    pool.length = lambda attempt: 300
+    long = None
+    for tick in range(200):
+        # Together these always hold over half of the memory.
+        if tick % 2 == 0:
+            pool.prompt(4000, deadline_s=600)
+        if tick == 50:
+            long = pool.prompt(70_000, deadline_s=600)
+            short = pool.prompt(200, deadline_s=900)
+            assert [attempt.task for attempt in pool.sent[-1:]] == [short]
+        pool.run(0.1)
+    assert long.results[0].routing[0].queued_s < 4
+    assert pool.most_held <= KV_TOKENS
+
+
+def test_a_queue_for_memory_refuses_long_prompts_and_not_short_ones():
+    pool = warm(MemoryPool(one_model(1)))
+    pool.length = lambda attempt: 1000
+    admitted = [pool.prompt(40_000, deadline_s=60) is not None for _ in range(100)]
+    assert 4 <= sum(admitted) <= 60
+    assert pool.prompt(200, deadline_s=60) is not None
+
+
+@pytest.mark.parametrize("kv_tokens", [None, 1, 3000, 2**53])
+def test_a_missing_or_absurd_gauge_keeps_no_step_from_a_server(kv_tokens):
+    pool = warm(MemoryPool(one_model(1), Gauges(kv_tokens)))
+    for tokens in [1500, 40_000] * 8:
+        pool.prompt(tokens)
+    assert pool.load("only-0").running == 16
+
+
+def test_steps_that_wait_for_a_server_go_elsewhere_when_it_dies_or_is_removed():
+    pool = warm(MemoryPool(one_model(3)))
+    tasks = [pool.prompt(60_000, deadline_s=900) for _ in range(9)]
+    pool.servers["only-0"].dead = True
+    pool.router.hold(pool.now, pool.models, {"only-0": 32, "only-1": 32})
+    pool.run(45)
+    assert set(tasks) <= set(pool.completed)
+
+
+def test_a_conversation_of_four_megabytes_stays_on_its_server():
+    pool = MemoryPool(one_model(8), Gauges())
+    (tasks,) = pool.converse(1, 200, tokens=1_000_000)
+    assert len(tasks) > 2
+    assert len({attempt.server for attempt in pool.sent if attempt.reason == "first"}) == 1
+
+
+def test_chats_with_the_same_tools_share_a_server():
+    pool, servers = MemoryPool(one_model(8)), defaultdict(set)
+    for number in range(24):
+        tool = {
+            "type": "function",
+            "function": {"name": "act", "description": text(number % 3, 9000)},
+        }
+        pool.submit(text=f"Request {number}", step=StepRequest(tools=(tool,)))
+        servers[number % 3].add(pool.sent[-1].server)
+        pool.run(1.5)
+    assert [len(each) for each in servers.values()] == [1, 1, 1]
+
+
+def test_a_hot_prefix_spreads_long_before_its_server_is_full():
+    pool = MemoryPool(one_model(8))
+    pool.run(20, 30, text=text("hot", 10_000))
+    busiest = Counter(attempt.server for attempt in pool.sent[300:]).most_common(1)[0][1]
+    assert busiest < 100
+
+
+def test_an_adapter_returns_to_a_server_that_has_it_loaded():
+    adapters = [Model(f"a{n}", base="only", listed_only=True) for n in range(12)]
+    pool = MemoryPool(one_model(8))
+    pool.router.hold(
+        pool.now,
+        with_adapters_filled_in((*pool.models, *adapters)),
+        dict.fromkeys(pool.servers, 32),
+    )
+    rng = random.Random(1)
+    for _ in range(150):
+        pool.submit(step=StepRequest(models=(rng.choice(adapters).name,)))
+        pool.run(0.1)
+    assert len({(attempt.model, attempt.server) for attempt in pool.sent}) <= 14
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_memory_is_counted_exactly_through_forks_moves_failures_and_cancels(seed):
+    rng, pool = random.Random(seed), warm(MemoryPool(models(2, 4, contexts=ROOMY)))
+    state, texts, tasks = pool.router.state, [""], []
+    for _ in range(250):
+        start = rng.choice(texts[-8:])
+        start = start[: rng.randrange(len(start) + 1)] if rng.random() < 0.4 else start
+        texts.append((start + text(rng.random(), rng.choice([10, 500, 9000])))[:200_000])
+        tasks.append(pool.submit(rng.randint(1, 3), texts[-1], deadline_s=900))
+        if (draw := rng.random()) < 0.1 and (task := rng.choice(tasks[-5:])):
+            pool.router.drop(pool.now, task)
+        elif draw < 0.13:
+            held = {url: 4 for url in pool.servers if rng.random() < 0.8}
+            pool.router.hold(pool.now, pool.models, held)
+        elif draw < 0.16 and pool.sent[-1] in pool.servers[pool.sent[-1].server].streams:
+            pool.break_off(pool.sent[-1])
+        pool.run(0.2)
+        for model in state.models:
+            check_accounts(model)
+    pool.router.hold(pool.now, pool.models, dict.fromkeys(pool.servers, 4))
+    pool.run(200)
+    assert pool.is_idle() and not state.backlog.jobs
+    for server in state.servers.values():
+        assert server.memory.wanted_tokens == server.memory.growth_chars == 0
+
+
+def check_accounts(model):
+    segments = model.prefixes._segments.values()
+    for server in model.servers:
+        held = [s.holders[server] for s in segments if server in s.holders]
+        memory = server.memory
+        assert memory._running_chars == sum(each.chars for each in held if each.running)
+        assert memory._idle_chars == sum(each.kept_chars for each in held if not each.running)
+        assert set(memory._idle) == {each for each in held if not each.running}
+    children = Counter(segment.parent for segment in segments)
+    for segment in segments:
+        assert segment.children == children[segment]
+        assert segment.running == sum(each.running for each in segment.holders.values())
+        assert segment.first_block == (segment.parent.end_block if segment.parent else 0)
