@@ -159,6 +159,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [One beat for commits and outputs, and how many executors](commit-beat.md)
 - [A commit cycle that follows the load](a-beat-that-follows-the-load.md)
 - [Quiet followers](quiet-followers.md)
+- [Work that does not depend on the load](idle-work.md)
 - [What a job costs the processes that keep its partition](partition-cost.md)
 - [Jobs stay off the processes that keep partitions](sparing-the-log.md)
 - [Many runners, and changes under load](scaling-out.md)

@@ -20,7 +20,7 @@ class PauseAwareClock:
         # The real time at which the last pause ended. Silence before then is no evidence.
         self.woke_at = -math.inf
         self._most_step_s = most_step_s
-        self._ticked_at = math.inf
+        self.ticked_at = math.inf
 
     @property
     def has_just_woken(self) -> bool:
@@ -28,7 +28,7 @@ class PauseAwareClock:
 
     def tick(self, now: float) -> float:
         """Returns how far `waking_s` has moved."""
-        self.gap_s, self._ticked_at = max(now - self._ticked_at, 0.0), now
+        self.gap_s, self.ticked_at = max(now - self.ticked_at, 0.0), now
         if self.has_just_woken:
             self.woke_at = now
         self.waking_s += (step_s := min(self.gap_s, self._most_step_s))

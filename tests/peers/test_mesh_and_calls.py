@@ -13,7 +13,7 @@ from support.certificates import self_signed
 from keelhaul.jobs.problem import Problem, busy
 from keelhaul.local.ports import free_ports
 from keelhaul.peers.calls import CallMessage, Calls, Interrupted
-from keelhaul.peers.link import FORMAT, framed
+from keelhaul.peers.link import FORMAT, SILENCE_S, STANDBY_SILENCE_S, framed
 from keelhaul.peers.mesh import Mesh, Security
 
 SECRET = b"sixteen-or-more-characters"
@@ -245,3 +245,50 @@ async def test_a_closed_link_is_freed_without_a_collection():
             await until(lambda: link() is None)
     finally:
         gc.enable()
+
+
+async def on_standby(first, second):
+    """Both ends of the link that the first has dialled."""
+    assert await first.ask("hello") == "HELLO"
+    dialled, accepted = first.mesh.outgoing[1], second.mesh._incoming[0]
+    dialled.stand_by()
+    await until(lambda: accepted.is_on_standby)
+    return dialled, accepted
+
+
+async def test_a_link_on_standby_outlasts_its_usual_silence_and_wakes_for_a_call():
+    async with pair() as (first, second, _):
+        dialled, accepted = await on_standby(first, second)
+        for end in first, second:
+            end.mesh._clock.waking_s += 2 * SILENCE_S
+            end.mesh._review_links(with_standby=True)
+        assert not (dialled.closed or accepted.closed) and dialled.silent_s == 0
+        assert await first.ask("again") == "AGAIN"
+        assert first.mesh.outgoing[1] is dialled
+        assert not (dialled.is_on_standby or accepted.is_on_standby)
+
+
+async def test_either_end_can_wake_it_even_as_the_other_stands_by():
+    async with pair() as (first, second, _):
+        dialled, accepted = await on_standby(first, second)
+        dialled.wake()
+        await until(lambda: not accepted.is_on_standby)
+        reply = second.calls.call(accepted, Ask("crossing"))
+        dialled.stand_by()
+        assert msgspec.msgpack.decode(await reply) == "CROSSING"
+        assert not (dialled.is_on_standby or accepted.is_on_standby)
+
+
+@pytest.mark.parametrize("how", ["is silent for long", "is doubted", "was stopped"])
+async def test_a_link_on_standby_closes_if_it(how):
+    async with pair() as (first, second, _):
+        dialled, _ = await on_standby(first, second)
+        clock = first.mesh._clock
+        if how == "is silent for long":
+            clock.waking_s += STANDBY_SILENCE_S + 1
+        elif how == "is doubted":
+            dialled.wake(silent_s=SILENCE_S + 1)
+        else:
+            clock.ticked_at = time.monotonic() - SILENCE_S - 1
+        first.mesh._review_links(with_standby=True)
+        assert dialled.closed

@@ -21,6 +21,8 @@ class Quiet:
         self, detector: FailureDetector, fitness: Fitness, outbox: Outbox, limits: Limits
     ) -> None:
         self.is_quiet = False
+        # Whether it is quiet, and has missed none of its leader's heartbeats.
+        self.is_at_ease = False
         # The peers that are quiet too, and so are left out of most heartbeats.
         self._fellows: set[int] = set()
         # On the pause-aware clock.
@@ -28,6 +30,7 @@ class Quiet:
         self._told_all_at = self._told_awake_at = -math.inf
         # A follower that wakes has the other half of the allowed silence to hear from its fellows.
         self._half_s = limits.silence_s / 2
+        self._prompt_s = 1.25 * limits.heartbeat_s
         self._detector = detector
         self._fitness = fitness
         self._outbox = outbox
@@ -41,14 +44,16 @@ class Quiet:
         """`leader` is the node that leads every shard, if any. Call after `Fitness.update`."""
         detector = self._detector
         word = None if leader is None else self._fitness.up_peers.get(leader)
-        is_calm = False
+        is_calm = is_prompt = False
         if leader is not None and word is not None and self.is_possible:
             if self.is_quiet:
                 self._take_word(detector.peers[leader], word)
             is_calm = is_settled and self._is_calm(now, detector.peers[leader], word)
+            is_prompt = detector.waking_s - detector.peers[leader].heard_at < self._prompt_s
         if not is_calm:
             self._troubled_at = detector.waking_s
         is_quiet = detector.waking_s - self._troubled_at >= self._limits.settle_s
+        self.is_at_ease = is_quiet and is_prompt
         if is_quiet != self.is_quiet:
             self.is_quiet, self._fellows = is_quiet, set()
             self._outbox.tell_all = True
@@ -59,7 +64,8 @@ class Quiet:
             self._fellows.discard(node)
 
     def ask_for_due_heartbeats(self, now: float) -> None:
-        if now - self._told_awake_at >= self._limits.heartbeat_s * 0.9:
+        # A follower at ease is ticked only once for each heartbeat.
+        if self.is_at_ease or now - self._told_awake_at >= self._limits.heartbeat_s * 0.9:
             self.ask_for_heartbeats(now)
 
     def ask_for_heartbeats(self, now: float) -> None:

@@ -13,12 +13,13 @@ from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
 from keelhaul.disk.text_survey import TextSurvey
+from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.records import Upload
 from keelhaul.storage.bucket.upload import require_sound
 from keelhaul.storage.errors import BucketError
 
 _log = logging.getLogger(__name__)
-_POLL_S = 0.1
+_POLL_S = 0.2
 _RETRY_S = 1.0
 _BUCKET_RETRY_S = 10.0
 _PAGE_BYTES = 4 << 20
@@ -36,7 +37,7 @@ class Audit:
     async def run(self) -> None:
         replica, version = self._replica, -1
         while True:
-            await asyncio.sleep(_POLL_S)
+            await next_tick(_POLL_S)
             membership = replica.membership
             if membership.version != version:
                 version, self._sound = membership.version, set()

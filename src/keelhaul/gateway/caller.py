@@ -61,6 +61,9 @@ class Caller:
         """`copies` gives the nodes that may be asked. `absent` is the cause when there are none."""
         # While this process keeps the partition: its node's name, and what serves a request there.
         self.own: tuple[str, Callable[[Any], Awaitable[Any]]] | None = None
+        # If set, requests keep to one follower while it is quick, so that other links can stand by.
+        # It ranks the nodes, differently in each process.
+        self.preference: Callable[[str], float] | None = None
         self._calls = calls
         self._copies = copies
         self._link_to = link_to
@@ -176,7 +179,17 @@ class Caller:
             for node, link in self._copies().items()
             if link.silent_s < _SILENT_S and node not in self._unwell and node != self._lead.leader
         )
-        return nodes[choice % len(nodes)] if nodes else self._lead.leader
+        if not nodes:
+            return self._lead.leader
+        node = min(nodes, key=self.preference) if self.preference else nodes[choice % len(nodes)]
+        if self.preference:
+            self._asked_at[node] = self._now()
+        return node
+
+    def relies_on(self, node: str, within_s: float) -> bool:
+        """Whether that node leads, or may, or has lately been chosen for a request."""
+        is_recent = self._now() - self._asked_at.get(node, -math.inf) < within_s
+        return is_recent or not self._lead.term or self._lead.leader == node
 
     def _way_to_leader(self, tried: set[str]) -> tuple[str, Link | None] | None:
         """Straight there if the link is sound, or else through a node that may have a better."""
@@ -201,13 +214,13 @@ class Caller:
 
         def rank(node: str) -> tuple[bool, bool, bool, int, float]:
             is_shunned = now - self._failed_at.get(node, -math.inf) < _SHUNNED_S
-            asked_at = self._asked_at.get(node, 0.0)
+            turn = self.preference(node) if self.preference else self._asked_at.get(node, 0.0)
             return (
                 is_shunned,
                 node in self._unwell,
                 node == spared,
                 self._outstanding[node],
-                asked_at,
+                turn,
             )
 
         open_nodes = [node for node, link in links.items() if not (link.closed or node in tried)]
@@ -239,6 +252,8 @@ class Caller:
         while True:
             await asyncio.sleep(_PROBE_EVERY_S)
             links = self._copies()
+            if self.preference:
+                links = {node: link for node, link in links.items() if not link.is_on_standby}
             well: set[str] = set()
             with suppress(TimeoutError):
                 async with asyncio.timeout(_PROBE_S) as limit:

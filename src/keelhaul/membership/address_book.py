@@ -1,6 +1,6 @@
 """Where a machine reaches each member of the cluster."""
 
-from collections.abc import Sequence
+from functools import lru_cache
 from typing import Self
 
 import msgspec
@@ -42,5 +42,6 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
         return found
 
 
-def at_partition(addresses: Sequence[str], partition: int) -> tuple[tuple[str, int], ...]:
+@lru_cache(maxsize=4096)
+def at_partition(addresses: tuple[str, ...], partition: int) -> tuple[tuple[str, int], ...]:
     return tuple((host, port + partition) for host, port in map(split_address, addresses))

@@ -14,6 +14,7 @@ from keelhaul.config.schema import Config, split_address
 from keelhaul.consensus.changes import Progress, UnsafeChange
 from keelhaul.consensus.membership import Member, Membership, Stage
 from keelhaul.consensus.replica import Replica
+from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Problem
 from keelhaul.membership.address_book import AddressBook
 from keelhaul.membership.own_identity import OwnIdentity
@@ -70,7 +71,7 @@ class Coordinator:
     async def _carry_changes_on(self) -> None:
         replica, settled_version = self._replica, 0
         while True:
-            await asyncio.sleep(_STEP_S)
+            await next_tick(_STEP_S)
             membership = replica.membership
             is_settled = not self._is_finalizing() and membership.version == settled_version
             if is_settled or not replica.changes.coordinates:

@@ -71,6 +71,9 @@ class Calls:
         link.write(_encode(Call(number, msgspec.Raw(_encode(request)))))
         return reply
 
+    def has_open_calls(self, link: Link) -> bool:
+        return bool(self._waiting.get(link) or self._serving.get(link))
+
     def received(self, link: Link, message: CallMessage) -> None:
         if isinstance(message, Call):
             serving = self._serving.setdefault(link, {})

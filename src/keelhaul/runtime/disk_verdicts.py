@@ -27,14 +27,16 @@ class DiskVerdicts:
         hear(self._verdicts)
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for number in self._verdicts:
-                tasks.create_task(self._follow(number))
-
-    async def _follow(self, number: int) -> None:
         while True:
             if not self._replica.up:
-                with suppress(Problem):
-                    self._verdicts[number] = await self._ask(number, JudgeDisks(), DiskVerdict)
-                    self._hear(self._verdicts)
+                async with asyncio.TaskGroup() as tasks:
+                    for number in self._verdicts:
+                        tasks.create_task(self._follow(number))
+            await next_tick(_POLL_S)
+
+    async def _follow(self, number: int) -> None:
+        while not self._replica.up:
+            with suppress(Problem):
+                self._verdicts[number] = await self._ask(number, JudgeDisks(), DiskVerdict)
+                self._hear(self._verdicts)
             await next_tick(_POLL_S)

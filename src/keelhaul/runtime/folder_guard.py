@@ -19,7 +19,7 @@ _EVENTS = frozenset(
 )
 
 
-def guard_folder(data: Path) -> None:
+def guard_folder(data: Path, *, is_first_worker: bool = True) -> None:
     """Call once the folder is locked. It lasts as long as the process."""
     lock = data / LOCK_NAME
     locked, inside = lock.stat(), str(lock).removesuffix(LOCK_NAME)
@@ -53,4 +53,6 @@ def guard_folder(data: Path) -> None:
 
     sys.addaudithook(look_first)
     # An idle node opens no file, and must not go on saving to a folder that nobody can see.
-    threading.Thread(target=keep_looking, daemon=True).start()
+    # The other workers end with the first.
+    if is_first_worker:
+        threading.Thread(target=keep_looking, daemon=True).start()

@@ -43,6 +43,8 @@ class Members(msgspec.Struct, array_like=True, tag=33):
     token: bytes = b""
     # From a leader: how often it commits under the present load.
     cycle_s: float = 0.0
+    # From a leader too: the nodes whose copies it has not heard for some time.
+    absent: list[str] = []
 
 
 def read_guest(greeting: bytes) -> Guest | None:
@@ -145,5 +147,7 @@ class Guests:
         return [(guest.profile.machine, link) for link, guest in self.links.items()]
 
     def runners(self) -> list[str]:
-        profiles = (guest.profile for guest in self.links.values() if guest.has_executor)
+        # A link on standby outlasts a lost runner, and its links to the first partition do not.
+        guests = (guest for link, guest in self.links.items() if not link.is_on_standby)
+        profiles = (guest.profile for guest in guests if guest.has_executor)
         return sorted({profile.machine for profile in profiles if profile.is_runner})

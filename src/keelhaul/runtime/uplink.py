@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from keelhaul.config.schema import Config
+from keelhaul.eventloop.last_result import LastResult
 from keelhaul.gateway.caller import Caller, Lead
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.jobs.problem import Problem, unavailable
@@ -60,6 +61,9 @@ class Uplink:
             executor.send_drafts = partial(self._send_drafts, executor)
         self.on_generations: Callable[[Generations], None] = lambda known: None
         self._calls = Calls(lambda _: report())
+        self._last_addresses = LastResult[object, dict[int, Addresses]](
+            lambda _: self._find_addresses()
+        )
         self._guest = guest
         self._machine = guest.profile.machine
         self._config = config
@@ -104,6 +108,22 @@ class Uplink:
         """Whether this process's own node says that it has been removed while it served."""
         own = self.own
         return own is not None and own.is_leaving and self._machine not in own.book.peers
+
+    @property
+    def absent(self) -> set[str]:
+        """The nodes whose copies the leader does not hear."""
+        return {name for told in self._told.values() for name in told.absent}
+
+    def links(self) -> dict[str, Link]:
+        """By node."""
+        return {self._names[number]: link for number, link in self.mesh.outgoing.items()}
+
+    def uses(self, node: str, link: Link, within_s: float) -> bool:
+        return (
+            node in (self._machine, self._own_leader)
+            or self._calls.has_open_calls(link)
+            or self.to_others.relies_on(node, within_s)
+        )
 
     def trusted_addresses(self) -> set[tuple[str, int]]:
         """Where it has reached the nodes that have followed its own node's leader."""
@@ -296,7 +316,7 @@ class Uplink:
     def _links(self, *, is_own: bool) -> dict[str, Link]:
         if is_own:
             return {self._machine: own} if (own := self._link_to(self._machine)) else {}
-        links = {self._names[number]: link for number, link in self.mesh.outgoing.items()}
+        links = self.links()
         links.pop(self._machine, None)
         if self._guest.profile.is_runner:
             usable = self._told.keys() & self._members
@@ -311,9 +331,15 @@ class Uplink:
         return {name: link for name, link in links.items() if link.address in trusted}
 
     def _addresses(self) -> dict[int, Addresses]:
+        """The mesh asks every round, and the answer changes only with one of these."""
+        books, told = (self._newest, self.best_book()), (self.own, *self._told)
+        needs = self._executor is not None, self.needs_others(), self._own_leader
+        return self._last_addresses((self._config(), books, told, needs))
+
+    def _find_addresses(self) -> dict[int, Addresses]:
         addresses, nodes = {}, self._nodes()
         if self._guest.profile.is_runner:
-            # The mesh asks every round, so a reload or a lost link takes effect here.
+            # A reload or a lost link takes effect here.
             self._keep_to_members()
             nodes = self._listed() | nodes
         for name, peers in nodes.items():

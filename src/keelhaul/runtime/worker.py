@@ -59,6 +59,7 @@ from keelhaul.runtime.metering import Metering
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.server_ids import ServerIds
 from keelhaul.runtime.spending import Spending
+from keelhaul.runtime.standby import Standby
 from keelhaul.runtime.treasury import Receipt
 from keelhaul.runtime.uplink import Uplink
 from keelhaul.settings.copy import News
@@ -71,6 +72,8 @@ from keelhaul.telemetry.vitals import RECENT_S, VitalsRecorder
 _log = logging.getLogger(__name__)
 _T = TypeVar("_T")
 _LOAD_TICK_S = 0.05
+# A process is idle if it has used less CPU than this since the last tick, and is less late.
+_IDLE_S = 0.008
 _POLL_S = 0.02
 _CATCH_UP_S = 0.3
 # With neither a leader nor a majority in reach for this long, no output will be committed soon.
@@ -148,6 +151,7 @@ class Worker:
             tasks.create_task(self._settings.follow(self.layout.id, self))
             tasks.create_task(self._server_ids.run())
             tasks.create_task(self._record_vitals())
+            tasks.create_task(Standby(self.uplinks).run())
             ask_leader = partial(self.ask_any_node, 0, result=UsageNews)
             saves = self.profile.worker == 0
             tasks.create_task(
@@ -409,8 +413,12 @@ class Worker:
         return sum((host.usage.of(tenants, host.core.attempts) for host in hosts), Counter())
 
     async def _measure_load(self) -> None:
+        cpu_s = 0.0
         while True:
-            due_at = self._now() + (wait_s := until_tick_s(_LOAD_TICK_S))
+            # Waking is most of what an idle process costs, and its other timers come half as often.
+            cpu_before_s, cpu_s = cpu_s, time.process_time()
+            is_idle = max(cpu_s - cpu_before_s, self.load.late_s) < _IDLE_S
+            due_at = self._now() + (wait_s := until_tick_s(_LOAD_TICK_S * (1 + is_idle)))
             await asyncio.sleep(wait_s)
             now = self._now()
             lag = max([executor.core.ready.lag(now) for executor in self.executors.values()])

@@ -1,0 +1,90 @@
+"""Which of a process's links to a partition's copies stand by."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from keelhaul.config.schema import Config, Node
+from keelhaul.gateway.caller import Lead
+from keelhaul.leader.protocol import Profile
+from keelhaul.membership.address_book import AddressBook
+from keelhaul.peers.requests import Health
+from keelhaul.runtime.guests import Guest, Members
+from keelhaul.runtime.standby import Standby
+from keelhaul.runtime.uplink import Uplink
+
+
+class FakeLink:
+    def __init__(self):
+        self.is_on_standby, self.silent_s, self.closed, self.write = False, 0.0, False, Mock()
+
+    def stand_by(self):
+        self.is_on_standby = True
+
+    def wake(self, silent_s=0.0):
+        if self.is_on_standby:
+            self.is_on_standby, self.silent_s = False, silent_s
+
+
+class Runner:
+    """A process with links to two partitions, both led by node a."""
+
+    def __init__(self, names="abcde"):
+        nodes = tuple(Node(name, f"{name}:7400", f"{name}:7500") for name in names)
+        self.book, config = AddressBook(0, {n.name: n.peer for n in nodes}), Config(nodes, ())
+        self.uplinks = {}
+        for number in range(2):
+            guest = Guest(Profile("r", 0, is_runner=True), number, False, None)
+            uplink = self.uplinks[number] = Uplink(guest, lambda: config, None, AsyncMock())
+            uplink.mesh.outgoing = {peer: FakeLink() for peer in uplink._addresses()}
+            for name in names:
+                uplink.hear(name, Members(self.book, is_leaving=False))
+                uplink.hear(name, Lead(1, "a"))
+        self.first, self.second = self.uplinks.values()
+        self.standby = Standby(self.uplinks)
+        self.standby.review()
+
+    def awake(self, partition=1):
+        self.standby.review()
+        links = self.uplinks[partition].links()
+        return {name for name, link in links.items() if not link.is_on_standby}
+
+
+async def test_only_links_to_the_first_partition_and_to_leaders_stay_awake():
+    runner = Runner()
+    assert (runner.awake(0), runner.awake(1)) == (set("abcde"), {"a"})
+    assert Runner("abcd").awake() == set("abcd")
+
+
+async def test_requests_keep_to_one_follower_and_an_open_call_keeps_its_link_awake():
+    runner = Runner()
+    (chosen,) = {runner.second.to_others._way_to_copy(set())[0] for _ in range(20)}
+    assert runner.awake() == {"a", chosen} and chosen != "a"
+    other = min(set("bcde") - {chosen})
+    reply = runner.second._calls.call(runner.second.links()[other], Health())
+    assert runner.awake() == {"a", chosen, other}
+    reply.cancel()
+    await asyncio.sleep(0)
+    assert runner.awake() == {"a", chosen}
+
+
+@pytest.mark.parametrize("news", ["a silent link", "a lost link", "the leader's word"])
+async def test_bad_news_of_a_node_wakes_its_link_and_puts_it_last(news):
+    runner = Runner()
+    if news == "a silent link":
+        runner.first.links()["e"].silent_s = 2.0
+    elif news == "a lost link":
+        del runner.first.mesh.outgoing[4]
+    else:
+        runner.second.hear("a", Members(runner.book, is_leaving=False, absent=["e"]))
+    assert runner.awake() == {"a", "e"}
+    assert runner.second.links()["e"].silent_s > 0
+    assert max("abcde", key=runner.second.to_others.preference) == "e"
+
+
+async def test_all_wake_while_there_is_no_leader():
+    runner = Runner()
+    for name in "abcde":
+        runner.second.hear(name, Lead())
+    assert runner.awake() == set("abcde")
