@@ -100,6 +100,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Reading model streams](stream-reading.md)
 - [Fewer events, fewer reads, and a small module in C](fewer-reads.md)
 - [A native reader for streams, and a direct relay](native-reader.md)
+- [Continuing a live step from its stem](continuing.md)
 - [Lending slots between partitions and executors](lending-slots.md)
 - [Replies that a sound and a broken server send alike](replies-in-doubt.md)
 - [Caveats that admit a wrong answer](caveats-about-answers.md)

@@ -5,6 +5,7 @@ from random import Random
 
 from simulation import endings
 from simulation.agents import AgentWorkload
+from simulation.chats import ChatWorkload
 from simulation.clients import JobWorkload, LateWorkload
 from simulation.cluster import Cluster
 from simulation.graphs import GraphWorkload
@@ -26,6 +27,7 @@ WORKLOADS = {
     "late": LateWorkload,
     "partitions": GrowingWorkload,
     "agents": AgentWorkload,
+    "chats": ChatWorkload,
     "graphs": GraphWorkload,
     "sessions": SessionWorkload,
     "production": ProductionWorkload,

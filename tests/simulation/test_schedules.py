@@ -44,6 +44,7 @@ from simulation.tuning import Setup, draw_setup
         ("jobs", 5, 11),
         ("agents", 1, 11),
         ("agents", 3, 33),
+        ("chats", 3, 20),
         ("graphs", 1, 6),
         ("graphs", 3, 20),
         ("sessions", 3, 10),
@@ -59,6 +60,10 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
     assert counters["commits"] > 10 * count
     assert workload not in ("agents", "graphs") or counters["drafts read"] > count
     assert workload != "graphs" or counters["steps committed out of order"] > count
+    if workload == "chats":
+        assert counters["continued steps committed"] > count / 2
+        assert counters["stems from another executor"] > count / 4
+        assert counters["chats whole"] > 10 * counters["chats superseded"]
     if workload == "sessions":
         assert counters["calls that follow another"] > count
         for cause in "the last call", "the deadline", "idling":

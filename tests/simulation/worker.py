@@ -57,6 +57,8 @@ async def read_for_a_runner(front, read):
 
 
 class Worker:
+    models = MODELS
+
     def __init__(self, process, promises, retention_s):
         self.process, self.loop = process, EventLoop(process)
         self._cluster, replica = process.cluster, process.replica
@@ -75,9 +77,9 @@ class Worker:
             Random(self._random.getrandbits(32)),
             on_bug=_raise,
         )
-        self.executor.configure(process.now, MODELS)
+        self.executor.configure(process.now, self.models)
         self.leader = Leader(replica, 0, 1, Counters(), on_bug=_raise, learned=bytes)
-        self.leader.executors.configure(MODELS)
+        self.leader.executors.configure(self.models)
         self.leader.executors.connected(LOCAL)
         with self.loop.running():
             self.calls = Calls(self._serve)
@@ -119,7 +121,7 @@ class Worker:
             if isinstance(request, Send):
                 self._send(request.attempt)
             elif isinstance(request, Follow):
-                executor.drafted(request.attempt, 0, self._outputs[request.attempt])
+                self._follow(request.attempt)
             elif not isinstance(request, Close):
                 self.loop.call_later(0.01, self._probed, request)
         while executor.drafts:
@@ -233,6 +235,9 @@ class Worker:
         self.loop.call_later(
             5 if hangs else self._random.uniform(0.01, 0.3), self._answer, attempt, output
         )
+
+    def _follow(self, attempt):
+        self.executor.drafted(attempt, 0, self._outputs[attempt])
 
     def _answer(self, attempt, output):
         if attempt not in self.executor.attempts:

@@ -20,6 +20,7 @@ from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.envelopes import Envelope, envelope_of_last
 from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.inlet import IS_NATIVE, Inlet
+from keelhaul.backends.joins import Join, doubt
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
 from keelhaul.backends.reasoning import USUAL_TAG
@@ -31,7 +32,7 @@ from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.prompt_size import estimate_tokens
 from keelhaul.jobs.sampling import stops_in
 from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
-from keelhaul.routing.interface import Completion, Fault
+from keelhaul.routing.interface import Completion, Fault, Stem
 
 MAX_REASONING_CHARS = 16 << 20
 # The whole output in one event, with every byte escaped as \u00XX, still fits.
@@ -105,6 +106,13 @@ class Answer:
         self._chance_sum = 0.0
         self._chance_count = 0
         self._has_logprobs = False
+        # The pieces that came before any error, which may have brought text of its own.
+        self._sound_pieces = 0
+        # Whether it continues a stem, and has yet to show that it does. No text is passed on.
+        self._is_join_in_doubt = prompt.join is not None
+        if (join := prompt.join) is not None:
+            self._pieces, self._joined_events = [join.given], join.tokens - 1
+            self._chance_sum, self._chance_count = join.stem.chance_sum, join.stem.chance_count
 
     @property
     def model_id(self) -> str:
@@ -154,10 +162,30 @@ class Answer:
         if inlet is not None and inlet.chars:
             self._add_run(*inlet.take_run())
         if buffer:
+            self._sound_pieces = len(self._pieces)
             self._read_events(buffer, inlet)
+        if self._prompt.join is not None:
+            self._check_join(self._prompt.join, is_whole=False)
+        self._sound_pieces = len(self._pieces)
         # Once the model has ended the text, the check at its end decides.
         if stop_loops and self._loop_check_at <= self.chars != self._chars_at_first_finish:
             self._stop_if_looping()
+
+    def _check_join(self, join: Join, *, is_whole: bool) -> None:
+        if self._reasoning or self._calls is not None:
+            raise doubt("the server did not take the rest of the text for text")
+        if self._is_join_in_doubt:
+            reply = "".join(self._pieces[1:])
+            self._is_join_in_doubt = not join.is_sound(reply, is_whole=is_whole)
+
+    def stem(self) -> Stem | None:
+        """The text so far, unless the model has written anything else."""
+        if self._reasoning or self._calls is not None or self._refused or self._is_join_in_doubt:
+            return None
+        text = "".join(self._pieces[: self._sound_pieces])
+        # Half of a character has not been passed on.
+        text = storable(text[:-1] if "\ud800" <= text[-1:] <= "\udbff" else text)
+        return Stem(text, self._model.name, self._chance_sum, self._chance_count)
 
     def _add_run(self, quoted: bytes, count: int) -> None:
         assert self._envelope is not None
@@ -231,7 +259,8 @@ class Answer:
         return "".join(self._pieces or self._reasoning)
 
     def show(self, draft: DraftStream) -> None:
-        draft.update(self._pieces, reasoned=bool(self._reasoning))
+        if not self._is_join_in_doubt:
+            draft.update(self._pieces, reasoned=bool(self._reasoning))
 
     def _add_calls(self, fragments: list[CallFragment]) -> int:
         if self._calls is None:
@@ -272,7 +301,11 @@ class Answer:
                 if choice.error:
                     raise stream_error(choice.error, after_tokens=chars > 0)
                 if choice.finish_reason and self._is_ending(choice.finish_reason):
-                    if len(pieces) == 1 and delta is not None and delta.content:
+                    if (
+                        len(pieces) == 1 + (self._prompt.join is not None)
+                        and delta is not None
+                        and delta.content
+                    ):
                         self._marks_every_chunk = True
                     self._add_finish(choice.finish_reason, chars)
                     # A gateway may say "stop" for any word of its provider's that it does not know.
@@ -353,6 +386,9 @@ class Answer:
             checks.require_sound_stop(self._stop_string, stops)
             stop = self._stop_string if self._stop_string in stops else None
         usage = Usage.of(self._usage)
+        if (join := self._prompt.join) is not None:
+            self._check_join(join, is_whole=True)
+            usage = join.as_one_request(usage)
         prompt_tokens, counted = usage.prompt, usage.output
         if self._ending == "length" and usage.unexplained and usage.reasoning is None:
             # That may be reasoning or a cached prompt, so it explains a cut and shows none.
@@ -366,6 +402,8 @@ class Answer:
         cached = usage.cached
         if cached is None and isinstance(self._timings, dict):
             cached = count(self._timings.get("cache_n"))
+        if join is not None and cached is not None:
+            cached = min(cached, join.prompt_tokens)
         text = self._checked_text(is_cut=is_cut)
         cut_after_calls = is_cut and self._prompt.has_own_limit and self._has_text_after_calls()
         may_cut_a_call = is_cut and not cut_after_calls
@@ -458,8 +496,7 @@ class Answer:
 
     def _checked_text(self, *, is_cut: bool) -> str:
         text = self._content = storable("".join(self._pieces))
-        if not text.isascii():
-            self._check_size(len(text.encode()))
+        self._check_size(len(text) if text.isascii() else len(text.encode()))
         if is_cut:
             checks.require_no_loop(self._latest_text())
             if not self._prompt.has_own_limit:
@@ -480,7 +517,9 @@ class Answer:
     def _quality(self) -> float | None:
         if self._model.quality == "logprobs" or self._prompt.is_for_judge:
             return self._chance_sum / self._chance_count if self._chance_count else None
-        return valid_score(self._score) if self._model.quality == "field" else None
+        # A server's score of a continuation is not one of the whole.
+        has_score = self._model.quality == "field" and self._prompt.join is None
+        return valid_score(self._score) if has_score else None
 
 
 def valid_score(value: object) -> float | None:

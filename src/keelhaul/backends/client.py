@@ -12,6 +12,8 @@ from keelhaul.admission.load import LoadSignal
 from keelhaul.backends import billing, llama_cpp, ollama, prompt_counts
 from keelhaul.backends.answer import passes_limit
 from keelhaul.backends.batching import Batching
+from keelhaul.backends.continuer import Continuer
+from keelhaul.backends.continuing import CannotContinue, may_continue
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
 from keelhaul.backends.echoes import before_echo
@@ -72,6 +74,7 @@ class ModelClient:
         self.spare_s: Callable[[Attempt], float] = lambda attempt: math.inf
         # Gets a server, and the `system_fingerprint` of its reply.
         self.on_fingerprint: Callable[[str, object], None] | None = None
+        # The checks before an attempt continues a stem, and those after its answer.
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
         self._configured: Callable[[], Iterable[Model]] | None = None
         # Those that wait for their server's list of models, each with any watcher.
@@ -97,6 +100,10 @@ class ModelClient:
     @functools.cached_property
     def _caches(self) -> TenantCaches:
         return TenantCaches(self._probes)
+
+    @functools.cached_property
+    def _continuer(self) -> Continuer:
+        return Continuer(self._pool, self._probes, lambda attempt: self.may_send(attempt))
 
     def check_models(self, configured: Callable[[], Iterable[Model]]) -> None:
         """From now on, ask each server which model it runs. `configured` gives all of ours."""
@@ -147,13 +154,43 @@ class ModelClient:
     def _begin(self, attempt: Attempt, prompt: Prompt, model: Model) -> None:
         if attempt not in self._unsent:
             return
-        watcher = self._unsent.pop(attempt)
         learned_for, dialect = self._dialects.get(_dialect_key(attempt, prompt), (None, USUAL))
         if model.separates_tenants and not attempt.is_control:
             prompt = self._caches.salted(prompt, attempt.server, model)
-        self._open(attempt, prompt, model, dialect if learned_for is model else USUAL)
+        dialect = dialect if learned_for is model else USUAL
+        if attempt.stem is not None and prompt.join is None:
+            work = self._continue(attempt, prompt, model, dialect)
+            self._judging[attempt] = self._pool.loop.create_task(work)
+            return
+        watcher = self._unsent.pop(attempt)
+        self._open(attempt, prompt, model, dialect)
         if watcher is not None:
             self.watch(attempt, watcher)
+
+    async def _continue(
+        self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect
+    ) -> None:
+        outcome: Completion | Failure
+        try:
+            join = await self._continuer.join(attempt, prompt, model, dialect)
+        except CannotContinue as refusal:
+            message = f"the server did not show that it can continue a text: {refusal}"
+            outcome = Failure(Fault.UNUSABLE, message, is_blameless=True, cannot_continue=True)
+        except AttemptError as error:
+            outcome = error.failure(model, attempt.max_tokens)
+        else:
+            if join.tokens < prompt.max_tokens:
+                del self._judging[attempt]
+                self._begin(attempt, msgspec.structs.replace(prompt, join=join), model)
+                return
+            # The last server wrote all that the limit allows, and died before it said so.
+            outcome = Completion(join.stem.text, "length", prompt.max_tokens, join.prompt_tokens)
+            attempt.used_tokens = join.prompt_tokens + join.tokens, 1
+        del self._judging[attempt], self._unsent[attempt]
+        if isinstance(outcome, Failure):
+            self._on_failed(attempt, outcome)
+        else:
+            self._on_finished(attempt, outcome)
 
     def watch(self, attempt: Attempt, watcher: Watcher) -> None:
         """Give the watcher the answer's text so far, at once, and the rest as it comes.
@@ -161,7 +198,8 @@ class ModelClient:
         It takes the place of any earlier watcher. A stream that nobody watches costs nothing more.
         """
         if (stream := self._streams.get(attempt)) is not None:
-            self._relay(stream, DraftStream(watcher, stream.model.reasoning_tag))
+            on_start = functools.partial(_note_start, attempt, stream.prompt, stream.model)
+            self._relay(stream, DraftStream(watcher, stream.model.reasoning_tag, on_start))
         elif attempt in self._unsent:
             self._unsent[attempt] = watcher
 
@@ -398,6 +436,10 @@ class ModelClient:
                 logger.warning("quality_url failed: %s", error, extra={"model": model.name})
             return completion
         return msgspec.structs.replace(completion, quality_score=score)
+
+
+def _note_start(attempt: Attempt, prompt: Prompt, model: Model, has_reasoned: bool) -> None:
+    attempt.may_be_continued = not has_reasoned and may_continue(prompt, model)
 
 
 def _set_echo_aside(stream: Stream, error: AttemptError) -> None:

@@ -39,6 +39,7 @@ class DraftStream:
         "_is_in_closing_line",
         "_is_opened",
         "_offset",
+        "_on_start",
         "_pieces_seen",
         "_searches",
         "_tag",
@@ -46,7 +47,14 @@ class DraftStream:
         "audience",
     )
 
-    def __init__(self, watcher: Watcher, reasoning_tag: str | None) -> None:
+    def __init__(
+        self,
+        watcher: Watcher,
+        reasoning_tag: str | None,
+        on_start: Callable[[bool], None] = lambda has_reasoned: None,
+    ) -> None:
+        """`on_start` is told, before the watcher's first text, whether reasoning led to it."""
+        self._on_start = on_start
         self._watcher = watcher
         self.audience: Audience | None = None
         self._tag = reasoning_tag
@@ -80,6 +88,8 @@ class DraftStream:
         ends_in_half = "\ud800" <= text[-1] <= "\udbff"
         text, self._held = (text[:-1], text[-1]) if ends_in_half else (text, "")
         if text := storable(text):
+            if not self._offset:
+                self._on_start(reasoned or bool(self._tag))
             self._offset += len(text)
             self.audience = self._watcher(self._offset - len(text), text)
 

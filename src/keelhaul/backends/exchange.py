@@ -4,6 +4,7 @@ import abc
 import asyncio
 import os
 import ssl
+from collections.abc import Callable
 
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.pool import ConnectionPool, Endpoint, Origin
@@ -134,11 +135,20 @@ class UnreachableError(FetchError):
 
 class _Fetch(Exchange):
     def __init__(
-        self, pool: ConnectionPool, route: Endpoint, body: bytes | None, *, takes_part: bool
+        self,
+        pool: ConnectionPool,
+        route: Endpoint,
+        body: bytes | None,
+        may_send: Callable[[], bool],
+        *,
+        takes_part: bool,
     ) -> None:
-        self._takes_part = takes_part
+        self._takes_part, self._may_send = takes_part, may_send
         self.outcome: asyncio.Future[tuple[int, bytes] | str] = pool.loop.create_future()
         super().__init__(pool, route.origin, route.request(body))
+
+    def may_send(self) -> bool:
+        return self._may_send()
 
     def on_unreachable(self, cause: str) -> None:
         self.settle(f"{_UNREACHABLE}{cause}")
@@ -169,12 +179,13 @@ async def fetch(
     timeout_s: float,
     *,
     takes_part: bool = False,
+    may_send: Callable[[], bool] = lambda: True,
 ) -> tuple[int, bytes]:
     """The status and the body of a small reply, or with `takes_part` the start of any.
 
-    Raises FetchError.
+    Raises FetchError. `may_send` is asked just before each write, and after a no it only waits.
     """
-    exchange = _Fetch(pool, route, body, takes_part=takes_part)
+    exchange = _Fetch(pool, route, body, may_send, takes_part=takes_part)
     timer = pool.loop.call_later(timeout_s, exchange.settle, f"no reply within {timeout_s:g} s")
     try:
         outcome = await exchange.outcome

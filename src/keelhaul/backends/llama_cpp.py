@@ -65,7 +65,9 @@ async def require_whole_prompt(
     """Raises AttemptError if some of the prompt was dropped, or if that cannot be ruled out."""
     api, read = OwnApi(pool, stream.attempt.server, stream.model), completion.prompt_tokens or 0
     if read >= _LEAST_CUT_TOKENS:
-        sent = await api.count(chat_body(stream.prompt, stream.model, stream.dialect))
+        # A completion counts its stem as output.
+        prompt = msgspec.structs.replace(stream.prompt, join=None)
+        sent = await api.count(chat_body(prompt, stream.model, stream.dialect))
         if sent > read + _SLACK_TOKENS:
             message = f"llama.cpp read {read} of the prompt's {sent} tokens"
             raise AttemptError(Fault.CONTEXT, message)

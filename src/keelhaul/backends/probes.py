@@ -82,7 +82,7 @@ class Asker:
             raise AttemptError(fault, str(error)) from None
         if status != 200:
             raise status_error(status, reply)
-        return _reply_in(reply)
+        return reply_in(reply)
 
 
 @dataclass(frozen=True, slots=True)
@@ -209,7 +209,7 @@ class _Chunk(msgspec.Struct):
     error: object = None
 
 
-def _reply_in(events: bytes) -> Reply:
+def reply_in(events: bytes) -> Reply:
     chunks = []
     for line in events.splitlines():
         with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError):

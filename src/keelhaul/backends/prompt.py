@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from keelhaul.backends import arguments
 from keelhaul.backends.dialect import Dialect
+from keelhaul.backends.joins import Join
 from keelhaul.config.schema import Model
 from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import Message, TextPart, ToolCall
@@ -18,6 +19,8 @@ from keelhaul.jobs.tool_choice import ToolChoice, name_of
 from keelhaul.routing.interface import Attempt
 
 CONTROL_INPUT = "This is a health check."
+# What asks vLLM, SGLang and llama.cpp to go on with the last message.
+CONTINUING = {"continue_final_message": True, "add_generation_prompt": False}
 _SYSTEM_ROLES = ("system", "developer")
 _GAP = "\n\n"
 # This is one token in every vocabulary, however often it is repeated.
@@ -44,6 +47,8 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
     max_tokens: int
     is_for_judge: bool = False
     cache_salt: str | None = None
+    # Set if the request continues a stem, whose tokens count toward `max_tokens`.
+    join: Join | None = None
 
     @classmethod
     def of(cls, attempt: Attempt) -> "Prompt":
@@ -77,6 +82,10 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
 def chat_body(prompt: Prompt, model: Model, dialect: Dialect, interval: int | None = None) -> bytes:
     body = _body(prompt, model, step_messages(prompt, dialect), dialect)
     body[dialect.limit_name], body["stream"] = prompt.max_tokens, True
+    if prompt.join is not None:
+        body["messages"].append(_Text("assistant", prompt.join.given))
+        body[dialect.limit_name] -= prompt.join.tokens
+        body |= CONTINUING
     if dialect.takes_stream_options:
         body["stream_options"] = _USAGE
     if interval is not None:

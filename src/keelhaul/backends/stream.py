@@ -30,6 +30,8 @@ TOKEN_GAP_S = 0.8
 _UNREAD_CHARS = 2048
 # A watched stream this old is read only when its text is relayed, so its end may wait that long.
 _LONG_S = 4.0
+# After this silence, a live step's text is made ready for another attempt to continue.
+_PAUSED_S = 0.5
 
 Outcome = Completion | AttemptError
 
@@ -194,6 +196,8 @@ class Stream(Exchange):
                 self.on_unreachable("timed out")
         elif connection.status == 200:
             self.attempt.replied_at = self.attempt.replied_at or connection.heard_at
+            if self.draft and now - (self.attempt.last_heard_at or now) > _PAUSED_S:
+                self._offer_stem()
             if answer.done or (answer.has_ended and now - connection.heard_at > TAIL_S):
                 self.on_response(connection, None)
             elif self.interval and answer.chars and now - connection.heard_at > OVERDUE_S:
@@ -276,7 +280,7 @@ class Stream(Exchange):
             self._chars, attempt.streamed_chars = chars, max(chars, attempt.streamed_chars + 1)
             model_id = self._answer.model_id
             attempt.model_id = self._true_id(model_id) if self._listed else model_id
-            attempt.last_heard_at = connection.heard_at
+            attempt.last_heard_at, attempt.next_stem = connection.heard_at, None
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at
                 self._request = b""  # it can be megabytes, and will not be sent again
@@ -296,6 +300,12 @@ class Stream(Exchange):
         self._run_offset = draft.next_offset
         is_plain = self._run_offset and self._answer.has_runs_of_text
         self._audience = draft.audience if is_plain else None
+
+    def _offer_stem(self) -> None:
+        # Any more text must go through the executor, which may prefer another attempt's by then.
+        self._audience = None
+        if self.attempt.may_be_continued and self.attempt.next_stem is None:
+            self.attempt.next_stem = self._answer.stem()
 
     def _has_held_tokens(self, connection: Connection) -> bool:
         """A parser may hold a call back until it is whole, and send an empty chunk for each token.
@@ -347,4 +357,6 @@ class Stream(Exchange):
                 self._intervals.note_reasoning(self.model.name)
             if isinstance(outcome, AttemptError):
                 outcome.cut_text = self._answer.has_text
+                self.attempt.next_stem = None
+                self._offer_stem()
             self._on_outcome(self, outcome)

@@ -129,6 +129,8 @@ def _print_decision(decision: Decision) -> None:
         f"{decision.started_s:.2f} to {decision.ended_s:.2f} s on {decision.model} at "
         f"{decision.server} ({decision.reason}): {decision.outcome}{score}"
     )
+    if decision.stem_chars:
+        click.echo(f"It went on from the first {decision.stem_chars} characters, written earlier.")
     if decision.judge:
         verdict = "gave no usable grade" if decision.quality_score is None else "graded it"
         click.echo(f"The judge, {decision.judge}, {verdict} in {decision.judged_s:.2f} s.")

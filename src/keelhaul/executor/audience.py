@@ -1,12 +1,11 @@
 """Who watches a job, and the text that a newcomer has missed. See `leader/drafts.py`."""
 
-from collections import defaultdict
-
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.drafts import (
     MOST_CHARS_A_PIECE,
     Addressee,
     Drafts,
+    Held,
     Piece,
     Subscriber,
     Subscriptions,
@@ -15,21 +14,26 @@ from keelhaul.leader.drafts import (
 
 class DraftOutbox:
     def __init__(self) -> None:
-        self._pieces = defaultdict[tuple[Addressee, int | None], list[Piece]](list)
+        self._drafts: dict[tuple[Addressee, int | None], Drafts] = {}
 
     def __bool__(self) -> bool:
-        return bool(self._pieces)
+        return bool(self._drafts)
 
-    def add(self, to: Addressee, handout: int | None, piece: Piece) -> None:
-        self._pieces[to, handout].append(piece)
+    def add(self, to: Addressee, handout: int | None, piece: Piece, writer: str = "") -> None:
+        if (drafts := self._drafts.get((to, handout))) is None:
+            drafts = self._drafts[to, handout] = Drafts(to, [], handout)
+        drafts.pieces.append(piece)
+        *_, offset, _, source = piece
+        if writer and not offset:
+            drafts.writers[source] = writer
 
     def pop(self) -> Drafts:
-        (to, handout), pieces = self._pieces.popitem()
-        return Drafts(to, pieces, handout)
+        return self._drafts.popitem()[1]
 
 
 class Audience:
     __slots__ = (
+        "_asked",
         "_chars",
         "_handout",
         "_has_moved",
@@ -37,8 +41,11 @@ class Audience:
         "_outbox",
         "_pieces",
         "_subscriptions",
+        "_writer",
         "latest",
+        "longest",
         "sole_source",
+        "unreported",
     )
 
     def __init__(self, outbox: DraftOutbox, *, has_moved: bool) -> None:
@@ -47,7 +54,11 @@ class Audience:
         # Its source while only one watcher reads it, and else 0. See `eventloop/listeners.py`.
         self.sole_source = 0
         self._pieces: list[str] = []
-        self._chars = 0
+        self._chars, self._writer = 0, ""
+        # For a job that has moved: the watchers that have yet to report, and the longest report.
+        self._asked: set[int] = set()
+        self.unreported: set[int] = set()
+        self.longest: Held | None = None
         self._outbox, self._has_moved = outbox, has_moved
         self._handout: int | None = None
         self._subscriptions = Subscriptions()
@@ -70,21 +81,34 @@ class Audience:
                 self._pieces = ["".join(self._pieces)]
                 text = self._pieces[0][start : start + MOST_CHARS_A_PIECE]
                 piece = [subscriber.number], held.step, held.attempt, start, text, held.source
-                self._outbox.add(subscriber.to, self._handout, piece)
+                self._outbox.add(subscriber.to, self._handout, piece, self._writer)
         elif self._has_moved:
             # An earlier executor may wake and speak before this one has any text of its own.
             empty = [subscriber.number], 0, 0, 0, "", subscriber.source
             self._outbox.add(subscriber.to, self._handout, empty)
+            self._note_report(subscriber)
+
+    def _note_report(self, subscriber: Subscriber) -> None:
+        if subscriber.number not in self._asked:
+            self._asked.add(subscriber.number)
+            self.unreported.add(subscriber.number)
+        # A leader keeps subscriptions, so this may be a report to an earlier executor.
+        if (held := subscriber.held) is None or held.handout != self._handout:
+            return
+        self.unreported.discard(subscriber.number)
+        if len(held.text) > len(self.longest.text if self.longest else ""):
+            self.longest = held
 
     def has_left(self, now: float) -> bool:
         self._subscriptions.lapse(now)
         return not self._group()
 
-    def add(self, attempt: Draft, offset: int, text: str) -> None:
-        """`attempt` names the text's source, and has none itself."""
+    def add(self, attempt: Draft, offset: int, text: str, writer: str = "") -> None:
+        """`attempt` names the text's source. `writer` is its model, if it could be continued."""
         step, number, source, held = attempt.step, attempt.attempt, attempt.source, self.latest
         if offset == 0:
-            self.latest, self._pieces = attempt, []
+            self.latest, self._pieces, self._writer = attempt, [], writer
+            self.longest = None
         elif held is None or held.source != source or offset != self._chars:
             return
         self._pieces.append(text)
@@ -92,7 +116,9 @@ class Audience:
         self.sole_source = source if self._subscriptions.has_only_one else 0
         text = text[:MOST_CHARS_A_PIECE]
         for to, numbers in (self._numbers or self._group()).items():
-            self._outbox.add(to, self._handout, (numbers, step, number, offset, text, source))
+            self._outbox.add(
+                to, self._handout, (numbers, step, number, offset, text, source), writer
+            )
 
     def _group(self) -> dict[Addressee, list[int]]:
         self._numbers = numbers = dict[Addressee, list[int]]()

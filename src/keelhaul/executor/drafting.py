@@ -46,5 +46,6 @@ class DraftSender:
                 return None
             if branch.is_live:
                 branch.streaming = attempt
-        run.audience.add(draft, offset, text)
+        writer = attempt.model if attempt.may_be_continued and branch.is_live else ""
+        run.audience.add(draft, offset, text, writer)
         return run.audience if branch.is_live else None

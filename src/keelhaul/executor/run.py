@@ -56,6 +56,8 @@ class Branch(Task):
     # From the job's acceptance until the step was ready here, and its latest requests that ended.
     ready_s: float = 0.0
     spans: tuple[Span, ...] = ()
+    # Whether it has been held back for its watchers' reports.
+    has_awaited_stem: bool = field(default=False, kw_only=True)
 
     @property
     def is_current(self) -> bool:

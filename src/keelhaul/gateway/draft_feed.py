@@ -6,14 +6,16 @@ import secrets
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from weakref import WeakValueDictionary
 
 from keelhaul.eventloop import listeners
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.room import NO_LIMIT
 from keelhaul.gateway.local_jobs import Waiters
+from keelhaul.gateway.shown_text import ShownText
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import Draft
-from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, Addressee, Drafts, Subscriber
+from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, Addressee, Drafts, Held, Subscriber
 from keelhaul.peers.requests import Read, Subscribe, WantedDrafts
 
 _RENEW_S = 3.0
@@ -22,6 +24,8 @@ _RENEWAL_GRAIN_S, _EARLY_PART = 0.1, 1 / 6
 _MOST_A_REQUEST = 256
 # Whoever follows the job itself meets the same trouble, and decides when to give up.
 _RETRY_S = 0.2
+# Renewals carry a watcher's report for this long, since one may fail. The executor waits for less.
+_REPORTED_S = 2.0
 _SHORTCUT_S = 0.000_02
 
 
@@ -34,7 +38,10 @@ class Watcher:
         "_is_behind",
         "_job",
         "_offset",
+        "_report",
+        "_report_until",
         "_shortcut",
+        "_shown",
         "_source",
         "_unread",
         "_woken",
@@ -49,6 +56,10 @@ class Watcher:
         self._source = self._offset = 0
         # The latest of its job's hand-outs from which any text has come.
         self._handout = 0
+        # All that has come of `_source`, if it could be continued.
+        self._shown: ShownText | None = None
+        # What it last told an executor that had announced itself.
+        self._report, self._report_until = Held(0), 0.0
         self._unread: Draft | None = None
         # Whether the executor may hold text that it will not send again unless it is asked.
         self._is_behind = False
@@ -75,7 +86,8 @@ class Watcher:
         self._feed.remove(self)
 
     def wanted(self, to: Addressee) -> WantedDrafts:
-        job, subscriber = self._job, Subscriber(to, self.number, self._source, self._offset)
+        held = self._report if self._feed.now() < self._report_until else None
+        job, subscriber = self._job, Subscriber(to, self.number, self._source, self._offset, held)
         return WantedDrafts(subscriber, job.key_hash, job.job_id, job.tenant)
 
     def follows(self, handout: int | None) -> bool:
@@ -87,19 +99,34 @@ class Watcher:
             self._stop_listening()
         return handout == self._handout
 
+    def report(self) -> None:
+        """Tell the executor of the latest hand-out, once, what its step can go on from."""
+        if self._report.handout != (handout := self._handout):
+            self._report = self._shown.held(handout) if self._shown else Held(handout)
+            self._report_until = self._feed.now() + _REPORTED_S
+            self._feed.renew(self)
+
+    def begin(self, source: int, writer: str | None) -> None:
+        """The next piece is an attempt's first, which its client must see as such."""
+        if source != self._source:
+            self._stop_listening()
+            self._source, self._offset, self._unread, self._shortcut = source, 0, None, None
+            self._shown = self._feed.shown.setdefault(source, ShownText(writer)) if writer else None
+            self._report = Held(self._report.handout)
+
     def receive(self, step: int, attempt: int, offset: int, text: str, source: int) -> None:
         """A piece may repeat text, or leave a gap."""
+        if source == self._source and self._shown is not None:
+            self._shown.add(offset, text)
         if (
             source == self._source
+            and self._shortcut is not None
             and 0 <= (seen := self._offset - offset) <= len(text) < MOST_CHARS_A_PIECE
             and (seen == len(text) or self._feed.cpu.slip_in(_SHORTCUT_S))
             and self._take(self._offset, text[seen:])
         ):
             listeners.by_source[source] = self._take
             return
-        if source != self._source and not offset:
-            self._stop_listening()
-            self._source, self._offset, self._unread = source, 0, None
         unread = self._unread
         is_full = unread is not None and len(unread.text) >= MOST_CHARS_A_PIECE
         if is_full or source != self._source or offset > self._offset:
@@ -123,6 +150,8 @@ class Watcher:
         if text and not self._shortcut(text):
             return False
         self._offset += len(text)
+        if self._shown is not None:
+            self._shown.add(offset, text)
         return True
 
     def _stop_listening(self) -> None:
@@ -140,9 +169,12 @@ class DraftFeed:
         self.cpu = cpu
         self._ask, self._way = ask, way
         self._loop = asyncio.get_running_loop()
+        self.now = self._loop.time
         # Text for this process's predecessor may still be on its way, and may be another tenant's.
         self._numbers = itertools.count(secrets.randbits(62))
         self._watchers: dict[int, Watcher] = {}
+        # By source, for as long as a watcher has it.
+        self.shown = WeakValueDictionary[int, ShownText]()
         # When each is to be renewed, the soonest first.
         self._renewals = OrderedDict[Watcher, float]()
         self._urgent = Waiters()
@@ -162,8 +194,14 @@ class DraftFeed:
         for numbers, step, attempt, offset, text, source in drafts.pieces:
             for number in numbers:
                 watcher = self._watchers.get(number)
-                if watcher is not None and watcher.follows(drafts.handout) and text:
+                if watcher is None or not watcher.follows(drafts.handout):
+                    continue
+                if text:
+                    if not offset:
+                        watcher.begin(source, drafts.writers.get(source))
                     watcher.receive(step, attempt, offset, text, source)
+                else:
+                    watcher.report()
 
     def renew(self, watcher: Watcher) -> None:
         self._renewals[watcher] = 0.0

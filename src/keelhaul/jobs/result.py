@@ -55,6 +55,8 @@ class Decision(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     judged_s: float = 0.0
     # The mean number of requests that its executor had on that server meanwhile, itself included.
     batch_size: float = 0.0
+    # If it went on from an earlier attempt's text: how many of the output's characters that was.
+    stem_chars: int = 0
 
 
 class StepResult(msgspec.Struct, frozen=True, gc=False):

@@ -9,6 +9,10 @@ is lost on the way is sent again.
 
 An executor that was paused or cut off may go on sending text for a job that has moved. So text
 names its job's hand-out, and a watcher passes over any from an earlier one than it has seen.
+
+A job's next executor first announces its hand-out, with an empty piece. A watcher then reports the
+live text that it has, for the step to go on from. It has already stopped taking text of earlier
+hand-outs, so an executor that wakes cannot add to what was reported.
 """
 
 import msgspec
@@ -30,6 +34,15 @@ class Addressee(msgspec.Struct, frozen=True, array_like=True, gc=False, cache_ha
     node: str
 
 
+class Held(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A watcher's answer to the announcement of a hand-out."""
+
+    handout: int
+    # The model that wrote the text. Either is empty if there is nothing to continue.
+    model: str = ""
+    text: str = ""
+
+
 class Subscriber(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A watcher that has `offset` code points of the attempt `source`, or zeros at first."""
 
@@ -38,6 +51,7 @@ class Subscriber(msgspec.Struct, frozen=True, array_like=True, gc=False):
     number: int
     source: int = 0
     offset: int = 0
+    held: Held | None = None
 
 
 class Drafts(msgspec.Struct, array_like=True, gc=False, tag=35):
@@ -45,6 +59,8 @@ class Drafts(msgspec.Struct, array_like=True, gc=False, tag=35):
     pieces: list[Piece]
     # The highest in any `Watch` of these pieces' jobs. An executor of 0.6.0 does not say.
     handout: int | None = None
+    # By source: the model of each text that begins in these pieces and could be continued.
+    writers: dict[int, str] = {}
 
 
 class Subscriptions:

@@ -33,6 +33,17 @@ LOST_THINKING_S, LOST_PAUSED_S = 20.0, 8.0
 _NEW = JobProgress(JobRequest())
 
 
+class Stem(msgspec.Struct, frozen=True, gc=False):
+    """The start of a live step's output, which a client may have seen. It ends between tokens."""
+
+    text: str
+    # The model or adapter that wrote it. No other may continue it.
+    model: str
+    # For a score from log-probabilities: the sum of its tokens' chances, and how many had one.
+    chance_sum: float = 0.0
+    chance_count: int = 0
+
+
 @dataclass(slots=True, eq=False)
 class Task:
     """A job in flight, with one step at hand. Each that runs beside it has a task of its own."""
@@ -66,6 +77,8 @@ class Task:
     is_background: bool = field(init=False)
     # Set by the driver once it has passed on text of a live step. No other attempt may then win.
     streaming: "Attempt | None" = field(default=None, kw_only=True)
+    # Set by the driver before `advance`: the live step's text from an executor that was lost.
+    stem: Stem | None = field(default=None, kw_only=True)
     # Set by the router once the current step has an output, which it may hold for a grade or a
     # better one. The output is lost if the task is dropped. See also `Router.settle_held`.
     has_output: bool = field(init=False, default=False)
@@ -157,6 +170,12 @@ class Attempt:
     graded: "Completion | None" = field(default=None, kw_only=True, repr=False)
     # Whether it has a fixed prompt in place of the step's, and only shows that its server works.
     is_control: bool = field(default=False, kw_only=True)
+    # The text that it continues. Its watcher and its completion get that too, as their start.
+    stem: Stem | None = field(default=None, kw_only=True, repr=False)
+    # Set by the driver before it passes on any text: whether another attempt could continue that.
+    may_be_continued: bool = field(default=False, kw_only=True)
+    # Set by the driver while such an attempt is paused, and at its failure: all its text.
+    next_stem: Stem | None = field(default=None, kw_only=True, repr=False)
     # Set by the driver if the attempt has a span of its own.
     traceparent: str | None = field(default=None, kw_only=True)
 
@@ -262,6 +281,8 @@ class Failure(msgspec.Struct, frozen=True, gc=False):
     is_in_stream: bool = False
     # The step was not sent, since a probe has shown that its model would not see its tools there.
     drops_tools: bool = False
+    # The server did not show that it would continue the attempt's stem, so it was not asked to.
+    cannot_continue: bool = False
 
 
 @dataclass(slots=True)

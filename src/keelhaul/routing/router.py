@@ -13,7 +13,7 @@ from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.jobs.step_ids import NO_STEP, index_of, item_of
 from keelhaul.money.funds import Funds
 from keelhaul.routing import kv_memory
-from keelhaul.routing.attempts import memo, record, requests, vetting
+from keelhaul.routing.attempts import continuing, memo, record, requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.obstacles import Obstacles
 from keelhaul.routing.attempts.retries import Retries
@@ -239,6 +239,8 @@ class PolicyRouter:
         task.streaming = None
         job.step = Step(job, index, request.steps[index], now, prompt_chars, job.step_tokens[0])
         job.step.attempts = job.step.history.spent = spent
+        if task.stem is not None and task.is_live:
+            continuing.inherit(self.state, job.step, task.stem)
         task.obstacle = ""
         if job.last_server:
             task.crashes, task.memo = (), b""

@@ -7,7 +7,15 @@ from collections.abc import Iterable, Mapping
 
 from keelhaul.config.permitted import step_objection
 from keelhaul.jobs.step_ids import title_of
-from keelhaul.routing.attempts import copies, memo, record, requests, starting_over, vetting
+from keelhaul.routing.attempts import (
+    continuing,
+    copies,
+    memo,
+    record,
+    requests,
+    starting_over,
+    vetting,
+)
 from keelhaul.routing.attempts.grading import Grading, TakeOutput
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
@@ -152,6 +160,12 @@ class Dispatcher:
         if isinstance(streaming := step.job.task.streaming, Run):
             if not streaming.live:
                 self.end_live_step(now, step, "attempts_exhausted", "Its request was closed.")
+            return
+        if continuing.is_hopeless(now, step):
+            if problem := continuing.call_off(self._state, now, step):
+                self.end_live_step(now, step, *problem)
+            elif step.job.task.streaming is None:
+                self.route(now, step)
             return
         if step.history.is_given_up and step.history.problem is not None:
             self.give_up(now, step, *step.history.problem)

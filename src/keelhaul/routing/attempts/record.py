@@ -80,6 +80,7 @@ def _decision(
         judge=run.judge,
         judged_s=_round(run.judged_s),
         batch_size=round(run.batch_size * 10) / 10,
+        stem_chars=len(run.stem.text) if run.stem else 0,
     )
 
 

@@ -40,6 +40,8 @@ def send(state: RouterState, now: float, step: Step, choice: Choice, server: Ser
         predicted_rest=choice.tokens,
         revise_at_chars=REVISION_CHARS * choice.tokens,
     )
+    if step.history.continuation is not None:
+        run.stem = step.history.continuation.stem
     kv_memory.note_start(state, now, run)
     step.attempts, step.awaited = step.attempts + 1, None
     step.runs.append(run)

@@ -3,7 +3,7 @@
 import itertools
 import math
 
-from keelhaul.routing.attempts import memo, record, requests
+from keelhaul.routing.attempts import continuing, memo, record, requests
 from keelhaul.routing.attempts.controls import Controls
 from keelhaul.routing.attempts.dispatch import TOO_LONG, Dispatcher
 from keelhaul.routing.interface import Failure, Fault, SpendRetry
@@ -63,6 +63,11 @@ class Retries:
         step, fault = run.step, failure.fault
         said = _note(now, run, failure)
         step.history.fell_silent_on = None
+        if failure.cannot_continue and continuing.note_unable(run):
+            self._dispatcher.retry(now, step)
+            return
+        if run is run.task.streaming:
+            continuing.after_failure(self._state, now, run, failure, _code(failure))
         if run is run.task.streaming:
             if fault is not Fault.CONTEXT:
                 blame.note_failure(self._state, now, run, failure)

@@ -3,7 +3,7 @@
 import math
 
 from keelhaul.clock import PauseAwareClock
-from keelhaul.routing.attempts import copies, pulse, requests, silence, starting_over
+from keelhaul.routing.attempts import continuing, copies, pulse, requests, silence, starting_over
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
 from keelhaul.routing.culprits import works_on_step
@@ -176,6 +176,10 @@ class Watchdog:
         step.job.note_progress(run.alive_at)
         if run.overdue_since is not None and not run.is_overdue:
             self._resume(now, run)
+            return
+        may_go_on = run is run.task.streaming and run.next_stem and silent_s >= patience_s
+        if may_go_on and not silence.is_excused(now, run, patience_s):
+            continuing.after_silence(self._state, now, run)
         if run is run.task.streaming:
             if silence.breaks_stream(now, run, silent_s):
                 cause = f"Its server sent no text for {silent_s:.0f} s."
@@ -226,6 +230,10 @@ class Watchdog:
 
     def _resume(self, now: float, run: Run) -> None:
         """An overdue request is streaming again, so a copy that has got less far is needless."""
+        if run.task.streaming not in (None, run):
+            # The client is reading a copy by now, however little that has written.
+            requests.close(self._state, now, run)
+            return
         run.stalled = run.should_move = False
         run.overdue_since = None
         run.choice.model.speed.observe_pause(run.longest_pause_s)

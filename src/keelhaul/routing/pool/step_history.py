@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from keelhaul.jobs.result import Decision
-from keelhaul.routing.interface import Failure
+from keelhaul.routing.interface import Failure, Stem
 from keelhaul.routing.pool.crashes import Loss
 from keelhaul.routing.pool.limits import Fit, ServerProfile
 
@@ -21,6 +21,19 @@ MAX_FAILURES = 8
 # This many of them are kept for servers that are likely to work.
 LAST_ATTEMPTS = 2
 SHUN_S = 5.0
+
+
+class Continuation(msgspec.Struct):
+    """What a live step goes on from. See `attempts/continuing.py`."""
+
+    stem: Stem
+    model: ModelState
+    # The servers that did not show that they would continue it.
+    unable: set[Server]
+    # The server that broke off, and the code and words to fail with if no other takes over.
+    # Neither is known if the stem is from an earlier executor.
+    left: Server | None = None
+    problem: tuple[str, str] | None = None
 
 
 class StepHistory(msgspec.Struct, eq=False):
@@ -46,6 +59,7 @@ class StepHistory(msgspec.Struct, eq=False):
     first_without_model_at: float = math.inf
     # Set once only the requests that are still open can save it.
     is_given_up: bool = False
+    continuation: Continuation | None = None
 
     # Servers that failed it and until when to shun them, and those that ran or rejected it.
     avoided: dict[Server, float] = {}

@@ -14,6 +14,8 @@ LEAST_USUAL_S = 0.02
 
 
 def measure(now: float, run: Run, completion: Completion, woke_at: float, teaches: bool) -> None:
+    if run.stem is not None:
+        return  # Its tokens include the stem's, and its time that of the checks.
     speed, prompt_chars = run.choice.model.speed, run.step.prompt_chars
     # An image's size is only a guess, which would spoil the model's rate for text.
     is_text = not run.step.job.task.request.sends_images(run.step.request)

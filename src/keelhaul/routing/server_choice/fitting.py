@@ -110,6 +110,9 @@ def asked_of(step: Step, model: ModelState) -> Model:
     """What to ask a permitted model's servers for: itself, or one of its adapters."""
     job, task = step.job, step.job.task
     trial = task.request.trial
+    if job.permits.has_adapters and (continuation := step.history.continuation) is not None:
+        # Only the model or adapter that wrote a stem may go on from it.
+        return min(variants(step, model), key=lambda each: each.name != continuation.stem.model)
     if not job.permits.has_adapters or (trial is None and step.request.models is None):
         return model.config
     order = [*trial_ranking(step), *(step.request.models or ())]
@@ -122,6 +125,8 @@ def asked_of(step: Step, model: ModelState) -> Model:
 
 def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]:
     """The models that might run the step, whatever the state of their servers."""
+    if (continuation := step.history.continuation) is not None:
+        models = [model for model in models if model is continuation.model]
     is_long = step.prompt_chars > min((m.config.context_tokens for m in models), default=0)
     least_context = _least_prompt_tokens(step) if is_long else 0
     return [
@@ -146,7 +151,9 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
     If none of those has a healthy server, any that has one and room for the usual output is added.
     """
     is_free = step.job.permits.is_free(step.job.task.request, step.index)
-    is_plain = is_free and not (step.history.fits or step.history.barred)
+    is_plain = is_free and not (
+        step.history.fits or step.history.barred or step.history.continuation
+    )
     ample = step.wanted_tokens
     if step.request.max_tokens is None:
         ample = max(ample, math.ceil(ROOM_MARGIN * step.tokens))

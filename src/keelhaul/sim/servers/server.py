@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from dataclasses import replace
 
 import msgspec
 
@@ -19,8 +20,10 @@ from keelhaul.sim.servers.spec import Placement
 from keelhaul.sim.servers.stream import Stream
 from keelhaul.sim.world import Answer, World, answer
 from keelhaul.sim.world.exchange import CONTINUED_NONCES, rest_of_answer
+from keelhaul.sim.world.spec import CHARS_PER_TOKEN
 
 _REFUSALS = {"loading": 503, "http_429": 429, "http_500": 500, "http_503": 503}
+_FEWER_TOKENS_THAN_A_MARKER = 8
 _PROBES = (b"/v1/models", b"/health")
 
 
@@ -180,7 +183,11 @@ class ModelServer:
         if self._continues:
             nonce = 0 if chat.temperature == 0 else nonce % CONTINUED_NONCES
         worsen = self._condition.worsen
-        return answer(world, name, prompt.text, nonce=nonce, max_tokens=limit, skill_drop=worsen)
+        whole = answer(world, name, prompt.text, nonce=nonce, max_tokens=limit, skill_drop=worsen)
+        if self._continues and limit <= _FEWER_TOKENS_THAN_A_MARKER:
+            # A probe sends this text back, and expects it to count for as many tokens as here.
+            return replace(whole, text=whole.text[: limit * CHARS_PER_TOKEN])
+        return whole
 
     def _refuse(
         self, connection: Connection, chat: Chat, prompt_tokens: int, fault: str | None

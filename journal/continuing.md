@@ -1,0 +1,62 @@
+# Continuing a live step from its stem
+
+**Problem.** A live chat broke if its server or its executor died. On 0.7.0 at peak load, a killed server broke 24 of 165 open chats, a hung one 14 of 113, and a killed runner 14 of 47.
+A prototype of 100 lines sent the text so far to another server, and broke none. It took every server on trust, and kept no count of tokens.
+
+## What the study had measured
+
+On llama.cpp with SmolLM2, 16 greedy answers of 56 tokens were cut and continued.
+
+| the cut | the same as unbroken, at 16 bits | at 8 bits |
+| --- | --- | --- |
+| After a token that ends in no white space | 48 of 48 | 30 of 48, and only 3 differences began at the cut |
+| After a token that ends in white space | 7 of 8 | 8 of 10 |
+| Inside a token | 0 of 32 | 0 of 32 |
+
+A server that ignores the field answers 200 and starts again. Its count of prompt tokens showed that in all three such set-ups, by 2 or 6 tokens too many.
+Going on with another model was ruled out, since nothing measures the quality of a two-model answer.
+
+## Checking each continuation
+
+A probe is not enough, since a server can be restarted with other flags. The real reply's usage comes at its end, when the client has already read it.
+
+| option | verdict |
+| --- | --- |
+| Leave the stem's last tokens out, and require them again | Proves nothing about a sampled answer. |
+| Ask for usage in every chunk | Only vLLM and SGLang can, and we would not know what count to expect. |
+| Refuse a reply that begins as the stem does | Free, but catches only greedy answers. Kept as a last guard. |
+| Repeat the probe before each continuation | Misses a template that treats this conversation differently. |
+| **Count the real prompt alone, and with one known token** | Built. A third count, with the real stem, gives its exact length for `max_tokens` and usage. |
+
+The counts cost three short requests, which a prefix cache makes cheap. They go one at a time, so they need no slot but the attempt's. Running them beside the real request would be quicker, but on a full server they would wait for it to end.
+
+## When to probe
+
+The plan was to probe every server ahead. We probe only when a step is first continued there, so a pool in which nothing fails sends nothing.
+The router then does not know which servers can continue. That is harmless after a death. After a silence it would be wrong to close a stream that might resume, so **the silent request stays open, and whichever writes first wins**.
+That is the rule for steps that nobody watches, so the router needed only to unpin the step.
+
+## White space at the cut
+
+Some templates trim the last message. The study proposed holding back any chunk that ends in white space. That delays text in every chat for the sake of a rare one, and holds all of it where each token ends in a space.
+We ask the server whether it trims, only when a stem ends so. If it does, it gets the stem up to its last word, and must write the rest again. A sampled reply that does not is discarded unseen, and the step is tried again.
+
+## Where the stem comes from
+
+| | |
+| --- | --- |
+| After a server's fault | From the attempt's own answer, and not from what the executor passed on. With the [direct relay](native-reader.md), a client may be ahead of the executor. |
+| After an executor's loss | From the watchers. The watchers of one text in a process share a copy, as UTF-8. |
+
+The new attempt's drafts begin at offset 0, with the stem. So the client's existing comparison of a repeated start is the last guard, and any mistake here ends in `stream_superseded`.
+
+**A wrong guess:** that a job's watchers are known when it is handed out. The first cluster test killed a node that both led and ran the job, and the new leader handed the job out before its watcher had subscribed again. For 2 s after a change of leader, a moved live step now waits even if nobody is known to watch it.
+
+**A trap:** once a copy has won, the silent request may wake. The router closed copies that had written less than it, which would have ended the stream. It now closes the one that woke.
+
+## Left for later
+
+- Steps with tools that have shown only text, reasoning, and formats.
+- Handing a flowing stream over in a planned stop. `Attempt.next_stem` is only set at a pause or a failure.
+- A keyed chat that runs in its client's own process has only one copy of its text.
+- A stem that a watcher has only in part, cut at a piece's limit of 16,384 characters, is not reported, since it may end inside a token.

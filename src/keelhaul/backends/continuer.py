@@ -1,0 +1,71 @@
+"""Sends the short requests by which a server shows that it will continue a stem."""
+
+import asyncio
+import functools
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from keelhaul.backends import continuing
+from keelhaul.backends.continuing import CONTINUES, CannotContinue
+from keelhaul.backends.dialect import Dialect
+from keelhaul.backends.exchange import FetchError, fetch
+from keelhaul.backends.faults import AttemptError, status_error
+from keelhaul.backends.joins import Join
+from keelhaul.backends.pool import ConnectionPool, route
+from keelhaul.backends.probes import Probes, reply_in
+from keelhaul.backends.prompt import Prompt, chat_body
+from keelhaul.config.schema import Model
+from keelhaul.routing.interface import Attempt, Fault, Stem
+
+# It is the router that decides when to give up.
+_TIMEOUT_S = 3600.0
+
+
+class Continuer:
+    """The requests go one at a time, in the attempt's slot."""
+
+    def __init__(
+        self, pool: ConnectionPool, probes: Probes, may_send: Callable[[Attempt], bool]
+    ) -> None:
+        self._pool, self._probes, self._may_send = pool, probes, may_send
+
+    async def join(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> Join:
+        """Raises CannotContinue, or AttemptError if the server may do better later."""
+        stem, asked = attempt.stem, (attempt.server, model, CONTINUES)
+        assert stem is not None
+        if stem.model != model.name or not continuing.may_continue(prompt, model):
+            raise CannotContinue("its model may not continue this text")
+        if self._probes.is_due(*asked):
+            if error := await asyncio.shield(self._probes.ask(*asked)):
+                raise error
+            attempt.kept_alive_at = self._pool.loop.time()
+        if not (token := self._probes.known(*asked)):
+            raise CannotContinue("it failed its probe")
+        count = functools.partial(self._count, attempt, prompt, model, dialect)
+        try:
+            return await continuing.check(count, stem, token)
+        except CannotContinue:
+            self._probes.forget(*asked)  # The server may have been replaced.
+            raise
+
+    async def _count(
+        self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect, text: str
+    ) -> int:
+        join = Join(Stem(text, model.name), text, 0, 0) if text else None
+        body = chat_body(replace(prompt, max_tokens=1, join=join), model, dialect)
+        chats = route("POST", model.address(attempt.server), "/chat/completions", model.api_key)
+        may_send = functools.partial(self._may_send, attempt)
+        try:
+            status, reply = await fetch(self._pool, chats, body, _TIMEOUT_S, may_send=may_send)
+            if status != 200:
+                raise status_error(status, reply)
+            tokens = reply_in(reply).usage.prompt
+        except (FetchError, AttemptError) as error:
+            if isinstance(error, AttemptError) and error.fault is Fault.OVERLOADED:
+                raise
+            raise CannotContinue(str(error)) from None
+        if tokens is None:
+            raise CannotContinue("it gave no count of tokens")
+        attempt.kept_alive_at = self._pool.loop.time()
+        return tokens

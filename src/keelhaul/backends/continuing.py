@@ -1,0 +1,82 @@
+"""Make sure that a server will continue a stem, before it is asked to (journal/continuing.md).
+
+A server that ignores the request's fields answers 200 and starts again. Its count of the prompt's
+tokens gives it away: one that continues adds the stem and nothing else, while one that closes the
+assistant's turn adds the tokens that close it.
+"""
+
+import re
+from collections.abc import Awaitable, Callable
+
+from keelhaul.backends.joins import Join
+from keelhaul.backends.probes import Asker, Question, fresh_message
+from keelhaul.backends.prompt import CONTINUING, Prompt
+from keelhaul.backends.reasoning import USUAL_TAG
+from keelhaul.config.schema import Model
+from keelhaul.routing.interface import Stem
+
+_PROBE_TOKENS = 4
+# These shape each token by the text before it, whichever request wrote that.
+_STATELESS_OPTIONS = frozenset(
+    {"temperature", "top_p", "top_k", "min_p", "typical_p", "top_n_sigma", "logit_bias"}
+    | {"seed", "sampling_seed"}
+)
+# Many clients send these with every request, at values that turn them off.
+_OFF = {"presence_penalty": 0, "frequency_penalty": 0, "repetition_penalty": 1, "stop": []}
+# Tokenizers end a token where letters and digits end.
+_TO_LAST_WORD = re.compile(r".*[^\W_]", re.DOTALL)
+
+
+class CannotContinue(Exception):
+    """Says why. It shows no fault of the server's."""
+
+
+def may_continue(prompt: Prompt, model: Model) -> bool:
+    """Whether another request could go on from this one's text, as if nothing had happened."""
+    step, messages = prompt.step, prompt.request.messages
+    options = (step.sampling or {}).items()
+    return not (
+        model.cost is not None
+        or step.tools
+        or step.response_format
+        or (messages and messages[-1].role == "assistant")
+        or any(name not in _STATELESS_OPTIONS and _OFF.get(name) != v for name, v in options)
+    )
+
+
+async def _probe(asker: Asker) -> str | None:
+    """If the server continues, a text that is one token there. It must also go on the same way."""
+    question = fresh_message("Count from one to twenty in words.")
+    first = await asker.chat([question], temperature=0)
+    if first.usage.output != 1 or first.usage.prompt is None or not first.text.strip():
+        return None
+    begun = [question, {"role": "assistant", "content": first.text}]
+    rest = await asker.chat(begun, max_tokens=_PROBE_TOKENS - 1, temperature=0, **CONTINUING)
+    if rest.usage.prompt != first.usage.prompt + 1 or not rest.text:
+        return None
+    whole = await asker.chat([question], max_tokens=_PROBE_TOKENS, temperature=0)
+    return first.text if whole.text == first.text + rest.text else None
+
+
+CONTINUES = Question("continues a text", _probe)
+
+
+async def check(count: Callable[[str], Awaitable[int]], stem: Stem, token: str) -> Join:
+    """A server may have changed since its probe, and its template may treat this prompt otherwise.
+
+    `count` gives the server's count of the step's own prompt, with a text to continue or with none.
+    `token` is the probe's verdict.
+    """
+    if f"{USUAL_TAG}>" in stem.text:
+        raise CannotContinue("a chat template may take part of the text for reasoning")
+    plain = await count("")
+    if (added := await count(token) - plain) != 1:
+        raise CannotContinue(f"a text of one token added {added} to its prompt")
+    given = stem.text
+    may_be_trimmed = given[-1].isspace() and not token[-1].isspace()
+    if may_be_trimmed and await count(token + "\n") <= plain + 1:
+        # The template trims a message, so the model must write what follows the last word again.
+        given = words[0] if (words := _TO_LAST_WORD.match(given)) else ""
+    if (tokens := await count(given) - plain) < 1:
+        raise CannotContinue("it left out the text that it was to continue")
+    return Join(stem, given, tokens, plain)

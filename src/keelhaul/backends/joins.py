@@ -1,0 +1,44 @@
+"""Where an attempt's own text meets the stem that it continues."""
+
+from typing import NamedTuple
+
+from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.usage import Usage
+from keelhaul.routing.interface import Fault, Stem
+
+# A reply that begins with this much of its stem is taken to have started again.
+_OPENING_CHARS = 24
+
+
+class Join(NamedTuple):
+    stem: Stem
+    # The start of the stem that the server is sent. Its reply must begin with any rest.
+    given: str
+    # The server's own counts of `given`, and of the prompt without it.
+    tokens: int
+    prompt_tokens: int
+
+    def is_sound(self, reply: str, *, is_whole: bool) -> bool:
+        """Whether the reply goes on from the stem. False if it is too short to tell yet.
+
+        Raises AttemptError if it does not, or if that is in doubt.
+        """
+        owed = self.stem.text[len(self.given) :]
+        if not reply.startswith(owed):
+            if owed.startswith(reply) and not is_whole:
+                return False
+            raise doubt("the reply did not repeat the end of the text that it was to continue")
+        opening, start = self.stem.text.lstrip()[:_OPENING_CHARS], reply.lstrip()
+        if start.startswith(opening):
+            raise doubt("the reply began the text again, and did not continue it")
+        return is_whole or not opening.startswith(start)
+
+    def as_one_request(self, usage: Usage) -> Usage:
+        """The counts of a request that had written the stem itself."""
+        if usage.prompt != self.prompt_tokens + self.tokens:
+            raise doubt("the server read the text that it was to continue differently this time")
+        return usage._replace(prompt=self.prompt_tokens, output=self.tokens + (usage.output or 0))
+
+
+def doubt(message: str) -> AttemptError:
+    return AttemptError(Fault.UNUSABLE, message, is_blameless=True)

@@ -1,0 +1,48 @@
+"""Holds back a live step that has moved, until its watchers have reported the text that they have.
+
+See `leader/drafts.py`.
+"""
+
+import math
+
+from keelhaul.executor.run import Branch, RunningJob
+from keelhaul.routing.interface import Stem
+
+# A watcher that has not answered by then may be gone, and the step must not wait for it for ever.
+REPORTS_WITHIN_S = 1.0
+# A new leader may hand a job out before its watchers have subscribed there, within this time.
+_SUBSCRIBING_S = 2.0
+
+
+class StemGate:
+    def __init__(self) -> None:
+        # Each step that waits, and until when.
+        self._waiting: dict[Branch, float] = {}
+        self._subscribed_by = -math.inf
+
+    def note_new_leader(self, now: float) -> None:
+        self._subscribed_by = now + _SUBSCRIBING_S
+
+    def admits(self, now: float, branch: Branch) -> bool:
+        """Gives the step its stem, if it has one. After a no, it must be taken from here."""
+        run, audience = branch.run, branch.run.audience
+        if not (run.handout and branch.is_live):
+            return True
+        is_awaited = audience.unreported if audience else now < self._subscribed_by
+        if is_awaited and not branch.has_awaited_stem:
+            self._waiting[branch], branch.has_awaited_stem = now + REPORTS_WITHIN_S, True
+            return False
+        if audience is not None and (held := audience.longest) is not None:
+            branch.stem, audience.longest = Stem(held.text, held.model), None
+        return True
+
+    def take_if_told(self, run: RunningJob) -> Branch | None:
+        """The job's waiting step, once all its watchers have reported."""
+        branch, is_told = run.spotlight, not (run.audience and run.audience.unreported)
+        return branch if is_told and branch and self._waiting.pop(branch, None) else None
+
+    def take_overdue(self, now: float) -> list[Branch]:
+        due = [branch for branch, until in self._waiting.items() if now >= until]
+        for branch in due:
+            del self._waiting[branch]
+        return due

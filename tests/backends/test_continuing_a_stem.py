@@ -1,0 +1,182 @@
+"""An attempt continues another's text only where that is sure to be right."""
+
+import math
+
+import pytest
+from support.scripted_server import (
+    HANG,
+    HEAD,
+    RESET,
+    ScriptedServer,
+    delta,
+    event,
+    framed,
+    reply,
+    until,
+)
+from support.toy_model import ToyModel, is_whole, token, writers
+
+from keelhaul.backends import stream, sweeps
+from keelhaul.config.schema import Cost, Model
+from keelhaul.jobs.messages import Message
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Attempt, Fault, Stem, Task
+
+TOOL = {"type": "function", "function": {"name": "add"}}
+
+
+def serving(script):
+    server = ScriptedServer(script)
+    server.plays_probes = True
+    return server
+
+
+def stem_of(length):
+    return Stem("".join(token(place, 0) for place in range(length)), "small")
+
+
+def send(harness, url, stem=None, *, step=None, messages=None, **settings):
+    """Returns the attempt, and the list of the text that its watcher gets."""
+    step = step or StepRequest()
+    task = Task("job_1", JobRequest("" if messages else "Why?", (step,), messages=messages), 0.0)
+    attempt, shown = Attempt(task, "small", url, step.max_tokens or 100, stem=stem), []
+    harness.client.send(attempt, Model("small", (url,), **settings))
+    harness.client.watch(attempt, lambda _, text: shown.append(text))
+    return attempt, shown
+
+
+async def run(harness, script, stem=None, **options):
+    async with serving(script) as server:
+        attempt, shown = send(harness, server.url, stem, **options)
+        return attempt, await harness.outcome(attempt), "".join(shown)
+
+
+@pytest.mark.parametrize("trims", [False, True])
+@pytest.mark.parametrize("cut", [1, 7, 10, 28])
+async def test_the_joined_answer_counts_as_one_requests(harness, cut, trims):
+    options = {"quality": "logprobs"}
+    _, unbroken, _ = await run(harness, ToyModel(), **options)
+    broken, _, seen = await run(harness, ToyModel(stops_at=cut, logprob=0.0), **options)
+    assert broken.next_stem.text == seen and is_whole(seen, cut)
+    second = ToyModel(trims=trims, logprob=math.log(0.5))
+    _, answer, shown = await run(harness, second, broken.next_stem, **options)
+    assert answer.text == shown and shown.startswith(seen) and is_whole(shown, 30)
+    assert (answer.prompt_tokens, answer.output_tokens) == (unbroken.prompt_tokens, 30)
+    assert answer.quality_score == pytest.approx((cut + (30 - cut) / 2) / 30, abs=0.02)
+    assert len(writers(shown)) == 2
+
+
+async def test_a_cut_after_the_last_token_needs_no_more_text(harness):
+    whole = stem_of(25)
+    _, answer, _ = await run(harness, ToyModel(length=25), whole)
+    assert (answer.text, answer.finish_reason, answer.output_tokens) == (whole.text, "stop", 25)
+
+
+@pytest.mark.parametrize("cut", [5, 11, 12])
+async def test_the_steps_limit_holds_across_the_join(harness, cut):
+    step = StepRequest(max_tokens=12)
+    _, answer, _ = await run(harness, ToyModel(), stem_of(cut), step=step)
+    assert is_whole(answer.text, 12)
+    assert (answer.finish_reason, answer.output_tokens) == ("length", 12)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [ToyModel(continues=False), reply(400), reply(500), [RESET], [HEAD, framed(b"data: {"), RESET]],
+)
+async def test_a_server_that_fails_the_probe_is_not_sent_the_step(harness, script):
+    async with serving(script) as server:
+        attempt, shown = send(harness, server.url, stem_of(7))
+        await harness.outcome(attempt)
+    assert harness.failures[0].cannot_continue and not shown
+    assert not server.requests
+
+
+async def test_a_busy_server_may_be_tried_again(harness):
+    _, outcome, _ = await run(harness, reply(503), stem_of(7))
+    assert outcome[0] is Fault.OVERLOADED and not harness.failures[0].cannot_continue
+
+
+async def test_a_server_that_changes_after_its_probe_is_found_out(harness):
+    async with serving(model := ToyModel()) as server:
+        attempts = [send(harness, server.url, stem_of(7))[0] for _ in range(5)]
+        assert all([is_whole((await harness.outcome(each)).text, 30) for each in attempts])
+        assert (len(server.probes), len(server.requests)) == (3, 5 * 4)
+        model.continues = False
+        attempt, shown = send(harness, server.url, stem_of(7))
+        await harness.outcome(attempt)
+    assert harness.failures[0].cannot_continue and not shown and len(model.answered) == 5
+
+
+async def test_a_reply_that_starts_again_is_not_passed_on(harness):
+    greedy = StepRequest(sampling={"temperature": 0})
+    _, outcome, shown = await run(harness, ToyModel(cheats=True), stem_of(7), step=greedy)
+    assert outcome[0] is Fault.UNUSABLE and not shown
+
+
+async def test_a_reply_whose_count_shows_a_closed_turn_is_no_answer(harness):
+    """Its opening differs from the stem's, so only its end can show that."""
+    _, outcome, _ = await run(harness, ToyModel(cheats=True), stem_of(7))
+    assert outcome[0] is Fault.UNUSABLE
+
+
+async def test_a_trimmed_end_that_is_not_written_again_is_not_passed_on(harness):
+    stem = Stem(stem_of(7).text + ".\n", "small")
+    _, outcome, shown = await run(harness, ToyModel(trims=True), stem)
+    assert outcome[0] is Fault.UNUSABLE and not shown
+
+
+async def test_no_request_is_written_once_the_step_may_not_be_sent(harness):
+    asked = []
+    harness.client.may_send = lambda attempt: asked.append(attempt)
+    async with serving(ToyModel()) as server:
+        attempt, _ = send(harness, server.url, stem_of(7))
+        await until(lambda: asked)
+        harness.client.close(attempt)
+    assert not server.requests
+
+
+@pytest.mark.parametrize(
+    ("options", "has_stem"),
+    [
+        ({"step": StepRequest(sampling={"top_p": 0.9, "presence_penalty": 0.0})}, True),
+        ({"step": StepRequest(sampling={"presence_penalty": 0.5})}, False),
+        ({"step": StepRequest(sampling={"stop": ["END"]})}, False),
+        ({"step": StepRequest(response_format={"type": "json_object"})}, False),
+        ({"step": StepRequest(tools=(TOOL,))}, False),
+        ({"messages": (Message("user", "Why?"), Message("assistant", "So"))}, False),
+        ({"cost": Cost(1.0, 1.0)}, False),
+    ],
+)
+async def test_only_plain_steps_leave_a_stem(harness, options, has_stem):
+    attempt, _, _ = await run(harness, ToyModel(stops_at=7), **options)
+    assert (attempt.next_stem is not None) is has_stem
+
+
+@pytest.mark.parametrize(
+    ("events", "stem"),
+    [
+        ([delta(reasoning="Hm."), delta("So")], None),
+        ([delta("<think>Hm.</think>\n"), delta("So")], None),
+        ([delta("So"), delta("\ud83d")], "So"),
+        ([delta("So"), event({"choices": [{"delta": {"content": "Oops"}, "error": "No"}]})], "So"),
+    ],
+)
+async def test_a_stem_holds_only_whole_text_of_the_models(harness, events, stem):
+    script = [HEAD, *(item for each in events for item in (framed(each), 0.02)), RESET]
+    attempt, _, _ = await run(harness, script)
+    assert (attempt.next_stem and attempt.next_stem.text) == stem
+
+
+async def test_a_stream_has_a_stem_only_while_it_is_paused(harness, monkeypatch):
+    monkeypatch.setattr(sweeps, "SWEEP_S", 0.02)
+    monkeypatch.setattr(stream, "_PAUSED_S", 0.01)
+    pause = (model := ToyModel()).pause_at(7)
+    async with serving(model) as server:
+        attempt, shown = send(harness, server.url)
+        await until(lambda: attempt.next_stem and is_whole(attempt.next_stem.text, 7))
+        monkeypatch.setattr(stream, "_PAUSED_S", 3600)
+        model.stops_at, model.then = 21, HANG
+        pause.set()
+        await until(lambda: is_whole("".join(shown), 21))
+        assert attempt.next_stem is None

@@ -1,0 +1,109 @@
+"""A model server with a chat template and a tokenizer, whose text shows any gap, repeat or splice.
+
+Its nth token is like " n7x3": the place in the answer, and the request that wrote it. Greedy
+requests all have the number 0. Every tenth token is a line break.
+"""
+
+import itertools
+import re
+import threading
+from dataclasses import dataclass, field
+
+from support.scripted_server import (
+    DONE,
+    END,
+    HEAD,
+    RESET,
+    event,
+    finish,
+    framed,
+    is_probe,
+    reply,
+    usage,
+)
+
+_TOKEN = re.compile(r" ?\w+|.", re.DOTALL)
+_requests = itertools.count(1)
+
+
+def tokens_of(text):
+    return _TOKEN.findall(text)
+
+
+def token(place, writer):
+    return "\n" if place % 10 == 9 else f" n{place}x{writer}"
+
+
+def is_whole(text, length):
+    """Whether every place has its token, whichever requests wrote them."""
+    return re.sub(r"x\d+", "x0", text) == "".join(token(place, 0) for place in range(length))
+
+
+def writers(text):
+    return list(dict.fromkeys(re.findall(r"x(\d+)", text)))
+
+
+@dataclass
+class ToyModel:
+    """The script of a `ScriptedServer` that `plays_probes`. Tests may change it at any time."""
+
+    length: int = 30
+    continues: bool = True
+    # Whether its template trims the last message.
+    trims: bool = False
+    # Whether it closes the turn only for the request whose text would be used.
+    cheats: bool = False
+    gap_s: float = 0.0
+    # Answers to users stop before this place. They end with `then`, or go on once that is set.
+    stops_at: int | None = None
+    then: object = RESET
+    logprob: float | None = None
+    # The bodies of the requests whose text a client may see.
+    answered: list = field(default_factory=list)
+
+    def __call__(self, request):
+        if request.method != "POST":
+            return reply(200, {"data": []}) if request.path.endswith("/models") else reply(404)
+        return self.answer(request.body)
+
+    def answer(self, body, *, stops=True):
+        messages = body["messages"]
+        is_real = body["max_tokens"] > 1 and not is_probe(body)
+        read = sum(len(tokens_of(each["content"])) + 3 for each in messages) + 1
+        start = 0
+        continues = self.continues and not (self.cheats and is_real)
+        if continues and body.get("continue_final_message") and not body["add_generation_prompt"]:
+            stem = messages[-1]["content"]
+            start = len(tokens_of(stem.rstrip() if self.trims else stem))
+            read += start - len(tokens_of(stem)) - 3
+        if is_real:
+            self.answered.append(body)
+        writer = 0 if body.get("temperature") == 0 else next(_requests)
+        end = min(self.length, start + body["max_tokens"])
+        return self._stream(range(start, end), writer, read, is_real, stops and is_real)
+
+    def _stream(self, places, writer, read, is_real, stops):
+        yield HEAD
+        for place in places:
+            if stops and place == self.stops_at:
+                then = self.then
+                # A reset may overtake text that is still unread.
+                yield 0.05
+                if isinstance(then, threading.Event):
+                    while not then.is_set():
+                        yield 0.02
+                else:
+                    yield then
+            choice = {"delta": {"content": token(place, writer)}}
+            if self.logprob is not None:
+                choice["logprobs"] = {"content": [{"logprob": self.logprob}]}
+            yield framed(event({"choices": [choice]}))
+            if self.gap_s and is_real:
+                yield self.gap_s
+        ending = finish("stop" if places.stop == self.length else "length")
+        yield framed(ending + usage(len(places), read) + DONE) + END
+
+    def pause_at(self, place):
+        """Returns the event that ends the pause."""
+        self.stops_at, self.then = place, threading.Event()
+        return self.then
