@@ -19,6 +19,7 @@ from keelhaul.api.service import DrawnKey
 from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
 from keelhaul.api.submitting import find, submit_job
 from keelhaul.api.workflows import chat_workflow, no_such_model, placeholder
+from keelhaul.config.catalogue import catalogue_of
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.repeated_requests import digest_body
 from keelhaul.jobs.request import DEFAULT_TENANT, MAX_LABEL_CHARS, JobRequest
@@ -112,7 +113,7 @@ async def let_go(call: Call, job_id: str) -> bool:
 
 def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatRequest, JobRequest]:
     config = call.service.config
-    extra_sampling = [name for model in config.models for name in model.extra_sampling]
+    extra_sampling = catalogue_of(config.models).extra_sampling
     chat, sampling = decode_chat(fields, extra_sampling)
     check_tenant(chat.tenant)
     tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT

@@ -4,6 +4,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from keelhaul.config.catalogue import catalogue_of
 from keelhaul.config.schema import Config, Workflow
 from keelhaul.jobs.bodies import StepBody
 from keelhaul.jobs.problem import Problem
@@ -19,7 +20,7 @@ def chat_workflow(config: Config, name: str) -> Workflow | None:
     """What a chat's `model` means. A model's name is `auto` on that model alone."""
     if workflow := find_workflow(config, name) or (_AUTO if name == _AUTO.name else None):
         return workflow
-    if any(model.name == name for model in config.models):
+    if name in catalogue_of(config.models).rank_by_name:
         return replace(_AUTO, steps=(replace(_AUTO.steps[0], models=(name,)),))
     return None
 

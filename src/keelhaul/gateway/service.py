@@ -28,7 +28,7 @@ from keelhaul.api.service import (
     WantedNodes,
     WorkerReport,
 )
-from keelhaul.config.permitted import may_see_images, model_list, models_named_by
+from keelhaul.config.permitted import may_see_images, models_named_by
 from keelhaul.config.schema import Config
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
@@ -134,8 +134,8 @@ class NodeService(Generic[_Worker]):
             key_hash = in_conversation(key_hash, layout.key_id, tenant, talk)
         if self.config.trials:
             request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
-        if request.trial is not None or any(step.names_models for step in request.steps):
-            models = model_list(self.config.models)
+        tried = request.trial.split if request.trial is not None else ()
+        if models := models_named_by(request.steps, self.config.models, tried):
             request = msgspec.structs.replace(request, model_lists=((0, models),))
         request = msgspec.structs.replace(request, settings_version=self._settings_version)
         partition = partition_of(key_hash, worker.generations.partitions)

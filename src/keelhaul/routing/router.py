@@ -172,12 +172,9 @@ class PolicyRouter:
             return False
         permits, model = self.state.permits, attempt.config
         request, index = attempt.inputs.request, index_of(attempt.inputs.id)
-        if model.base is None and permits.is_free(request, index):
-            permitted = permits.models
-        else:
-            permitted = permits.of(request, index)
-        # Whole models are compared, so that a changed key or price counts as much as a changed id.
-        return model in permitted and attempt.server in model.servers
+        is_free = model.base is None and permits.is_free(request, index)
+        is_permitted = is_free or model in permits.of(request, index)
+        return is_permitted and permits.is_current(model) and attempt.server in model.servers
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         if task.is_background:

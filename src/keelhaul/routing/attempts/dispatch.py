@@ -70,6 +70,8 @@ class Dispatcher:
         self._postponed: list[tuple[float, int, Ticket]] = []
         # Models whose free slots a waiting step has declined since the last tick.
         self._spurned: set[ModelState] = set()
+        # Those that steps have lately waited for, which in a pool of many models are few.
+        self._queued: set[ModelState] = set()
         self._order = itertools.count()
         # Steps that have an output and seek a better one, each with when it must make do.
         self._improving: dict[Step, float] = {}
@@ -410,7 +412,7 @@ class Dispatcher:
         self.fill(now, model)
         if self._state.shared_queue.places:
             self._serve_shared_queue(now)
-        if model.open and self._policy.reconsiders and model not in self._spurned:
+        if self._queued and model.open and self._policy.reconsiders and model not in self._spurned:
             self._offer_to_others(now, model)
         if model in self._state.background_steps.queues:
             self._serve_background(now, model)
@@ -459,7 +461,7 @@ class Dispatcher:
             self.route(now, shared_queue.next_up(1, self._state.backlog.tenants)[0])
 
     def _offer_to_others(self, now: float, model: ModelState) -> None:
-        for other in self._state.models:
+        for other in self._queued_for():
             for _ in range(REROUTED_PER_EVENT):
                 if not other.waiting or not model.open or model.waiting:
                     break
@@ -468,6 +470,11 @@ class Dispatcher:
                 if step in other.waiting:
                     self._spurned.add(model)
                     break
+
+    def _queued_for(self) -> list[ModelState]:
+        """The models that steps wait for, weakest first."""
+        self._queued = {model for model in self._queued if model.waiting}
+        return sorted(self._queued, key=lambda model: model.rank)
 
     def tick(self, now: float) -> None:
         requests.free_closed_slots(self._state, now)
@@ -613,6 +620,7 @@ class Dispatcher:
         wait_s = model.wait_s(step.priority)
         step.ticket = Ticket(step, choice)
         model.enqueue(step, choice, step.priority)
+        self._queued.add(model)
         if self._policy.reconsiders or model.has_known_memory:
             wait_s += choice.memory_wait_s
             if len(step.options) > 1 and now < step.job.due_at:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from keelhaul.config.catalogue import catalogue_of
 from keelhaul.config.permitted import accepted_with, permitted_ranks, tried_models
 from keelhaul.config.schema import Model, TenantModels, with_adapters_filled_in
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
@@ -12,15 +13,22 @@ class Permits:
     def __init__(self) -> None:
         # With the adapters.
         self.models: Sequence[Model] = ()
+        self._known = catalogue_of(self.models)
         self.tenants: TenantModels = {}
         self.blind = BlindServers()
         self.has_adapters = self.has_listed_only = self._has_toolless = False
 
     def configure(self, models: Sequence[Model]) -> None:
-        self.models = with_adapters_filled_in(models)
+        self.models = tuple(with_adapters_filled_in(models))
+        self._known = catalogue_of(self.models)
         self.has_adapters = any(model.base for model in models)
         self.has_listed_only = any(model.listed_only and not model.base for model in models)
         self._has_toolless = any(model.tools is False for model in models)
+
+    def is_current(self, model: Model) -> bool:
+        """Whole models are compared, so that a changed key or price counts like a changed id."""
+        rank = self._known.rank_by_name.get(model.name)
+        return rank is not None and self.models[rank] == model
 
     def is_free(self, request: JobRequest, index: int) -> bool:
         """Whether the step may use every model that has servers of its own, as most may."""
