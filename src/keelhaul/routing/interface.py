@@ -189,7 +189,7 @@ class Attempt:
 
     @property
     def alive_at(self) -> float:
-        """When its server last sent output or a keep-alive for it."""
+        """When its server last showed that it is working on it."""
         return max(self.kept_alive_at or -math.inf, self.last_heard_at or -math.inf)
 
     @property

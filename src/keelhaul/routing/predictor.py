@@ -32,6 +32,8 @@ from keelhaul.routing.statistics.weight_table import MODELS, Table
 FORMAT = 12
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
+# In a pool of more models than this, they take turns to be calibrated.
+CALIBRATED_AT_ONCE = 16
 CONCLUDING_TICKS = 5
 
 # The bulks and consequences of a list of steps.
@@ -184,7 +186,7 @@ class Predictor:
         self._declines.tick(now)
         self.voting.tick()
         if (tenant := self.groups.review()) is not None:
-            for group in [None, tenant] * len(self._models):
+            for group in [None, tenant] * min(len(self._models), CALIBRATED_AT_ONCE):
                 self._calibrate(group)
         self._shapes.clear()
         while self._ended:
@@ -197,7 +199,11 @@ class Predictor:
     def _calibrate(self, tenant: str | None) -> None:
         score_scale.calibrate([model.scale_of(tenant) for model in self._models])
         self.quality.follow_lengths(self.lengths.variances.step)
-        for model in self._models:
+        models = self._models
+        if len(models) > CALIBRATED_AT_ONCE:
+            first = self._ticks * CALIBRATED_AT_ONCE % len(models)
+            models = [models[first - back] for back in range(CALIBRATED_AT_ONCE)]
+        for model in models:
             self._calibration.correct(model, model.scale_of(tenant))
 
     def share(self) -> bytes | None:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.interface import Gauges, ReadGauges
 
 PATIENT = {"prefer": "quality", "deadline_s": 600}
 
@@ -157,3 +158,30 @@ def test_long_prompts_that_pause_other_streams_cause_few_copies(seed):
     pool.run(60)
     assert len(pool.sent) - before <= 110
     assert statistics.median(pool.ended_at[task] - task.accepted_at for task in tasks) < 10
+
+
+class Gauged(Thinkers):
+    """Its servers publish gauges. A request that one has lost is not among its streams."""
+
+    def _perform(self, action):
+        super()._perform(action)
+        if isinstance(action, ReadGauges):
+            server = self.servers[action.server]
+            progress = 0 if server.stuck else int(10 * self.now)
+            gauges = Gauges(running=len(server.streams), waiting=0, progress=progress)
+            self.router.gauged(self.now, action.server, gauges)
+
+
+@pytest.mark.parametrize(("trouble", "requests"), [(None, 1), ("lost", 2), ("stuck", 2)])
+def test_gauges_tell_a_long_thought_from_a_lost_request(trouble, requests):
+    pool = Gauged(models(2, 16, ("large",)))
+    pool.servers["large-0"].prefill_s = pool.servers["large-1"].prefill_s = 2.0
+    pool.run(30, 1)
+    pool.run(5)
+    task = pool.submit(text="0" if trouble else "1000")
+    server = pool.servers[pool.sent[-1].server]
+    server.stuck = trouble == "stuck"
+    if trouble == "lost":
+        server.streams.clear()
+    pool.run(15 if trouble else 1005)
+    assert task in pool.completed and len(pool.requests_of(task)) == requests

@@ -7,7 +7,7 @@ this applies once there is other evidence against the silent server.
 
 from keelhaul.routing.attempts import starting_over
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.work import Run, Step
+from keelhaul.routing.pool.work import KEEP_ALIVE_GAP_S, SILENCE_S, Run, Step
 from keelhaul.routing.server_choice import eligible
 from keelhaul.routing.server_choice.fitting import MaxTokens
 from keelhaul.routing.state import RouterState
@@ -15,6 +15,10 @@ from keelhaul.routing.state import RouterState
 MAX_LIVE_ATTEMPTS = 3
 # A proxy refuses probes for a dead server, just as one that is stopping gracefully does.
 STOPPING_S = 30.0
+# A proxy may send keep-alives for a server that has hung, so they put one copy off only this long.
+KEPT_ALIVE_S = 60.0
+# Gauges are believed for this long.
+COUNTED_S = 10.0
 # A weaker model gets the step when its job has only this many times that model's time left.
 RESCUE_MARGIN = 1.5
 
@@ -40,6 +44,13 @@ def narrow(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:
     silent = [run.choice.model for run in step.runs if not _is_discredited(now, run)]
     if silent:
         allowed = {model: limit for model, limit in allowed.items() if not model.is_paid}
+        if any(_is_in_hand(now, run) for run in step.runs):
+            # Only a quicker model could still help, and only to save the deadline.
+            return {
+                model: limit
+                for model, limit in allowed.items()
+                if model not in silent and _is_last_chance(now, step, model)
+            }
     elif (server := step.history.fell_silent_on) and server.healthy and server.model in allowed:
         silent = [server.model]
     else:
@@ -49,6 +60,20 @@ def narrow(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:
         for model, limit in allowed.items()
         if _is_no_weaker(model, silent[0]) or _is_last_chance(now, step, model)
     }
+
+
+def _is_in_hand(now: float, run: Run) -> bool:
+    """Whether its server has shown that it is working on it, so that a copy would gain nothing."""
+    if not run.is_kept_alive:
+        return False
+    if len(run.step.runs) > 1:
+        return True
+    # Counters that other streams raise say nothing of this one, unless it may be queued.
+    is_telling = run.host.gauges.latest.waiting or not run.host.is_streaming(now - SILENCE_S)
+    if is_telling and now - run.counted_at < COUNTED_S:
+        return True
+    is_sent = (run.kept_alive_at or 0.0) > run.silent_since + KEEP_ALIVE_GAP_S
+    return is_sent and run.silent_s(now) < KEPT_ALIVE_S
 
 
 def _is_discredited(now: float, run: Run) -> bool:

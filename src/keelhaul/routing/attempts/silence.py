@@ -9,6 +9,7 @@ import math
 from keelhaul.jobs.request import DEFAULT_TIMEOUT_S
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.work import SILENCE_S, Run
+from keelhaul.routing.state import RouterState
 
 # A request is overdue once it has been silent for this many times what was predicted.
 MARGIN = 4
@@ -18,8 +19,8 @@ UNMEASURED_CHAR_S = 5e-5
 MOST_READING_S = 120.0
 # Prompts that are read sooner excuse no other request. A stuck server would never run out of them.
 NOTABLE_READING_S = 0.25
-# A proxy may send keep-alives for a server that has hung, so they put a copy off only this long.
-KEPT_ALIVE_S = 60.0
+# A silent request's server has its gauges read this often.
+GAUGES_S = 2.0
 # A request is closed for silence only after this many times its patience. A live server gets
 # longer, because it may be thinking unseen or held up by a neighbour's prefill.
 ABANDON_FACTOR = 10
@@ -45,10 +46,8 @@ def patience_s(run: Run) -> float:
 
 
 def is_excused(now: float, run: Run, patience_s: float) -> bool:
-    """Whether the server's keep-alives, or the other prompts that it has to read, explain this."""
+    """Whether the other prompts that its server has to read explain its silence."""
     silent_since = run.silent_since
-    if run.is_kept_alive and now - silent_since < KEPT_ALIVE_S:
-        return True
     read_by, speed = silent_since, run.choice.model.speed
     for other in run.host.runs:
         if other is run and run.last_heard_at is None:
@@ -66,6 +65,19 @@ def is_excused(now: float, run: Run, patience_s: float) -> bool:
     return now < run.excused_until + patience_s
 
 
+def consult_gauges(state: RouterState, now: float, run: Run) -> None:
+    """A server that works, and counts all of our requests as its own, has not lost this one."""
+    server = run.host
+    state.read_gauges(now, server, GAUGES_S)
+    readings, gauges = server.gauges, server.gauges.latest
+    # Counters that rose at the first reading may have done so before the silence began.
+    has_worked = readings.progressed_at == readings.read_at and readings.since > run.silent_since
+    if has_worked and run.counted_at < readings.read_at:
+        held = (gauges.running or 0) + (gauges.waiting or 0)
+        if held >= sum([other.started_at < readings.since for other in server.runs]):
+            run.counted_at = readings.read_at
+
+
 def is_lost(now: float, run: Run, silent_s: float) -> bool:
     """Whether to close an overdue request, which frees its slot for another attempt."""
     step, least_s = run.step, 0.0
@@ -75,8 +87,7 @@ def is_lost(now: float, run: Run, silent_s: float) -> bool:
             # The oldest request stays open, because it is the nearest to an answer, and later
             # attempts cover the case that it is lost.
             return False
-        if is_oldest:
-            silent_s = min(silent_s, now - run.alive_at)
+        silent_s = min(silent_s, now - run.alive_at)
         if run.choice.model.is_paid:
             # Its successor would be paid for as well.
             least_s = DEFAULT_TIMEOUT_S if run.last_heard_at is None else ABANDON_THINKING_S

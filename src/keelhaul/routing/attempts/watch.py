@@ -171,6 +171,8 @@ class Watchdog:
         step, server = run.step, run.host
         silent_s = min(run.silent_s(now), now - self.clock.woke_at)
         patience_s = silence.patience_s(run)
+        if server.down_at is None:
+            silence.consult_gauges(self._state, now, run)
         if silent_s >= patience_s and not run.is_kept_alive:
             server.note_stall(now, run.task.id)
         step.job.note_progress(run.alive_at)

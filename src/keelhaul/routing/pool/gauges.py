@@ -17,6 +17,8 @@ LOST_S = 5.0
 class Readings:
     latest: Gauges = field(default_factory=Gauges)
     read_at: float = -math.inf
+    # The time of the reading before that.
+    since: float = -math.inf
     # When it last showed requests running or waiting, and when its counters were last seen to rise.
     busy_at: float = -math.inf
     progressed_at: float = -math.inf
@@ -33,6 +35,7 @@ class Readings:
         return True
 
     def note(self, now: float, gauges: Gauges) -> None:
+        self.since = self.read_at
         before, self.latest, self.read_at = self.latest.progress, gauges, now
         if gauges.running or gauges.waiting:
             self.busy_at = now

@@ -356,6 +356,8 @@ class Run(Attempt):
     # The start of a silence that has become too long, and whether any has.
     overdue_since: float | None = None
     was_overdue: bool = False
+    # When its server's gauges last showed that it has this request, and is working.
+    counted_at: float = -math.inf
     # Until when other prompts on its server explain its silence.
     excused_until: float = -math.inf
     # Whether it is a control request that only asks whether a silent server still works.
@@ -368,6 +370,12 @@ class Run(Attempt):
     # The model that was asked to grade its output, and how long the output was held for that.
     judge: str = ""
     judged_s: float = 0.0
+
+    @property
+    def alive_at(self) -> float:
+        return max(
+            self.counted_at, self.kept_alive_at or -math.inf, self.last_heard_at or -math.inf
+        )
 
     @property
     def is_overdue(self) -> bool:
