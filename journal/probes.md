@@ -39,6 +39,17 @@ So two other salts send only the first half of the text, and the first salt must
 
 Whether a count may be shown is stored with the step. A view gives such a count another name, which the API removes for a tenant and restores for an operator. A path that skipped the API would thus lose the count, and not leak it.
 
+## A probe that did harm
+
+llama-cpp-python's list of models waits for the lock that a running request holds, and the server then ends that request. Every job with a slow prompt failed. Such a server is now known by its list's owner, or by one answer that ended
+early while its list was held. It then gets no health check while it runs a step of ours, and otherwise one at a path that takes no lock. This was tried on a mock of that server, and not on the real one.
+
+## Servers that refuse tools
+
+A study had three servers refuse tools with 400 and one take them. The router guessed at a limit, and then held it against all four. The study's control failed too, because its mock counted 200 tokens for prompts of over 300 words, which reads as a cut prompt.
+With the mock mended, its test passes now that the default limit is the whole context, since the guess stays above the answer. The guess is still shared. I tried sparing the server that had not refused, and also sharing only what that server had refused itself.
+Each let a server that did have the limit become `failing`, so neither was kept.
+
 ## On a real llama.cpp
 
 Two servers ran a one-layer model with random weights, one with a chat template that holds tools and one without. The probes depend on the server and its template, and not on the weights.

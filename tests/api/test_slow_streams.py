@@ -99,7 +99,8 @@ async def test_a_stream_with_no_room_for_its_answer_names_its_job(api):
     reader, writer = await api.connect(HEAD + BODY)
     await until(lambda: api.server.shared.waiting)
     complete(api, "x" * 2**20)
-    last = events_in(await reader.read())[-1]
+    *_, last, failed = events_in(await reader.read())
+    assert failed["type"] == "response.failed"
     writer.close()
     replies.add(None, -2 * replies.limit)
     assert last.get("code") == "outcome_unknown" and "/v1/jobs/job_0000" in last["message"]

@@ -19,11 +19,12 @@ from keelhaul.config.schema import Workflow
 TOOL = {"type": "function", "function": {"name": "run_tests", "parameters": {"type": "object"}}}
 PLAN, VERDICT = {"instruction": "PLAN"}, {"instruction": "VERDICT"}
 TEST = {"instruction": "TEST", "tools": [TOOL]}
-FAILED = "3 tests failed"
+FAILED, SLOW = "3 tests failed", "Think it over."
 REVISE = VERDICT | {"skip_if": {"step": "check", "starts_with": "PASS", "use": "solve"}}
 WORKFLOWS = {
     "review": {"steps": [PLAN, TEST, VERDICT]},
     "brief": {"steps": [TEST | {"max_tokens": 10}, VERDICT]},
+    "brief_lived": {"steps": [TEST, VERDICT]},
     "twice": {"steps": [TEST, TEST, VERDICT]},
     "wide": {
         "steps": [
@@ -63,15 +64,19 @@ def reviewer(body):
         return streamed(call, finish(ending), usage(10, 100), DONE)
     verdict = "Reject." if results[-1:] == [FAILED] else "Approve."
     text = "Read it." if "PLAN" in asked else "PASS" if "CHECK" in asked else verdict
-    return streamed(delta(text), finish(), usage(10, 100), DONE)
+    return [2.0] * (SLOW in results) + streamed(delta(text), finish(), usage(10, 100), DONE)
+
+
+def workflows(names):
+    listed = [WORKFLOWS[name] | {"name": name} for name in names]
+    return msgspec.convert(listed, tuple[Workflow, ...])
 
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     models = {"only": {"slots": 64, "side_requests": False}}
     with Site(tmp_path_factory.mktemp("site"), answer=reviewer, models=models) as site:
-        listed = [fields | {"name": name} for name, fields in WORKFLOWS.items()]
-        site.form(workflows=msgspec.convert(listed, tuple[Workflow, ...]))
+        site.form(workflows=workflows(WORKFLOWS))
         yield site
 
 
@@ -237,7 +242,7 @@ def test_a_repeat_gets_its_own_turns_reply_and_each_token_is_counted_once(site):
 
 
 @pytest.mark.parametrize(
-    "change", ["tenant", "question", "arguments", "option", "remark", "result"]
+    "change", ["tenant", "question", "arguments", "option", "remark", "tag", "store", "result"]
 )
 def test_any_other_request_starts_a_new_job(site, change):
     chat, options = Chat(site, "review").ask().tell(FAILED), {}
@@ -251,6 +256,10 @@ def test_any_other_request_starts_a_new_job(site, change):
             call["tool_calls"][0]["function"]["arguments"] = '{"all": false}'
         case "option":
             options = {"temperature": 0.5}
+        case "tag":
+            options = {"extra_headers": {"Keelhaul-Tags": "pupil-17"}}
+        case "store":
+            options = {"store": False}
         case "remark":
             chat.history.append({"role": "user", "content": "Hurry."})
         case "result":
@@ -258,6 +267,41 @@ def test_any_other_request_starts_a_new_job(site, change):
             result["content"] = "All pass."
     assert chat.ask(**options).reply.id != job_id
     assert job_of(site, job_id)["waiting"] is (change != "result")
+
+
+@pytest.mark.parametrize("session", [{}, {"Keelhaul-Session": "work"}], ids=["plain", "session"])
+def test_a_key_of_a_request_that_goes_on_keeps_its_promises(site, session):
+    first, second = ({"Idempotency-Key": uuid.uuid4().hex} | session for _ in range(2))
+    chat = Chat(site, "review").ask(extra_headers=first).tell(FAILED)
+    job_id = chat.reply.id
+    with pytest.raises(openai.UnprocessableEntityError, match="another body"):
+        chat.ask(extra_headers=first)
+    assert chat.ask(extra_headers=second).reply.id == job_id
+    chat.history.pop()
+    assert site.call("n1", f"/v1/jobs/{job_id}", method="DELETE", headers=bearer(ACME))[0] == 204
+    assert within(10, lambda: all(site.call(at, f"/v1/jobs/{job_id}")[0] == 404 for at in NODES))
+    with pytest.raises(openai.APIStatusError) as refusal:
+        chat.ask(extra_headers=second)
+    follows = {"Keelhaul-Follows": refusal.value.response.json()["follows"]}
+    assert chat.ask(extra_headers=second | follows).reply.id != job_id
+
+
+def test_a_job_goes_on_after_its_workflow_is_removed(site):
+    chat = Chat(site, "brief_lived").ask()
+    site.apply(workflows=workflows(name for name in WORKFLOWS if name != "brief_lived"))
+    assert within(
+        10, lambda: all(site.call(at, "/v1/models/brief_lived")[0] == 404 for at in NODES)
+    )
+    assert chat.tell(FAILED).ask().text == "Reject."
+
+
+def test_a_retry_after_a_hang_up_gets_the_same_jobs_answer(site):
+    chat = Chat(site, "review").ask().tell(SLOW)
+    job_id, body = chat.reply.id, {"model": "review", "messages": chat.history}
+    assert (
+        site.call("n1", "/v1/chat/completions", body, headers=bearer(ACME), timeout_s=0.5)[0] == 0
+    )
+    assert (chat.ask().reply.id, chat.runs("PLAN")) == (job_id, 1)
 
 
 def test_results_for_a_cancelled_job_start_a_new_one(site):

@@ -11,6 +11,7 @@ from keelhaul.jobs.history import history_of
 from keelhaul.jobs.packing import expand
 from keelhaul.jobs.records import (
     Accepted,
+    Answered,
     Appended,
     Deleted,
     Entry,
@@ -19,6 +20,7 @@ from keelhaul.jobs.records import (
     Reconfigured,
     RetrySpent,
     StepDone,
+    Waiting,
 )
 
 _ROUNDING_S = 1e-6
@@ -251,6 +253,9 @@ def _missing(shard):
     return {index for after, through in gaps for index in range(after + 1, through + 1)}
 
 
+_OF_A_JOB = StepDone, RetrySpent, Failed, Appended, Answered, Waiting
+
+
 def _outcome(entries):
     """The live jobs by slot and the ended ones by index, worked out without the real ledger."""
     live, ended = {}, {}
@@ -260,7 +265,7 @@ def _outcome(entries):
             ended[index] = record.key_hash, None
         elif type(record) is Accepted:
             live.setdefault(record.key_hash, [entry])
-        elif type(record) in (StepDone, RetrySpent, Failed, Appended) and record.key_hash in live:
+        elif type(record) in _OF_A_JOB and record.key_hash in live:
             history = live[record.key_hash]
             done = [each.record.step for each in history if type(each.record) is StepDone]
             # A record of disk format 1 has no nonce, and counts only in its turn.

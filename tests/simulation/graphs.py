@@ -91,10 +91,14 @@ class GraphPromises(AgentPromises):
     def is_whole(self, job):
         return not self.is_open(job) and self.expected(job).is_complete
 
+    def prompt_of(self, earlier):
+        return earlier
+
     def step_requested(self, task):
         view = [result.output for result in task.inputs.earlier], task.inputs.item
         job = self.jobs.get(task.id)
-        holds = job is not None and self.expected(job).views.get(task.step) == view
+        due = job and self.expected(job).views.get(task.step)
+        holds = bool(due) and (self.prompt_of(due[0]), due[1]) == view
         require(holds, "a step sees only committed outputs", task.id)
         output = f"output {next(self._numbers)}"
         self.shown[output] = task.id, task.step

@@ -72,6 +72,9 @@ class Promises:
         self.shown[output] = task.id, shown
         return output
 
+    def calls_in(self, output):
+        """The tool calls that a server makes with that output."""
+
     def committed(self, shard, entry):
         record, stamped_at = entry.record, self._cluster.checks.real_time(shard, entry)
         if record is None:

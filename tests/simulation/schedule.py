@@ -16,6 +16,7 @@ from simulation.records import RecordWorkload
 from simulation.restoring import what_is_left_is_recovered
 from simulation.sessions import SessionWorkload
 from simulation.storm import Storm
+from simulation.tools import ToolWorkload
 from simulation.tuning import draw_setup
 
 WORKLOADS = {
@@ -29,6 +30,7 @@ WORKLOADS = {
     "agents": AgentWorkload,
     "chats": ChatWorkload,
     "graphs": GraphWorkload,
+    "tools": ToolWorkload,
     "sessions": SessionWorkload,
     "production": ProductionWorkload,
 }

@@ -47,6 +47,8 @@ from simulation.tuning import Setup, draw_setup
         ("chats", 3, 20),
         ("graphs", 1, 6),
         ("graphs", 3, 20),
+        ("tools", 1, 16),
+        ("tools", 3, 16),
         ("sessions", 3, 10),
         ("production", 1, 6),
         ("production", 3, 28),
@@ -64,6 +66,7 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
         assert counters["continued steps committed"] > count / 2
         assert counters["stems from another executor"] > count / 4
         assert counters["chats whole"] > 10 * counters["chats superseded"]
+    assert workload != "tools" or counters["waits for results"] > count
     if workload == "sessions":
         assert counters["calls that follow another"] > count
         for cause in "the last call", "the deadline", "idling":

@@ -248,7 +248,13 @@ class Worker:
         else:
             attempt.first_heard_at = attempt.last_heard_at = now
             attempt.streamed_chars = len(output)
-            completion = Completion(output, "stop", 10, quality_score=self._random.random())
+            completion = Completion(
+                output,
+                "stop",
+                10,
+                quality_score=self._random.random(),
+                tool_calls=self._promises.calls_in(output),
+            )
             self.executor.finished(now, attempt, completion)
         self.process.settle()
 

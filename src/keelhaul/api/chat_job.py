@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call, is_proxy_in_doubt
 from keelhaul.api.chat_request import ChatRequest, decode_chat, to_earlier_job, to_job
-from keelhaul.api.continuing import continued
+from keelhaul.api.continuing import continued, digest_options, named_job
 from keelhaul.api.jobs import check_image_models, check_models
 from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.protocols import ClientProtocol, Fields
@@ -20,9 +20,10 @@ from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
 from keelhaul.api.submitting import find, submit_job
 from keelhaul.api.workflows import chat_workflow, no_such_model, placeholder
 from keelhaul.config.catalogue import catalogue_of
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, key_ended
 from keelhaul.jobs.repeated_requests import digest_body
 from keelhaul.jobs.request import DEFAULT_TENANT, MAX_LABEL_CHARS, JobRequest
+from keelhaul.jobs.steps import early_callers
 from keelhaul.jobs.view import Rendered
 from keelhaul.leader.attendance import FIRST_ATTENDANT
 
@@ -46,6 +47,10 @@ async def submit_chat(
 ) -> Submitted:
     digest = digest_body(protocol.name, given) if key or call.proxy_key() else None
     fields = protocol.as_chat(given)
+    if (earlier := named_job(fields) if may_continue else None) is not None:
+        call.need_room_to_wait()
+        if (going_on := await continued(call, fields, earlier, key, digest)) is not None:
+            return Submitted(*going_on)
     try:
         chat, request = allowed_job(call, fields, digest)
         if uncheckable := await call.shared.schemas.refusal(request.steps, call.tenant):
@@ -56,14 +61,10 @@ async def submit_chat(
         refusal = problem.with_traceback(None)
     else:
         call.need_room_to_wait()
-        if may_continue and (earlier := await continued(call, request, is_keyed=key is not None)):
-            return Submitted(chat, request, *earlier)
         if key is None:
             return Submitted(chat, request, await _submit_keyless(call, request))
         try:
-            return Submitted(
-                chat, request, (await submit_job(call, request, key, call.follows()))[0]
-            )
+            return Submitted(chat, request, await _submit_keyed(call, request, key, earlier))
         except Problem as problem:
             if problem.code != "key_reused":
                 raise
@@ -81,21 +82,22 @@ async def submit_chat(
     raise refusal
 
 
-def attendant_of(call: Call) -> int | None:
+def attendant_of(call: Call, turn: int) -> int | None:
     """The number under which a chat holds the lease on its job, if it needs one."""
     if call.idempotency_key() is not None:
         return None
-    is_repeat = is_proxy_in_doubt(call.http) and call.proxy_key()
-    return secrets.randbits(62) + 1 if is_repeat else FIRST_ATTENDANT
+    may_share = turn or (is_proxy_in_doubt(call.http) and call.proxy_key())
+    return secrets.randbits(62) + 1 if may_share else FIRST_ATTENDANT
 
 
 async def cancel_abandoned(call: Call, job_id: str, attendant: int) -> None:
     """This only saves time. If it fails, the job is cancelled when its lease lapses."""
     with contextlib.suppress(Problem):
-        if call.proxy_key() is None:
+        if call.proxy_key() is None and attendant == FIRST_ATTENDANT:
             await call.service.cancel(job_id, call.tenant)
             return
         # A proxy's broken connection looks like a hang-up, but the proxy then repeats the request.
+        # And any repeat of a chat that brought results finds the job that it went on with.
         call.service.leave(job_id, attendant, _REPEAT_S)
         with call.delaying_a_stop():
             await call.service.read(job_id, call.tenant, _REPEAT_S + _LAPSE_NOTICED_S)
@@ -122,6 +124,8 @@ def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatR
     request = to_job(chat, sampling, workflow, tenant)
     request = replace(request, body_digest=digest, traceparent=call.traceparent())
     check_steps(request)
+    if early_callers(request.steps):
+        request = replace(request, options_digest=digest_options(call, fields))
     check_models(request.steps, config, tenant)
     check_image_models(request, config, tenant)
     if (headers := SessionHeaders.of(call.http)) is not None:
@@ -154,6 +158,18 @@ def _earlier_jobs(call: Call, forms: list[Fields]) -> Iterator[tuple[ChatRequest
                 if (likeness := (request.overrides_digest, request.messages)) not in seen:
                     seen.append(likeness)
                     yield chat, request
+
+
+async def _submit_keyed(call: Call, request: JobRequest, key: str, earlier: str | None) -> Rendered:
+    """The chat may be a late repeat of one that went on with the `earlier` job, erased since."""
+    follows = call.follows()
+    if earlier is not None and (deletion := await call.service.deletion_of(earlier)):
+        if not follows:
+            if (job := await find(call, request, key)) is None:
+                raise key_ended(deletion)
+            return job
+        follows = 0 if follows == deletion else follows
+    return (await submit_job(call, request, key, follows))[0]
 
 
 async def _submit_keyless(call: Call, request: JobRequest) -> Rendered:

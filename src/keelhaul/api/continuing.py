@@ -6,57 +6,91 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call
 from keelhaul.api.call_ids import job_named_by
+from keelhaul.api.chat_request import ChatRequest, decode_chat
 from keelhaul.api.chat_turns import Asked, asked_in
-from keelhaul.api.submitting import all_rounds
+from keelhaul.api.protocols import Fields
+from keelhaul.api.session_headers import SessionHeaders
+from keelhaul.api.submitting import all_rounds, find
 from keelhaul.backends import arguments
 from keelhaul.jobs.messages import Message, ToolCall
 from keelhaul.jobs.open_calls import ToolResult
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.request import JobFields, JobRequest
-from keelhaul.jobs.steps import early_callers
+from keelhaul.jobs.repeated_requests import digest_body
+from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+from keelhaul.jobs.sessions import SessionCall
 from keelhaul.jobs.view import Job, Rendered
 
 # These say that the job cannot take the results, though a new job may.
 _NOT_THIS_JOB = 404, 409, 413, 422
+# A caller may count its time limits down from one request to the next.
+_FREE_TO_CHANGE = "messages", "deadline_s", "timeout_s"
 
 
 class Continued(NamedTuple):
+    chat: ChatRequest
+    # As the job has it, which may no longer be what its workflow would make.
+    request: JobRequest
     job: Rendered
     turn: int
 
 
-async def continued(call: Call, request: JobRequest, *, is_keyed: bool) -> Continued | None:
-    """Posts the request's results to the job that they name. None if a new job must start."""
-    last = request.messages[-1] if request.messages else None
-    job_id = job_named_by(last.tool_call_id or "") if last else None
-    if job_id is None or not early_callers(request.steps):
-        return None
+def digest_options(call: Call, fields: Fields) -> bytes:
+    """Of all that a later request must have in common with this chat, but for the history."""
+    headers = SessionHeaders.of(call.http)
+    options = {name: value for name, value in fields.items() if name not in _FREE_TO_CHANGE}
+    # Erasing a tag must find a tool's result too.
+    options["headers"] = [headers and headers.session, sorted(headers.tags if headers else ())]
+    return digest_body("options", options)
+
+
+def named_job(fields: Fields) -> str | None:
+    """The job that the chat's last message has a result for, by the call's id."""
+    match fields.get("messages"):
+        case [*_, {"tool_call_id": str(call_id)}]:
+            return job_named_by(call_id)
+    return None
+
+
+async def continued(
+    call: Call, fields: Fields, job_id: str, key: str | None, body_digest: bytes | None
+) -> Continued | None:
+    """Posts the chat's results to the job that they name. None if a new job must start."""
+    chat, _ = decode_chat(fields, extra_sampling=fields)
+    tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
     try:
         async with all_rounds(call.taken_s):
-            found = await call.service.read(job_id, request.tenant, with_request=True)
+            found = await call.service.read(job_id, tenant, with_request=True)
             job = msgspec.json.decode(found.json, type=Job)
             # With a key, a repeat gets the same failure. Without, it is a new try.
-            if (job.error and not is_keyed) or not (turns := _turns(job, request)):
+            if found.options_digest != digest_options(call, fields) or (job.error and key is None):
                 return None
-            if is_keyed:
+            request = msgspec.convert(job.request, JobRequest)
+            if not (turns := _turns(job, request.messages or (), chat.messages)):
+                return None
+            if key is not None:
+                asked = replace(request, messages=chat.messages, body_digest=body_digest)
+                if job.session is not None:
+                    asked = replace(asked, session=SessionCall(job.session))
+                if await find(call, asked, key) is not None:
+                    return None
                 # The job must outlast a hang-up, even if the chat that started it had no key.
-                await call.service.let_go(job_id, request.tenant)
-            posted = await call.service.post_results(job_id, request.tenant, turns[-1])
+                await call.service.let_go(job_id, tenant)
+            posted = await call.service.post_results(job_id, tenant, turns[-1])
     except Problem as problem:
         if problem.status in _NOT_THIS_JOB:
             return None
         raise
-    return Continued(posted, len(turns))
+    is_live = bool(chat.stream) and chat.live is not False
+    return Continued(chat, replace(request, live=is_live), posted, len(turns))
 
 
-def _turns(job: Job, request: JobRequest) -> list[list[ToolResult]]:
-    """The results of each turn. Empty unless the request adds only those to the job's own."""
-    stored, messages = msgspec.convert(job.request, JobFields), request.messages or ()
-    history, session = stored.messages or (), request.session and request.session.id
-    if not history or job.session != session or _options(stored) != _options(request):
-        return []
+def _turns(
+    job: Job, history: Sequence[Message], messages: Sequence[Message]
+) -> list[list[ToolResult]]:
+    """The results of each turn. Empty unless the messages add only those to the job's own."""
     if list(map(_meaning, history)) != list(map(_meaning, messages[: len(history)])):
         return []
     known = {each.tool_call_id: each.output for each in job.tool_results or ()}
@@ -87,13 +121,6 @@ def _results(asked: Asked, messages: Sequence[Message]) -> list[ToolResult]:
     if outputs.keys() != {call.id for call in asked.calls.values()}:
         return []
     return [ToolResult(stored_id, outputs[call.id]) for stored_id, call in asked.calls.items()]
-
-
-def _options(job: JobFields) -> JobFields:
-    """All but the messages and the time limits, which a caller may count down."""
-    own = job.without_headers() if isinstance(job, JobRequest) else job
-    bare = msgspec.to_builtins(replace(own, messages=None, deadline_s=None, timeout_s=None))
-    return msgspec.convert(bare, JobFields)
 
 
 def _meaning(message: Message) -> object:

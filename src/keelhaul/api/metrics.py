@@ -173,7 +173,9 @@ def _models(models: list[ModelLoad]) -> Iterator[Metric]:
 def _node(config: Config, reports: list[WorkerReport]) -> Iterator[Metric]:
     load = node_total(config, reports)
     yield _gauge("shards_owned", "Replicated logs that this node leads.", load.shards_led)
-    yield _gauge("jobs_in_flight", "Unfinished jobs that this node runs.", load.jobs_in_flight)
+    yield _gauge(
+        "jobs_in_flight", "Jobs that this node runs or has yet to place.", load.jobs_in_flight
+    )
     # A runner has no disk, which must not read as a full one.
     if reports[0].is_runner:
         return

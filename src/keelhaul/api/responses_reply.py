@@ -12,8 +12,9 @@ from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import MAX_LABEL_CHARS
 
-_Status = Literal["in_progress", "completed", "incomplete"]
+_Status = Literal["in_progress", "completed", "incomplete", "failed"]
 _Item = dict[str, Any]
+_FAILURE_CODES = {"context_exceeded": "context_length_exceeded", "rejected": "invalid_prompt"}
 
 
 class Response(msgspec.Struct):
@@ -27,7 +28,7 @@ class Response(msgspec.Struct):
     output: list[_Item] = []
     usage: dict[str, Any] | None = None
     incomplete_details: dict[str, str] | None = None
-    error: None = None
+    error: dict[str, str] | None = None
     # Some clients parse a streamed answer only if this names the format that they asked for.
     text: dict[str, Any] = {}
     # Typed clients require these echoes of the request, which is not kept while its job runs.
@@ -105,7 +106,11 @@ class ResponsesFormat:
     def error(self, problem: Problem) -> bytes:
         # Some clients read the event's own members, and some only a nested object.
         error = {"message": problem.detail, "code": problem.code, "param": None}
-        return self._encoded("error", error | {"error": error})
+        events, failed = self._encoded("error", error | {"error": error}), self._response("failed")
+        # Codex reads only this event, and goes by its code to retry, shorten its history or stop.
+        code = _FAILURE_CODES.get(problem.code, "server_error")
+        failed.error = {"code": code, "message": problem.detail}
+        return events + self._event("failed", response=failed)
 
     def _reasoning_events(self, index: int, item: _Item) -> list[bytes]:
         place = {"item_id": item["id"], "output_index": index, "content_index": 0}

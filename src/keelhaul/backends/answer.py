@@ -52,6 +52,9 @@ _LOOP_CHECK_GROWTH = 1.5
 _ENVELOPE_TRIES = 6
 
 
+UNFINISHED = "the stream ended without a finish_reason"
+
+
 def passes_limit(tokens: int, prompt: Prompt) -> bool:
     """Whether so many show that the server did not stop them at `max_tokens`."""
     return tokens > prompt.max_tokens + _OVERSHOOT_TOKENS
@@ -89,6 +92,7 @@ class Answer:
         self._reasoning_chars = 0
         # The standard form of the server's finish_reason, and how much text had come by then.
         self._ending: str | None = None
+        self._bad_ending: AttemptError | None = None
         self._chars_at_finish = self._chars_at_first_finish = -1
         self._loop_check_at: float = RUNAWAY_CHARS
         self._calls: ToolCalls | None = None
@@ -345,7 +349,16 @@ class Answer:
 
     def _standard(self, finish_reason: str) -> str:
         is_vouched = "unknown_endings" in self._model.vouched_for
-        return checks.standard_ending(finish_reason[:_MAX_NAME_CHARS], trusts_unknown=is_vouched)
+        try:
+            return checks.standard_ending(
+                finish_reason[:_MAX_NAME_CHARS], trusts_unknown=is_vouched
+            )
+        except AttemptError as error:
+            if self._model.cost is None:
+                raise
+            # The usage is yet to come, and without it the request counts as its worst case.
+            self._bad_ending = self._bad_ending or error.with_traceback(None)
+            return "stop"
 
     def _is_ending(self, finish_reason: str) -> bool:
         is_vouched = "unknown_endings" in self._model.vouched_for
@@ -374,10 +387,12 @@ class Answer:
 
     def completion(self) -> Completion:
         """The answer in a stream that has ended properly. Raises AttemptError if there is none."""
+        if (error := self._bad_ending) is not None:
+            raise AttemptError(error.fault, str(error), error.wording)
         # If text came after a finish_reason, that finish_reason does not show that the answer is
         # whole.
         if self._ending is None or (self.chars > self._chars_at_first_finish and not self.done):
-            raise AttemptError(Fault.BROKEN, "the stream ended without a finish_reason")
+            raise AttemptError(Fault.BROKEN, UNFINISHED)
         if self._refused:
             raise AttemptError(Fault.UNUSABLE, "the model sent a refusal in place of an output")
         stop = None

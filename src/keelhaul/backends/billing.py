@@ -71,7 +71,8 @@ def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
     if _was_turned_away(stream, outcome):
         return NOTHING
     usage = Usage.of(stream.final_usage)
-    if usage.prompt is None or usage.output is None:
+    is_empty = usage.says_no_output and not (stream.has_output or stream.is_cut_unseen)
+    if usage.prompt is None or (usage.output is None and not is_empty):
         return None
     prompt, output = _counts(stream, usage)
     tokens = Tokens(prompt or most_prompt_tokens(stream.prompt.inputs, stream.model), output)

@@ -4,13 +4,13 @@ import asyncio
 import functools
 import logging
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
 
 from keelhaul.admission.load import LoadSignal
 from keelhaul.backends import billing, llama_cpp, ollama, prompt_counts
-from keelhaul.backends.answer import passes_limit
+from keelhaul.backends.answer import UNFINISHED, passes_limit
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.continuer import Continuer
 from keelhaul.backends.continuing import CannotContinue, may_continue
@@ -91,7 +91,10 @@ class ModelClient:
 
     @functools.cached_property
     def _listings(self) -> Listings:
-        return Listings(lambda: self._configured() if self._configured else ())
+        return Listings(
+            lambda: self._configured() if self._configured else (),
+            lambda server: any(attempt.server == server for attempt in self._streams),
+        )
 
     @functools.cached_property
     def _probes(self) -> Probes:
@@ -250,6 +253,8 @@ class ModelClient:
         return await self._listings.probe(server, model)
 
     async def gauges(self, server: str, model: Model) -> Gauges | None:
+        if self._listings.must_be_left_alone(server):
+            return None
         return await read_gauges(self._pool, server, model)
 
     async def aclose(self) -> None:
@@ -272,15 +277,8 @@ class ModelClient:
         if model.cost is not None:
             self.bills[attempt] = billing.billed(stream, outcome)
         if isinstance(outcome, AttemptError):
-            if self._resend(stream, outcome):
-                return
-            if self._caches.may_be_refused_for_salt(stream, outcome):
-                # Whoever begins to watch it meanwhile must not be missed.
-                self._unsent[attempt] = None
-                doubting = self._resend_without_salt(stream, outcome)
-                self._judging[attempt] = self._pool.loop.create_task(doubting)
-            else:
-                self._report(stream, outcome)
+            if not self._resend(stream, outcome):
+                self._look_into(stream, outcome)
             return
         self._caches.note_answer(stream)
         if outcome.tool_calls:
@@ -324,19 +322,50 @@ class ModelClient:
             self._reopen(stream, stream.prompt, dialect)
         return dialect is not None
 
-    async def _resend_without_salt(self, stream: Stream, error: AttemptError) -> None:
+    def _look_into(self, stream: Stream, error: AttemptError) -> None:
+        """Reports the error, unless a question to the server shows that it can be mended."""
         attempt = stream.attempt
-        is_refused = await self._caches.refuses_salts(attempt.server, stream.model)
-        del self._judging[attempt]
-        watcher = self._unsent.pop(attempt)
-        if not is_refused:
+        if str(error) == UNFINISHED:
+            error.is_blameless = self._listings.note_early_end(attempt.server, stream.sent_at)
+        elif stream.is_unlisted and error.fault is Fault.BROKEN and error.status:
+            # It failed to load the adapter, and still serves its base and the others.
+            error.is_blameless = True
+        if stream.is_unlisted and error.fault is Fault.WRONG_MODEL and stream.model.cost is None:
+            mend = self._once_listed
+        elif self._caches.may_be_refused_for_salt(stream, error):
+            mend = self._without_salt
+        else:
             self._report(stream, error)
             return
-        self._reopen(
-            stream, msgspec.structs.replace(stream.prompt, cache_salt=None), stream.dialect
-        )
+        # Whoever begins to watch it meanwhile must not be missed.
+        self._unsent[attempt] = None
+        self._judging[attempt] = self._pool.loop.create_task(self._mend(stream, error, mend))
+
+    async def _mend(
+        self,
+        stream: Stream,
+        error: AttemptError,
+        mend: Callable[[Stream], Awaitable[Prompt | None]],
+    ) -> None:
+        prompt = await mend(stream)
+        del self._judging[stream.attempt]
+        watcher = self._unsent.pop(stream.attempt)
+        if prompt is None:
+            self._report(stream, error)
+            return
+        self._reopen(stream, prompt, stream.dialect)
         if watcher is not None:
-            self.watch(attempt, watcher)
+            self.watch(stream.attempt, watcher)
+
+    async def _without_salt(self, stream: Stream) -> Prompt | None:
+        is_refused = await self._caches.refuses_salts(stream.attempt.server, stream.model)
+        return msgspec.structs.replace(stream.prompt, cache_salt=None) if is_refused else None
+
+    async def _once_listed(self, stream: Stream) -> Prompt | None:
+        """vLLM may load an adapter at its first request, and lists it from then on."""
+        server, model = stream.attempt.server, stream.model
+        await self._listings.probe(server, model)
+        return stream.prompt if self._listings.other_model(server, model) is None else None
 
     def _reopen(self, stream: Stream, prompt: Prompt, dialect: Dialect) -> None:
         self._open(stream.attempt, prompt, stream.model, dialect)

@@ -20,14 +20,21 @@ from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool, route
 from keelhaul.config.schema import Model
 
 TIMEOUT_S = 2.0
+UNLISTED = "the server does not list the adapter"
 # A server in use is asked again this often. No request goes out on a list older than `_TRUSTED_S`,
 # which is less than any server takes to load a model.
 _REFRESH_S, _TRUSTED_S = 2.0, 5.0
+# A list that takes longer has waited for something.
+_HELD_S = 0.25
 _MAX_NAME_CHARS = 256
 # A longer list is a gateway's, with many models.
 _MOST_PARSED_BYTES = 256 << 10
 # The owners, as their lists give them, of servers that may answer for an id which they lack.
 _TAKE_ANY_ID = ("sglang", "llamacpp", None)
+# llama-cpp-python's, whose list waits for any request that is running, and then ends that request.
+_SERIAL_OWNER, _SERIAL_OWNER_IN_JSON = "me", b'"me"'
+# Such a server is asked for this instead. Its 404 takes no lock, and is a sign of life.
+_NO_PAGE = "/health"
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +83,7 @@ def other_model(listing: bytes, model: Model, configured: Iterable[Model]) -> Ot
         return _misapplied_adapter(card, model, ours)
     bases = [card for card in cards if card.parent in (None, card.id)]
     if len(bases) == 1:
-        objection = None if model.base is None else "the server does not list the adapter"
+        objection = None if model.base is None else UNLISTED
         return OtherModel(_short(bases[0].id), objection)
     # A gateway takes ids that it does not list, such as one whose tag picks a route.
     if model.cost is not None or (model.base is None and any(c.id == stem for c in bases)):
@@ -113,17 +120,31 @@ class _Server:
     failure: str | None = None
     # How often it has failed to answer, or closed that connection.
     restarts: int = 0
+    # Whether a request for its list breaks off an answer.
+    is_serial: bool = False
+    # When each of those that are still unanswered was sent, and when the last slow one ended.
+    asked_at: list[float] = field(default_factory=list)
+    held_until: float = -math.inf
 
 
 class Listings:
-    def __init__(self, configured: Callable[[], Iterable[Model]]) -> None:
-        self._configured = configured
+    def __init__(
+        self,
+        configured: Callable[[], Iterable[Model]],
+        is_running: Callable[[str], bool] = lambda url: False,
+    ) -> None:
+        """`is_running` says whether a server has a request of this process's."""
+        self._configured, self._is_running = configured, is_running
         self._pool = ConnectionPool()
         self._servers: dict[str, _Server] = {}
 
     async def probe(self, url: str, model: Model) -> bool:
         """Whether the server shows a sign of life."""
-        return await self._ask(url, self._server(url), model)
+        server = self._server(url)
+        if not server.is_serial:
+            return await self._ask(url, server, model)
+        # Another process may have a request there, so the list is asked for only before our own.
+        return self._is_running(url) or await self._knock(url, server, model)
 
     def when_known(self, url: str, model: Model, then: Callable[[], None]) -> None:
         """Calls `then` once the server's list is recent or cannot be had, which is mostly now."""
@@ -150,6 +171,19 @@ class Listings:
         server = self._servers.get(url)
         return None if server is None else server.base_id
 
+    def must_be_left_alone(self, url: str) -> bool:
+        """Whether any other request would break off the answer that the server is writing."""
+        server = self._servers.get(url)
+        return server is not None and server.is_serial and self._is_running(url)
+
+    def note_early_end(self, url: str, sent_at: float) -> bool:
+        """A reply has ended with its answer unfinished. True if asking for the list did that."""
+        server, now = self._server(url), self._pool.loop.time()
+        is_held = any(sent_at < at < now - _HELD_S for at in server.asked_at)
+        is_cause = not server.is_serial and (is_held or server.held_until > sent_at + _HELD_S)
+        server.is_serial |= is_cause
+        return is_cause
+
     def restarts(self, url: str) -> int:
         """A number that rises whenever another process may have taken the address."""
         server = self._servers.get(url)
@@ -168,19 +202,37 @@ class Listings:
             server = self._servers[url] = _Server()
         return server
 
+    async def _knock(self, url: str, server: _Server, model: Model) -> bool:
+        target = route("GET", model.address(url), _NO_PAGE, model.api_key)
+        try:
+            return (await fetch(self._pool, target, None, TIMEOUT_S))[0] < 500
+        except FetchError:
+            # Another kind of server may be next to have the address.
+            server.restarts, server.is_serial = server.restarts + 1, False
+            return False
+
     async def _ask(self, url: str, server: _Server, model: Model) -> bool:
         began_at = self._pool.loop.time()
+        if self.must_be_left_alone(url):
+            return True
         if server.witness is not None and not server.witness.is_open:
             server.restarts += 1
         target = route("GET", model.address(url), "/models", model.api_key)
+        server.asked_at.append(began_at)
         try:
             status, body = await fetch(self._pool, target, None, TIMEOUT_S, takes_part=True)
             # Any refusal is a sign of life: a key may be good for chats and not for this list.
             failure = None if status == 200 or 400 <= status < 500 else f"HTTP {status}"
         except FetchError as error:
             status, failure = 0, str(error)
+        finally:
+            server.asked_at.remove(began_at)
+        if self._pool.loop.time() - began_at > _HELD_S:
+            server.held_until = self._pool.loop.time()
         server.witness = self._pool.newest(target.origin) if status == 200 else None
         if status == 200:
+            if _SERIAL_OWNER_IN_JSON in body:
+                server.is_serial |= any(card.owned_by == _SERIAL_OWNER for card in _cards(body))
             server.listing, server.others = body[: _MOST_PARSED_BYTES + 1], {}
             server.base_id = _base_of_adapters(server.listing)
         now = self._pool.loop.time()

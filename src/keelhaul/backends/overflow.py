@@ -29,7 +29,8 @@ _TOO_LONG = re.compile(
 )
 _OUTPUT_LIMIT = re.compile(r"\bmax_(completion_|new_|output_)?tokens\b")
 _ASKS_FOR_MORE = re.compile(
-    r"\b(higher|larger|increas\w+|raise) (the )?\W?max_(completion_|new_|output_)?tokens\b",
+    r"\b(higher|larger|greater|bigger|increas\w+|rais(e|ing))( the| your)?( value of)? \W?"
+    rf"{_OUTPUT_LIMIT.pattern}|{_OUTPUT_LIMIT.pattern}\W? (to an? )?(higher|larger)(?! than)",
     re.IGNORECASE,
 )
 # A refusal of the limit may go on to say how to get a higher one.
@@ -82,7 +83,9 @@ def says_too_long(wording: str) -> bool:
 def asks_for_more(wording: str, max_tokens: int) -> bool:
     """Some providers give an error in place of an output that reached its limit."""
     is_about_others = _OTHER_OPTION.search(wording) or _CONTEXT_OVERFLOW.search(wording)
-    if is_about_others or not _ASKS_FOR_MORE.search(wording) or _LIMIT_IS_TOO_HIGH.search(wording):
+    # "Raise max_tokens above 200" does not say that it is above anything.
+    rest, pleas = _ASKS_FOR_MORE.subn("", wording)
+    if is_about_others or not pleas or _LIMIT_IS_TOO_HIGH.search(rest):
         return False
     stated = _first(_STATED_LIMIT, _THOUSANDS_COMMA.sub("", wording))
     return stated is None or stated >= max_tokens

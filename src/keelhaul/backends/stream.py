@@ -14,7 +14,7 @@ from keelhaul.backends.drafts import Audience, DraftStream
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.intervals import OVERDUE_S, Intervals
-from keelhaul.backends.listings import OtherModel
+from keelhaul.backends.listings import UNLISTED, OtherModel
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
 from keelhaul.config.schema import Model
@@ -124,6 +124,19 @@ class Stream(Exchange):
     def is_cut_unseen(self) -> bool:
         """Whether the server says that it ran to its limit, though it sent no text."""
         return self._answer.has_hit_limit and not self._answer.chars
+
+    @property
+    def sent_at(self) -> float:
+        return self._sent_at
+
+    @property
+    def has_output(self) -> bool:
+        return self._answer.chars > 0
+
+    @property
+    def is_unlisted(self) -> bool:
+        """Whether it is for an adapter that its server's list lacked."""
+        return self._listed is not None and self._listed.objection == UNLISTED
 
     @property
     def fingerprint(self) -> object:

@@ -19,8 +19,9 @@ from keelhaul.jobs.request import DEFAULT_TENANT
 from keelhaul.jobs.result import Hidden
 from keelhaul.routing.interface import Completion, Fault
 
-# An answer waits this long for the probe that says whether its counts may be shown.
-_PATIENCE_S = 2.0
+# An answer waits this long for the probe that says whether its counts may be shown, if its deadline
+# allows. It keeps its slot only at first, since its router would take a longer wait for a stall.
+_PATIENCE_S, _IN_SLOT_S = 8.0, 1.0
 # Hardly any text has more characters to a token, so such a count may leave out what was cached.
 _MANY_CHARS_PER_TOKEN = 8
 
@@ -74,8 +75,13 @@ class TenantCaches:
         return self._probes.is_due(stream.attempt.server, stream.model, CACHE)
 
     async def probe(self, stream: Stream) -> None:
-        asking = self._probes.ask(stream.attempt.server, stream.model, CACHE)
-        await asyncio.wait([asking], timeout=_PATIENCE_S)
+        attempt, task = stream.attempt, stream.attempt.task
+        asking = self._probes.ask(attempt.server, stream.model, CACHE)
+        left_s = task.accepted_at + task.request.time_limits_s[1] - asking.get_loop().time()
+        patience_s = min(_PATIENCE_S, left_s / 4)
+        await asyncio.wait([asking], timeout=max(min(patience_s, _IN_SLOT_S), 0))
+        attempt.is_being_judged = True
+        await asyncio.wait([asking], timeout=max(patience_s - _IN_SLOT_S, 0))
 
     def hidden_counts(self, stream: Stream, answer: Completion) -> Hidden:
         server, model = stream.attempt.server, stream.model

@@ -22,6 +22,8 @@ class Usage(NamedTuple):
     unplaced: int = 0
     # Those of them that are also in `prompt_tokens_details`, which lists parts of `prompt_tokens`.
     itemized: int = 0
+    # Whether it gives 0 for the output. Some servers do that in place of a count.
+    says_no_output: bool = False
 
     @classmethod
     def of(cls, usage: object) -> "Usage":
@@ -54,9 +56,20 @@ class Usage(NamedTuple):
         if reasoning and (reasoning == unexplained or reasoning > (output or 0)):
             is_apart = True
             output, unexplained = (output or 0) + reasoning, max(unexplained - reasoning, 0)
+        says_no_output = output == 0
         prompt, output = prompt or None, output or None
         itemized = min(itemized, unplaced)
-        return cls(prompt, output, reasoning, cached, unexplained, is_apart, unplaced, itemized)
+        return cls(
+            prompt,
+            output,
+            reasoning,
+            cached,
+            unexplained,
+            is_apart,
+            unplaced,
+            itemized,
+            says_no_output,
+        )
 
     def whole(self, max_tokens: int) -> tuple[int, int]:
         """The tokens of the prompt and of the output, which add up to the total.

@@ -240,6 +240,11 @@ class NodeService(Generic[_Worker]):
             partition, requests.Extend(job, msgspec.json.encode(allowed)), Rendered
         )
 
+    async def deletion_of(self, job_id: str) -> int:
+        partition, job = self._locate(job_id, None)
+        found = await self._ask(partition, requests.LookBack(job.key_hash, 0), object)
+        return found if isinstance(found, int) else 0
+
     async def post_results(
         self, job_id: str, tenant: str | None, results: Sequence[ToolResult], from_step: int = 0
     ) -> Rendered:

@@ -229,7 +229,8 @@ class JobState:
         if first:
             self._sum_up(first)
             job.from_step, job.earlier_crc = first, self._crcs[first]
-        return Rendered(job.id, job.version, ended, _to_json(job), request.live, finished, servers)
+        facts = request.live, finished, servers, b"", request.options_digest
+        return Rendered(job.id, job.version, ended, _to_json(job), *facts)
 
     def _sum_up(self, steps: int) -> None:
         for index in range(len(self._crcs) - 1, steps):

@@ -38,6 +38,7 @@ def is_repeat(request: JobRequest, stored: JobRequest) -> bool:
     ignored: tuple[str, ...] = (
         *_INCIDENTAL,
         "attended",
+        "options_digest",
         "format_1_digest",
         "settings_version",
         # Releases up to 0.7.0 took no note of `store`.

@@ -276,6 +276,8 @@ class JobRequest(JobFields, frozen=True):
     # has there for a chat.
     overrides_digest: bytes | None = None
     format_1_digest: bytes | None = None
+    # For a chat that may wait for tools: of all that a later request must have in common with it.
+    options_digest: bytes | None = None
     # The caller's W3C trace context, which model servers get as a header.
     traceparent: str | None = None
     # Whether a client is sent the output's text as it comes, which cannot be taken back.

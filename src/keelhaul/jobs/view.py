@@ -203,3 +203,5 @@ class Rendered(msgspec.Struct, frozen=True, array_like=True, gc=False):
     servers: tuple[str, ...] = ()
     # In place of all that: an ended job as it is stored, for the process that asked to unpack.
     records: bytes = b""
+    # See `JobRequest.options_digest`.
+    options_digest: bytes | None = None

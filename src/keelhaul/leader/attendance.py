@@ -11,7 +11,7 @@ from keelhaul.leader.job import LiveJob
 
 # Several renewals fit in a lease, and an election and a lease together take under 10 s.
 LEASE_S, RENEW_S = 7.0, 1.0
-# The number of the request that started the job. A proxy's repeat draws a positive one.
+# The number of the request that started the job. Any later one draws a positive number.
 FIRST_ATTENDANT = 0
 # Stands for the attendants that a leader has yet to hear from.
 _UNKNOWN = -1

@@ -173,6 +173,10 @@ class Handout:
         else:
             heapq.heappush(self._waiting, (job.due_at, next(self._order), job))
 
+    def unplaced(self) -> list[LiveJob]:
+        """The jobs that wait for an executor, apart from background ones."""
+        return list(filter(_needs_executor, dict.fromkeys([job for *_, job in self._waiting])))
+
     def take_room(self, size: int) -> bool:
         """If there is none for an output, no job is handed out until there is."""
         fits = size <= self.room_bytes

@@ -61,6 +61,7 @@ from keelhaul.runtime.server_ids import ServerIds
 from keelhaul.runtime.spending import Spending
 from keelhaul.runtime.standby import Standby
 from keelhaul.runtime.treasury import Receipt
+from keelhaul.runtime.unplaced import waiting_loads
 from keelhaul.runtime.uplink import Uplink
 from keelhaul.settings.copy import News
 from keelhaul.telemetry.alerts import Alert
@@ -332,6 +333,7 @@ class Worker:
         routers = [executor.core.router for executor in self.executors.values()]
         full_in = [p.space.full_in_s for p in kept if p.space.full_in_s is not None]
         vitals = self._vitals.report(now)
+        unplaced = [job for each in kept for job in each.leader.unplaced_jobs()]
         report = WorkerReport(
             node=self.profile.machine,
             worker=self.profile.worker,
@@ -355,6 +357,8 @@ class Worker:
             committed={n: p.tally.recent(now, vitals.recent_s) for n, p in self.partitions.items()},
             alerts=[*self.alerts, *self.uplinks[0].alerts()],
         )
+        report.jobs_in_flight += len(unplaced)
+        report.models += waiting_loads(unplaced, self._config())
         for each in kept:
             report.alerts += each.offloader.alerts(report.node)
         return [report]
