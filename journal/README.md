@@ -160,6 +160,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [One beat for commits and outputs, and how many executors](commit-beat.md)
 - [A commit cycle that follows the load](a-beat-that-follows-the-load.md)
 - [Quiet followers](quiet-followers.md)
+- [Refusing a flood before decoding it](refusing-before-decoding.md)
 - [Work that does not depend on the load](idle-work.md)
 - [What a job costs the processes that keep its partition](partition-cost.md)
 - [Jobs stay off the processes that keep partitions](sparing-the-log.md)

@@ -18,7 +18,7 @@ from typing import NamedTuple
 from keelhaul.admission.account import Account
 from keelhaul.admission.fair_share import MOST_FOR_ONE, is_within_share
 from keelhaul.admission.load import AIM_S, MOST_LATE_S, SPARE_BELOW_S
-from keelhaul.admission.refusal import Refusal
+from keelhaul.admission.refusal import FULL_OF_JOBS, Refusal
 from keelhaul.clock import PauseAwareClock
 from keelhaul.jobs.growth_order import Standing
 
@@ -271,8 +271,7 @@ class Controller:
             return None
         if account.total_jobs < few and account.text_bytes[tenant] < _SMALL_TEXT_BYTES:
             return None
-        cause = "The scheduler has all the jobs it can run."
-        return Refusal(cause, 2.0, account.is_over_share(tenant))
+        return Refusal(FULL_OF_JOBS, 2.0, account.is_over_share(tenant))
 
     def _takes_others_cpu_with_text(self, tenant: str) -> bool:
         """A few large jobs cost more than many small ones, which the limit on jobs would refuse."""

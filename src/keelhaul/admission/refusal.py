@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass
 
+FULL_OF_JOBS = "The scheduler has all the jobs it can run."
+BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
+
 
 @dataclass(slots=True)
 class Refusal:

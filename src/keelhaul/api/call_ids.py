@@ -9,6 +9,7 @@ import hashlib
 import re
 
 _OWN_ID = re.compile(r"call_([A-Za-z0-9_-]{35})")
+_ID_CHARS = 40
 _JOB_PREFIX = "job_"
 # A job's id has 20 bytes, or 21 if it names a generation. The first generation, 0, is never named.
 _KEY_HASH_BYTES, _JOB_BYTES, _CALL_BYTES = 16, 21, 5
@@ -29,3 +30,10 @@ def job_named_by(call_id: str) -> str | None:
         return None
     job = base64.urlsafe_b64decode(match[1] + "=")[:_JOB_BYTES]
     return _JOB_PREFIX + (job[:_KEY_HASH_BYTES] + job[_KEY_HASH_BYTES:].removeprefix(b"\0")).hex()
+
+
+def may_name_a_job(body: bytes) -> bool:
+    """Whether the last call id in a request that has yet to be decoded has this form."""
+    start = body.rfind(b'"call_') + 1
+    found = body[start : start + _ID_CHARS + 1].decode("latin-1")
+    return start > 0 and found.endswith('"') and _OWN_ID.fullmatch(found[:-1]) is not None

@@ -5,13 +5,14 @@ knows that the request is new.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from keelhaul.api.call import Call
+from keelhaul.api.shedding import may_shed, sender_of
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.jobs.problem import FIND_ONLY, Problem, outcome_unknown
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import Rendered
 
 # For all the rounds of one request. The rest of 10 s is slack for a busy process.
@@ -28,12 +29,39 @@ async def all_rounds(taken_s: float = 0.0) -> AsyncIterator[None]:
         raise outcome_unknown() from None
 
 
-def submit_job(
+async def job_body(call: Call) -> bytes:
+    """The body of a request that starts a job, once it may be decoded. A flood gets `busy`."""
+    body, shedding = await call.whole_body(), call.shared.shedding
+    call.sender = sender_of(call.tenant, body) if may_shed(call.http.headers) else None
+    if not call.connection.was_let_through and (refusal := shedding.refusal(call.sender)):
+        tenant, key = call.tenant or DEFAULT_TENANT, call.idempotency_key()
+        # A repeat must get its job.
+        if key is None or not await call.service.is_key_taken(tenant, key, _context(call)):
+            call.service.note_turned_away(tenant, key)
+            call.was_shed = True
+            raise refusal
+    try:
+        return await call.in_its_turn(body)
+    except Problem as problem:
+        shedding.note(call.sender, problem)
+        raise
+
+
+def _context(call: Call) -> RequestContext:
+    return RequestContext(_ROUNDS_S - call.taken_s, call.tenant)
+
+
+async def submit_job(
     call: Call, request: JobRequest, key: str | None, follows: int = 0
-) -> Awaitable[tuple[Rendered, bool]]:
+) -> tuple[Rendered, bool]:
     """The job, and whether this call created it."""
-    context = RequestContext(_ROUNDS_S - call.taken_s, call.tenant)
-    return call.service.submit(request, key, follows, context)
+    try:
+        submitted = await call.service.submit(request, key, follows, _context(call))
+    except Problem as problem:
+        call.shared.shedding.note(call.sender, problem)
+        raise
+    call.shared.shedding.note(call.sender, None)
+    return submitted
 
 
 async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:

@@ -16,7 +16,7 @@ from keelhaul.admission.controller import FEWEST_OFFERS_WANTED
 from keelhaul.admission.door import Door
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.admission.load import AIM_S
-from keelhaul.admission.refusal import Refusal
+from keelhaul.admission.refusal import BACKED_UP, Refusal
 from keelhaul.eventloop.lately import Lately
 from keelhaul.jobs.problem import Problem, busy, invalid
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
@@ -45,7 +45,6 @@ _TURNS_A_COMMIT = 15
 _SLOW_ROUND_S, _LARGE_COMMIT_S = 0.75, 6.0
 _RETRY_S = 2.0
 _BEGUN = "\0begun"
-_BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
 
 
 def sender_of(request: JobRequest) -> str:
@@ -152,11 +151,11 @@ class Intake:
                 raise _busy(refusal)
             waited_s = self._now() - began_at
             if round_s > _SLOW_ROUND_S and left_s - waited_s < _LARGE_COMMIT_S and is_large():
-                raise _busy(Refusal(_BACKED_UP, _RETRY_S))
+                raise _busy(Refusal(BACKED_UP, _RETRY_S))
             if self._may_send(partition, tenant, left_s - waited_s):
                 return
             if waited_s > _MOST_WAIT_S and (rounds >= _MOST_ROUNDS or self._is_starved()):
-                refusal = Refusal(_BACKED_UP, _RETRY_S)
+                refusal = Refusal(BACKED_UP, _RETRY_S)
                 self._door.refused(tenant, _busy(refusal))
                 raise _busy(refusal)
 

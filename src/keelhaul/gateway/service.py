@@ -117,12 +117,26 @@ class NodeService(Generic[_Worker]):
     def _settings_version(self) -> int:
         return 0 if self.settings.committed is None else self.settings.committed.version
 
+    async def is_key_taken(self, tenant: str, key: str, context: RequestContext) -> bool:
+        async with context:
+            return await submission.is_taken(self._started(), context, self._hash(tenant, key))
+
+    def note_turned_away(self, tenant: str, key: str | None) -> None:
+        self.vitals.refusals.note(time.time(), self._hash(tenant, key))
+
+    def _hash(self, tenant: str, key: str | None) -> bytes:
+        return (
+            random_key_hash()
+            if key is None
+            else hash_key(self._started().layout.key_id, tenant, key)
+        )
+
     async def submit(
         self, request: JobRequest, key: str | None, follows: int, context: RequestContext
     ) -> tuple[Rendered, bool]:
         worker, tenant = self._started(), request.tenant or DEFAULT_TENANT
         layout, past = worker.layout, None
-        key_hash = random_key_hash() if key is None else hash_key(layout.key_id, tenant, key)
+        key_hash = self._hash(tenant, key)
         keyed = key is not None and not isinstance(key, DrawnKey)
         if request.session is not None:
             name, unscoped = request.session.id, key_hash if keyed else None
