@@ -217,6 +217,16 @@ def test_a_leader_without_servers_hands_over_though_its_peers_were_starved():
     assert cluster.within(20, lambda: cluster.leader() in (1, 2))
 
 
+@pytest.mark.parametrize(("share", "limit"), [("starved_share", 0.7), ("stolen_share", 0.15)])
+def test_a_shard_returns_only_once_its_home_is_well_below_the_limit_that_it_passed(share, limit):
+    cluster = Script(3, shards=1)
+    for part, is_at_home in (0.9, True), (1.1, False), (0.9, False), (0.4, True):
+        cluster.replica(0).means = Means(**{share: part * limit})
+        cluster.wait(10)
+        assert (cluster.leader() == 0) == is_at_home
+    assert cluster.moves == 3
+
+
 def test_a_shard_does_not_return_to_a_home_that_is_still_starved():
     cluster = Script(3)
     for number, means in enumerate([STARVED, STARVED, Means(served_models=1)]):
