@@ -123,6 +123,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Recovering under a new id, in place of restoring by a vouch](recover.md)
 - [Settings belong to the cluster](committed-settings.md)
 - [A range of protocol versions, and a committed one](protocol-versions.md)
+- [The upgrade to 0.8.0 stops the cluster](the-upgrade-stops-the-cluster.md)
 - [More partitions while running](more-partitions.md)
 
 ## Storage

@@ -1,6 +1,6 @@
-"""How long an upgrade from 0.5.0 pauses work, and how work goes while the archive is converted.
+"""How long an upgrade pauses work, and how work goes while any archive is converted.
 
-    python benchmarks/upgrade/pause.py KEELHAUL_0_5 NEW_FOLDER COUNT
+    python benchmarks/upgrade/pause.py OLD_KEELHAUL NEW_FOLDER COUNT
 
 A lone node keeps COUNT small jobs in one partition, which that release's own code has stored.
 """
