@@ -43,6 +43,13 @@ Three nodes with 60 ms between them, on three busy cores. Each figure is the med
 | 0.7.0 | 245 | 480 |
 | One log | 208 | 210 |
 
+The same work as whole jobs and as sessions, on three real nodes with three partitions, at 95% of the capacity of the world `quillmark`. Each figure is one seed's run of about 1,560 jobs.
+
+| | missed | the nodes' CPU, s |
+| --- | --- | --- |
+| Whole jobs | 13.3, 12.2, 14.1% | 125, 132, 137 |
+| Sessions | 13.8, 12.8, 14.2% | 175, 190, 198 |
+
 With 320,000 sessions in one table:
 
 | | |

@@ -91,8 +91,8 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def has_images(self) -> bool:
-        parts = self.content if isinstance(self.content, tuple) else ()
-        return any(isinstance(part, ImagePart) for part in parts)
+        parts = self.content
+        return isinstance(parts, tuple) and any(isinstance(part, ImagePart) for part in parts)
 
     def without_images(self) -> "Message":
         if not isinstance(self.content, tuple):
@@ -108,9 +108,11 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def chars(self) -> int:
-        calls = (call.function for call in self.tool_calls or ())
-        called = sum(len(call.name) + len(call.arguments) for call in calls)
-        return self.content_chars + len(self.reasoning_content or "") + called
+        chars = self.content_chars + len(self.reasoning_content or "")
+        # An agent's call has hundreds of messages, and a generator for each would triple the time.
+        for call in self.tool_calls or ():
+            chars += len(call.function.name) + len(call.function.arguments)
+        return chars
 
     @property
     def doubtful_chars(self) -> int:
