@@ -1,11 +1,11 @@
-"""If the default 8,192 tokens cut an output, the step runs again with four times as many.
+"""If the router's own limit cuts an output, the step runs again with all the room there is.
 `context_exceeded` means that the prompt and output do not fit.
 """
 
 from support.model_servers import answer, chats, limit_of, model, provider, refusal
 from support.site import Site
 
-NEEDED_TOKENS = 10_000
+NEEDED_TOKENS = 127_500
 
 
 def chat_that_needs_more(folder, cut):
@@ -36,4 +36,5 @@ def test_control_a_cut_that_is_told_as_length(tmp_path):
         usage = {"prompt_tokens": 20, "completion_tokens": limit}
         return answer("hosted", "", finish="length", usage=usage)
 
-    assert chat_that_needs_more(tmp_path, cut) == (200, None, [8192, 32768])
+    status, _, (first, second) = chat_that_needs_more(tmp_path, cut)
+    assert status == 200 and first <= NEEDED_TOKENS < second
