@@ -24,6 +24,8 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [How far misses can fall, and what was left to take](misses-near-the-ceiling.md)
 - [Routing without scores](routing-without-scores.md)
 - [Routing by prefix caches](prefix-caches.md)
+- [Silence is not a fault](silence.md)
+- [Hundreds of models or adapters](many-models.md)
 - [Sessions](sessions.md)
 - [A session follows from one log](sessions-from-one-log.md)
 - [Storing a conversation's text once](text-stored-once.md)
