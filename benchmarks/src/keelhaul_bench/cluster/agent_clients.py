@@ -6,9 +6,11 @@ Every answer is checked: it must be one request's whole text, for exactly the pr
 import asyncio
 import itertools
 import time
+import uuid
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -31,7 +33,8 @@ from keelhaul_bench.cluster.figures import WrongResult
 from keelhaul_bench.routing.arrivals import Fate
 
 _JSON = {"Content-Type": "application/json"}
-_BUSY = 429
+_NOT_FOUND, _BUSY, _TRY_ANOTHER_NODE = 404, 429, (503, 504)
+_AGAIN_S, _CANCEL_S = 0.02, 5.0
 
 
 class CallFailed(Exception):
@@ -136,29 +139,45 @@ class Nodes(Target):
             if session.deadline_s:
                 headers["Keelhaul-Deadline"] = f"{session.deadline_s / self._speed:.3f}"
         body = _chat_body(request, (request.steps[0].models or ["auto"])[0], **fields)
-        url = f"{next(self._urls)}/v1/chat/completions"
-        async with http.post(url, data=body, headers=headers) as response:
-            return await Reply().read(response)
+        while True:
+            url = f"{next(self._urls)}/v1/chat/completions"
+            try:
+                async with http.post(url, data=body, headers=headers) as response:
+                    return await Reply().read(response)
+            except aiohttp.ClientConnectorError:
+                await asyncio.sleep(_AGAIN_S)
+            except aiohttp.ClientError as error:
+                raise CallFailed(Fate.FAILED, "a connection that broke") from error
 
     async def job(self, http: aiohttp.ClientSession, request: JobRequest) -> list[tuple[str, str]]:
         fields = {"input": request.input, "steps": request.steps, "workflow": request.workflow}
         fields |= {name: each for name, each in self._fields(request).items() if each}
-        url = f"{next(self._urls)}/v1/jobs"
-        job = await self._job_from(http.post(url, data=msgspec.json.encode(fields), headers=_JSON))
+        headers = _JSON | {"Idempotency-Key": uuid.uuid4().hex}
+        job = await self._call(http, "POST", "", data=msgspec.json.encode(fields), headers=headers)
         try:
             while not job.ended:
-                job = await self._job_from(http.get(f"{url}/{job.id}?wait=60"))
+                job = await self._call(http, "GET", f"/{job.id}?wait=60")
         except asyncio.CancelledError:
-            (await http.post(f"{url}/{job.id}/cancel")).release()
+            async with asyncio.timeout(_CANCEL_S):
+                await self._call(http, "POST", f"/{job.id}/cancel")
             raise
         if job.error:
             raise CallFailed(Fate.FAILED, job.error.code)
         return [(step.output, step.model or "") for step in job.steps]
 
-    async def _job_from(self, call: Any) -> SeenJob:
-        async with call as response:
-            await _require_success(response)
-            return msgspec.json.decode(await response.read(), type=SeenJob)
+    async def _call(
+        self, http: aiohttp.ClientSession, verb: str, path: str, **sent: Any
+    ) -> SeenJob:
+        """Each call of the job API is safe to repeat, so it goes on until a node has answered."""
+        while True:
+            with suppress(aiohttp.ClientError):
+                async with http.request(verb, f"{next(self._urls)}/v1/jobs{path}", **sent) as reply:
+                    if reply.status == _NOT_FOUND:
+                        raise WrongResult("A job was acknowledged and then lost.")
+                    if reply.status not in _TRY_ANOTHER_NODE:
+                        await _require_success(reply)
+                        return msgspec.json.decode(await reply.read(), type=SeenJob)
+            await asyncio.sleep(_AGAIN_S)
 
     def _fields(self, request: JobRequest) -> dict[str, Any]:
         times = {"deadline_s": request.deadline_s, "timeout_s": request.timeout_s}

@@ -1,6 +1,7 @@
 """One world of the `agents` rows on real processes: servers, a cluster or a rule, and clients."""
 
 import asyncio
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -12,10 +13,9 @@ import click
 import numpy as np
 import uvloop
 
-from keelhaul.config.schema import Cluster
 from keelhaul.sim.servers.pool import LocalPool
 from keelhaul.sim.servers.spec import PoolSpec
-from keelhaul.sim.stage import staged
+from keelhaul.sim.stage import Stage, staged
 from keelhaul_bench.agents.schedule import Arrival, schedule
 from keelhaul_bench.agents.trial import miss_rate, rule_named
 from keelhaul_bench.agents.worlds import AgentWorld, agent_world
@@ -40,14 +40,27 @@ def measure_agents(setup: Setup, system: System, folder: Path) -> Figures:
         target = Servers(rule, setup.speed)
         with LocalPool(spec, log=folder / "pool.log") as pool:
             return offer(pool, target, plan.arrivals)
-    cluster = Cluster(workers=setup.workers)
-    with staged(folder, spec, setup.nodes, command=system.command, cluster=cluster) as stage:
+    with staged(folder, spec, setup.nodes, command=system.command, cluster=setup.cluster) as stage:
         nodes = Nodes(stage.cluster.urls, setup.speed)
-        figures = offer(stage.pool, nodes, plan.arrivals, stage.nodes_cpu_s)
-        for name, child in stage.cluster.children.items():
-            child.require_alive(f"Node {name}")
+        killed, spared = stage.cluster.names[: setup.killed], stage.cluster.names[setup.killed :]
+        begins_s = next(each.at_s for each in plan.arrivals if each.is_measured) / setup.speed
+        killer = threading.Timer(begins_s, _kill, (stage, killed))
+        killer.start()
+        try:
+            figures = offer(stage.pool, nodes, plan.arrivals, stage.nodes_cpu_s)
+        finally:
+            killer.cancel()
+        for name in spared:
+            stage.cluster.children[name].require_alive(f"Node {name}")
         reserved, streams = stage.leftovers()
         return figures | {"tokens_left_reserved": reserved, "streams_left_open": streams}
+
+
+def _kill(stage: Stage, names: list[str]) -> None:
+    # This notes the CPU time that they have used.
+    stage.nodes_cpu_s()
+    for name in names:
+        stage.cluster.kill(name)
 
 
 def pool_of(world: AgentWorld, setup: Setup) -> PoolSpec:
@@ -96,6 +109,7 @@ def offer(
         "first_token_p99_s": float(np.quantile(waits, 0.99)),
         "answers_checked": clients.checked_answers,
         "requests_an_answer": sum(each.requests for each in counters) / clients.checked_answers,
+        "calls_refused_or_failed": clients.causes.total(),
         "cores": (nodes_cpu_s() - began_cpu_s) / seconds,
         "generator_cores": (time.process_time() - began_own_s) / seconds,
     }

@@ -53,6 +53,7 @@ _LISTING = "\b\nScenarios:\n" + "\n".join(f"  {n:13} {s.about}" for n, s in SCEN
 )
 @click.option("--nodes", type=click.IntRange(1, 32))
 @click.option("--workers", type=click.IntRange(1, 16))
+@click.option("--partitions", type=click.IntRange(1, 16))
 @click.option(
     "--node-cores", type=click.IntRange(1), help="Cores that the nodes get to themselves."
 )

@@ -34,6 +34,7 @@ class System:
 class Setup:
     nodes: int = 12
     workers: int | None = None
+    partitions: int | None = None
     # Confines the nodes to this many cores, and the servers and clients to the others.
     node_cores: int | None = None
     # How many nodes are killed as the measurement begins.
@@ -60,6 +61,10 @@ class Setup:
     held_out: bool = False
     traffic: tuple[str, ...] = KINDS
 
+    @property
+    def cluster(self) -> Cluster:
+        return Cluster(workers=self.workers, partitions=self.partitions)
+
     def jobs_per_s(self, stage: Stage) -> float:
         return self.rate or stage.pool.spec.jobs_per_s(self.load)
 
@@ -78,7 +83,7 @@ class Setup:
             tokens_per_chunk=self.tokens_per_chunk,
             record_dir=folder / "records" if record else None,
         )
-        nodes, cluster = system.peer_processes or self.nodes, Cluster(workers=self.workers)
+        nodes, cluster = system.peer_processes or self.nodes, self.cluster
         with (
             _setting_aside(self.node_cores) as prefix,
             staged(
