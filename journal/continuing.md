@@ -39,7 +39,8 @@ That is the rule for steps that nobody watches, so the router needed only to unp
 ## White space at the cut
 
 Some templates trim the last message. The study proposed holding back any chunk that ends in white space. That delays text in every chat for the sake of a rare one, and holds all of it where each token ends in a space.
-We ask the server whether it trims, only when a stem ends so. If it does, it gets the stem up to its last word, and must write the rest again. A sampled reply that does not is discarded unseen, and the step is tried again.
+We first sent such a stem whole to any server that did not trim it. On llama.cpp, a greedy answer then gained a third line break after a stem that ended in two, because the server read that end as other tokens than it had written.
+So the server now gets the stem up to its last word, and must write the rest again. A sampled reply that does not is discarded unseen. Only then is the whole stem sent, if the server does not trim.
 
 ## Where the stem comes from
 

@@ -120,6 +120,22 @@ async def test_a_reply_whose_count_shows_a_closed_turn_is_no_answer(harness):
     assert outcome[0] is Fault.UNUSABLE
 
 
+async def test_white_space_at_the_cut_is_written_again_by_the_model(harness):
+    _, answer, _ = await run(harness, model := ToyModel(), stem_of(10))
+    assert model.answered[0]["messages"][-1]["content"] == stem_of(9).text
+    assert is_whole(answer.text, 30)
+
+
+async def test_if_it_writes_another_end_the_whole_stem_is_sent(harness):
+    stem = Stem(stem_of(7).text + ".\n", "small")
+    _, answer, shown = await run(harness, model := ToyModel(), stem)
+    assert [each["messages"][-1]["content"] for each in model.answered] == [
+        stem_of(7).text,
+        stem.text,
+    ]
+    assert shown == answer.text and shown.startswith(stem.text + "\n n10x")
+
+
 async def test_a_trimmed_end_that_is_not_written_again_is_not_passed_on(harness):
     stem = Stem(stem_of(7).text + ".\n", "small")
     _, outcome, shown = await run(harness, ToyModel(trims=True), stem)

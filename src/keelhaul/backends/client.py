@@ -23,6 +23,7 @@ from keelhaul.backends.formats import FormatChecker
 from keelhaul.backends.gauges import read_gauges
 from keelhaul.backends.grading import grading_prompt
 from keelhaul.backends.intervals import Intervals
+from keelhaul.backends.joins import Unrepeated
 from keelhaul.backends.listings import Listings
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool
 from keelhaul.backends.probes import Probes
@@ -162,7 +163,7 @@ class ModelClient:
             prompt = self._caches.salted(prompt, attempt.server, model)
         dialect = dialect if learned_for is model else USUAL
         if attempt.stem is not None and prompt.join is None:
-            work = self._continue(attempt, prompt, model, dialect)
+            work = self._continue(attempt, prompt, model, dialect, backs_off=True)
             self._judging[attempt] = self._pool.loop.create_task(work)
             return
         watcher = self._unsent.pop(attempt)
@@ -171,11 +172,11 @@ class ModelClient:
             self.watch(attempt, watcher)
 
     async def _continue(
-        self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect
+        self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect, *, backs_off: bool
     ) -> None:
         outcome: Completion | Failure
         try:
-            join = await self._continuer.join(attempt, prompt, model, dialect)
+            join = await self._continuer.join(attempt, prompt, model, dialect, backs_off=backs_off)
         except CannotContinue as refusal:
             message = f"the server did not show that it can continue a text: {refusal}"
             outcome = Failure(Fault.UNUSABLE, message, is_blameless=True, cannot_continue=True)
@@ -310,6 +311,9 @@ class ModelClient:
         """If the server refused a choice of ours, the job must not pay for that."""
         if self.bills.get(stream.attempt, billing.NOTHING) != billing.NOTHING:
             return False
+        if isinstance(error, Unrepeated):
+            self._continue_whole_stem(stream)
+            return True
         is_interval_at_fault = stream.interval is not None and self._blame_interval(stream, error)
         if stream.attempt.streamed_chars or not (error.wording or is_interval_at_fault):
             return False
@@ -371,6 +375,13 @@ class ModelClient:
         self._open(stream.attempt, prompt, stream.model, dialect)
         if stream.draft is not None:
             self._relay(self._streams[stream.attempt], stream.draft)
+
+    def _continue_whole_stem(self, stream: Stream) -> None:
+        """The model chose another ending than the one that the client has seen."""
+        attempt, prompt = stream.attempt, msgspec.structs.replace(stream.prompt, join=None)
+        self._unsent[attempt] = stream.draft.watcher if stream.draft else None
+        work = self._continue(attempt, prompt, stream.model, stream.dialect, backs_off=False)
+        self._judging[attempt] = self._pool.loop.create_task(work)
 
     def _blame_interval(self, stream: Stream, error: AttemptError) -> bool:
         """Stops asking a server that may not take the field. True if that is worth a resend.

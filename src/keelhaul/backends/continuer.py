@@ -30,7 +30,9 @@ class Continuer:
     ) -> None:
         self._pool, self._probes, self._may_send = pool, probes, may_send
 
-    async def join(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> Join:
+    async def join(
+        self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect, *, backs_off: bool
+    ) -> Join:
         """Raises CannotContinue, or AttemptError if the server may do better later."""
         stem, asked = attempt.stem, (attempt.server, model, CONTINUES)
         assert stem is not None
@@ -44,7 +46,7 @@ class Continuer:
             raise CannotContinue("it failed its probe")
         count = functools.partial(self._count, attempt, prompt, model, dialect)
         try:
-            return await continuing.check(count, stem, token)
+            return await continuing.check(count, stem, token, backs_off=backs_off)
         except CannotContinue:
             self._probes.forget(*asked)  # The server may have been replaced.
             raise

@@ -8,7 +8,7 @@ assistant's turn adds the tokens that close it.
 import re
 from collections.abc import Awaitable, Callable
 
-from keelhaul.backends.joins import Join
+from keelhaul.backends.joins import Join, Unrepeated
 from keelhaul.backends.probes import Asker, Question, fresh_message
 from keelhaul.backends.prompt import CONTINUING, Prompt
 from keelhaul.backends.reasoning import USUAL_TAG
@@ -61,11 +61,14 @@ async def _probe(asker: Asker) -> str | None:
 CONTINUES = Question("continues a text", _probe)
 
 
-async def check(count: Callable[[str], Awaitable[int]], stem: Stem, token: str) -> Join:
+async def check(
+    count: Callable[[str], Awaitable[int]], stem: Stem, token: str, *, backs_off: bool
+) -> Join:
     """A server may have changed since its probe, and its template may treat this prompt otherwise.
 
     `count` gives the server's count of the step's own prompt, with a text to continue or with none.
-    `token` is the probe's verdict.
+    `token` is the probe's verdict. With `backs_off`, a stem that ends in white space is sent only
+    up to its last word, since a server may read that end as other tokens than it wrote.
     """
     if f"{USUAL_TAG}>" in stem.text:
         raise CannotContinue("a chat template may take part of the text for reasoning")
@@ -73,10 +76,11 @@ async def check(count: Callable[[str], Awaitable[int]], stem: Stem, token: str) 
     if (added := await count(token) - plain) != 1:
         raise CannotContinue(f"a text of one token added {added} to its prompt")
     given = stem.text
-    may_be_trimmed = given[-1].isspace() and not token[-1].isspace()
-    if may_be_trimmed and await count(token + "\n") <= plain + 1:
-        # The template trims a message, so the model must write what follows the last word again.
-        given = words[0] if (words := _TO_LAST_WORD.match(given)) else ""
+    if given[-1].isspace() and not token[-1].isspace():
+        if backs_off and (words := _TO_LAST_WORD.match(given)):
+            given = words[0]
+        elif await count(token + "\n") <= plain + 1:
+            raise Unrepeated  # The template trims a message, so there is no other way.
     if (tokens := await count(given) - plain) < 1:
         raise CannotContinue("it left out the text that it was to continue")
     return Join(stem, given, tokens, plain)

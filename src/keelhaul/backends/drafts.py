@@ -43,8 +43,8 @@ class DraftStream:
         "_pieces_seen",
         "_searches",
         "_tag",
-        "_watcher",
         "audience",
+        "watcher",
     )
 
     def __init__(
@@ -55,7 +55,7 @@ class DraftStream:
     ) -> None:
         """`on_start` is told, before the watcher's first text, whether reasoning led to it."""
         self._on_start = on_start
-        self._watcher = watcher
+        self.watcher = watcher
         self.audience: Audience | None = None
         self._tag = reasoning_tag
         self._is_opened = False
@@ -79,7 +79,7 @@ class DraftStream:
         self._pieces_seen = len(pieces)
         if (offset := self._offset) and fresh and not self._held and fresh.isascii():
             self._offset = offset + len(fresh)
-            self.audience = self._watcher(offset, fresh)
+            self.audience = self.watcher(offset, fresh)
             return
         self._held += fresh
         text = self._held if self._offset else self._first_text(fresh, reasoned=reasoned)
@@ -91,7 +91,7 @@ class DraftStream:
             if not self._offset:
                 self._on_start(reasoned or bool(self._tag))
             self._offset += len(text)
-            self.audience = self._watcher(self._offset - len(text), text)
+            self.audience = self.watcher(self._offset - len(text), text)
 
     def _first_text(self, fresh: str, *, reasoned: bool) -> str | None:
         if self._tag != "" and (self._tag is None or reasoned) and not self._is_opened:

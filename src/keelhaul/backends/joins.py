@@ -10,6 +10,12 @@ from keelhaul.routing.interface import Fault, Stem
 _OPENING_CHARS = 24
 
 
+class Unrepeated(AttemptError):
+    def __init__(self) -> None:
+        message = "the reply did not repeat the end of the text that it was to continue"
+        super().__init__(Fault.UNUSABLE, message, is_blameless=True)
+
+
 class Join(NamedTuple):
     stem: Stem
     # The start of the stem that the server is sent. Its reply must begin with any rest.
@@ -27,7 +33,7 @@ class Join(NamedTuple):
         if not reply.startswith(owed):
             if owed.startswith(reply) and not is_whole:
                 return False
-            raise doubt("the reply did not repeat the end of the text that it was to continue")
+            raise Unrepeated
         opening, start = self.stem.text.lstrip()[:_OPENING_CHARS], reply.lstrip()
         if start.startswith(opening):
             raise doubt("the reply began the text again, and did not continue it")
