@@ -98,6 +98,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 
 ## Model servers
 
+- [What is checked of a tool that is not strict](loose-tools.md)
 - [Probing servers for tools and for tenants' caches](probes.md)
 - [What counts as an answer](output-check.md)
 - [Whose fault a failure is](blame.md)

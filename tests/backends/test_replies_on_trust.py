@@ -1,9 +1,7 @@
 """A reply is not taken at its word where the request or the server's list belies it."""
 
 import asyncio
-import gc
 import json
-import time
 
 import pytest
 from hypothesis import given, settings
@@ -27,7 +25,6 @@ from support.scripted_server import (
 from support.waiting import within
 
 from keelhaul.backends import checks
-from keelhaul.backends.arguments import Requirements
 from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.faults import AttemptError
 from keelhaul.config.schema import Model
@@ -61,7 +58,7 @@ def calling(arguments, name="ship"):
 @pytest.mark.parametrize(
     "arguments",
     [
-        *("{}", '{"n": 1}', '{"to": {}}', '{"to": {"city": 1}, "via": [{"city": 1}, {}]}'),
+        *("{}", '{"n": 1}'),
         *('{"to": "the "old" mill"}', "{'to': 1}", '{"to": 1,}', "to = 1", '{"to": "a\nb"}'),
         *('{"to": NaN}', '{"to": 1}{"to": 2}', '"{\\"to\\": 1}"', '["to"]', "null"),
     ],
@@ -71,32 +68,20 @@ async def test_a_call_that_its_tool_could_not_run_is_no_answer(harness, argument
     assert not isinstance(outcome, Completion) and outcome[0] is Fault.UNUSABLE
 
 
-@pytest.mark.parametrize(
-    ("schema", "sound", "unsound"),
-    [
-        ({"allOf": [{}, PLACE]}, {"city": 1}, {}),
-        ({"anyOf": [PLACE, {"required": ["zip"]}]}, {"zip": 1}, {}),
-        ({"oneOf": [{"$ref": "#/$defs/place"}, {"type": "null"}]}, None, {}),
-        ({"type": "string"}, 5, None),
-        ({"anyOf": [{"type": "string"}, {"$ref": "#/$defs/place"}]}, [], None),
-    ],
-)
-async def test_required_arguments_are_found_wherever_they_are_stated(
-    harness, schema, sound, unsound
-):
-    parameters = PARAMETERS | {"properties": {"to": schema, "note": {"type": "string"}}}
-    asked = task(tools=(tool(parameters=parameters),))
-    for value in sound, unsound:
-        outcome = await harness.play(calling(json.dumps({"to": value, "note": None})), task=asked)
-        assert isinstance(outcome, Completion) == (value is sound)
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize("arguments", ['{"to": {}}', '{"to": {"city": 1}, "via": [{}]}'])
+async def test_only_a_strict_tool_needs_the_members_of_its_members(harness, arguments, strict):
+    outcome = await harness.play(calling(arguments), task=task(tools=(tool(strict=strict),)))
+    assert isinstance(outcome, Completion) != strict
 
 
-def test_a_schema_that_forks_costs_the_loop_little():
-    forking = {"allOf": [{"$ref": "#"}] * 1000, "required": ["a"] * 1000}
-    gc.collect()  # Or one may fall within the time.
-    began = time.thread_time()
-    assert not Requirements().are_unmet({"a": list(range(100_000))}, forking)
-    assert time.thread_time() - began < 0.1
+@pytest.mark.parametrize(("arguments", "is_sound"), [('{"city": 1}', True), ("{}", False)])
+async def test_a_reference_at_the_top_says_what_is_required(harness, arguments, is_sound):
+    parameters = {"$ref": "#/$defs/place", "$defs": {"place": PLACE}, "required": None}
+    outcome = await harness.play(
+        calling(arguments), task=task(tools=(tool(parameters=parameters),))
+    )
+    assert isinstance(outcome, Completion) == is_sound
 
 
 @pytest.mark.parametrize("tools", [None, (tool(),)])

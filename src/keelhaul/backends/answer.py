@@ -142,10 +142,6 @@ class Answer:
         return self._ending is not None
 
     @property
-    def has_unchecked_arguments(self) -> bool:
-        return self._calls is not None and self._calls.has_unchecked_arguments
-
-    @property
     def has_text(self) -> bool:
         return bool(self._pieces)
 

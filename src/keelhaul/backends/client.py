@@ -289,7 +289,7 @@ class ModelClient:
         if stream.dialect is not USUAL:
             self._remember_dialect(stream, outcome)
         step = stream.prompt.step
-        has_format = step.response_format is not None or stream.has_unchecked_arguments
+        has_format = step.response_format is not None
         has_format |= bool(outcome.tool_calls and strict_schemas(step.tools or ()))
         is_ollama = stream.fingerprint == OLLAMA_FINGERPRINT
         may_be_cut = is_ollama or llama_cpp.may_be_cut(stream, outcome)
@@ -455,8 +455,6 @@ class ModelClient:
             is_cut = completion.finish_reason == "length" and not completion.cut_after_calls
             whole = calls[:-1] if is_cut else calls
             await self._formats.require_strict_calls(whole, step.tools or (), tenant)
-            if stream.has_unchecked_arguments:
-                await self._formats.require_members(whole, step.tools or (), tenant)
 
     async def _scored(self, stream: Stream, completion: Completion) -> Completion:
         """A scorer that fails costs the score, never the answer."""

@@ -31,7 +31,7 @@ from keelhaul.backends.schema_limits import (
     allowed_s,
 )
 from keelhaul.jobs.messages import ToolCall
-from keelhaul.jobs.tool_choice import loose_schemas, strict_schemas
+from keelhaul.jobs.tool_choice import strict_schemas
 
 _COMMAND = (sys.executable, "-P", "-m", "keelhaul.backends.schema_process")
 # A process may be killed from outside, or fail to start, which says nothing of the output.
@@ -100,20 +100,6 @@ class FormatChecker:
             if schema and (cause := await self._check(text, schema, tenant, "strict")):
                 message = f"a tool call is invalid for its strict tool, as it {cause}"
                 raise DemandError(message, is_blameless=cause in UNCHECKED)
-
-    async def require_members(
-        self, calls: Sequence[ToolCall], tools: Sequence[dict[str, Any]], tenant: str | None
-    ) -> None:
-        """Raises AttemptError if a call of any other tool lacks a member that it requires."""
-        schemas = loose_schemas(tools)
-        for call in calls:
-            schema, text = schemas.get(call.function.name), call.function.arguments
-            cause = await self._check(text, schema, tenant, "required") if schema else None
-            if cause == TOO_SLOW:
-                # Or a sound call could never pass, though its tool did not ask to be strict.
-                cause = await self._check(text, schema, tenant, "always required")
-            if cause:
-                raise DemandError(f"a tool call {cause}", is_blameless=cause in UNCHECKED)
 
     async def try_schemas(
         self, schemas_json: str, tenant: str | None, rigour: Rigour

@@ -5,11 +5,7 @@ import functools
 import re
 import unicodedata
 import warnings
-from collections.abc import Callable, Iterator
-
-import jsonschema_rs
-
-from keelhaul.backends.character_classes import with_plain_classes
+from collections.abc import Iterator
 
 _ESCAPE = r"\\[pP]\{[A-Z][a-z]?\}|\\."
 _PART = re.compile(rf"{_ESCAPE}|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTALL)
@@ -17,52 +13,8 @@ _PART = re.compile(rf"{_ESCAPE}|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTAL
 _IN_A_CLASS = re.compile(r"(\\[wdsWDS])-|\\.", re.DOTALL)
 # Python's `$` also matches before a last line break.
 _IN_PYTHON = {"$": r"\Z", r"\z": r"\Z", "(?<": "(?P<", "[^]": r"[\s\S]"}
-# Rust's engine reads these in its own way.
-_UNFIT_FOR_RUST = re.compile(r"\\[<>]")
 _JOINERS, _RARE_LETTER = "\u200c\u200d", "\N{LISU LETTER BA}"
-# Engines differ on what these cover beyond ASCII.
-_CLASS_ESCAPE = re.compile(r"\\[wdsbWDSB]")
 _WORD_ESCAPE = re.compile(r"\\[wbWB]")
-# To ECMAScript `[]` is a whole class, and an emoji is two characters below `\uFFFF`. A schema
-# does not show Python's verbose flag either, but such a pattern has spaces, lines or comments.
-_AMBIGUOUS = re.compile(r"\[\^?\]|\\u(?i:d[89a-f]|ffff)|^\^? |\n| #")
-_SLOW_TO_COMPILE, _REPEATED_GROUP = re.compile(r"\\[pP].*\{(\d*,)?\d\d"), re.compile(r"\)[*+{]")
-
-
-def depends_on_engine(pattern: str, text: str) -> bool:
-    if _AMBIGUOUS.search(pattern):
-        return True
-    if text.isascii() or not _CLASS_ESCAPE.search(pattern):
-        return False
-    if with_plain_classes(pattern) != pattern:
-        return True
-    # No engine, under any flags, matches a text that this misses.
-    widest = linear_reading("(?mis)" + _PART.sub(_widened, pattern))
-    return widest is None or widest(text) or widest(text.strip())
-
-
-def _widened(match: re.Match[str]) -> str:
-    """With a class escape, it takes every character beyond ASCII. A word may end anywhere."""
-    if (part := match[0]) in (r"\b", r"\B"):
-        return "(?:)"
-    return f"(?:{part}|[^\\x00-\\x7f])" if _CLASS_ESCAPE.search(part) else part
-
-
-@functools.lru_cache(maxsize=256)
-def linear_reading(pattern: str) -> Callable[[str], bool] | None:
-    """As in pydantic, it never backtracks. None if Rust's engine is unfit for it."""
-    if _UNFIT_FOR_RUST.search(pattern) or with_plain_classes(pattern) != pattern:
-        return None
-    # Rust compiles a class once for each repeat, so `\p{L}{1,150}` takes tens of milliseconds.
-    # Python needs a repeated group to take exponential time.
-    if _SLOW_TO_COMPILE.search(pattern) and not _REPEATED_GROUP.search(pattern):
-        return None
-    try:
-        return jsonschema_rs.Draft202012Validator(
-            {"pattern": pattern}, pattern_options=jsonschema_rs.RegexOptions()
-        ).is_valid
-    except jsonschema_rs.ValidationError:
-        return None
 
 
 def readings_of(pattern: str, text: str) -> Iterator[bool]:

@@ -2,10 +2,9 @@
 
 from typing import Literal
 
-# "required" looks only for the members that a tool needs, and "always required" for those that no
-# pattern or condition has a say in. With "schemas" the text is no output, but a list of strict
-# schemas, each of which must be checkable. "own schemas" are such a list from the operator's file.
-Rigour = Literal["usual", "strict", "required", "always required", "schemas", "own schemas"]
+# With "schemas" the text is no output, but a list of strict schemas, each of which must be
+# checkable. "own schemas" are such a list from the operator's file.
+Rigour = Literal["usual", "strict", "schemas", "own schemas"]
 
 
 # A check gets several times the CPU that an ordinary schema needs for an output of that length,

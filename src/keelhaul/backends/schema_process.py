@@ -6,7 +6,6 @@ out of time ends the process.
 """
 
 import json
-import math
 import os
 import resource
 import select
@@ -20,12 +19,9 @@ from typing import Literal, NamedTuple
 
 from keelhaul.backends import schema_limits as limits
 from keelhaul.backends import schemas
-from keelhaul.backends.arguments import Requirements
 
 # Each level of a value takes about ten frames, and the usual 8 MiB of stack holds this many.
 _MOST_FRAMES = 8_000
-# This ends the search for required members in a schema that only refers to itself.
-_MOST_DEPTH = 1_000
 
 
 class _Check(NamedTuple):
@@ -94,11 +90,6 @@ def _cause(text: str, schema: str, rigour: limits.Rigour) -> str | None:
             return "is not JSON"
         if rigour in ("schemas", "own schemas"):
             return None if all(map(schemas.is_checkable, value)) else limits.UNREADABLE
-        if rigour in ("required", "always required"):
-            parameters = schemas.parse(schema)
-            validator = schemas.KeywordCheck(parameters) if rigour == "required" else None
-            is_unmet = Requirements(math.inf, _MOST_DEPTH, validator).are_unmet(value, parameters)
-            return "lacked an argument that its tool requires" if is_unmet else None
         breach = schemas.first_breach(value, schemas.parse(schema), is_strict=rigour == "strict")
     except schemas.UncheckableError:
         return limits.UNREADABLE

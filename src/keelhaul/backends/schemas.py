@@ -13,7 +13,7 @@ import json
 from collections.abc import Callable, Iterable
 from decimal import Decimal
 from fractions import Fraction
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 import jsonschema
 import jsonschema_rs
@@ -21,13 +21,12 @@ import referencing
 from jsonschema import ValidationError
 
 from keelhaul.backends.character_classes import with_plain_classes
-from keelhaul.backends.patterns import depends_on_engine, linear_reading, readings_of
+from keelhaul.backends.patterns import readings_of
 from keelhaul.backends.schema_parts import reachable_parts
 from keelhaul.backends.string_formats import is_python_pattern, spellings
 
 Errors = Iterable[ValidationError] | None
 Keyword = Callable[[Any, Any, Any, Any], Errors]
-_Found = TypeVar("_Found")
 
 # The members of these are named by the schema's author, and are no keywords.
 _NAMED_SCHEMAS = ("properties", "$defs", "definitions", "dependentSchemas")
@@ -82,50 +81,6 @@ def first_breach(value: object, schema: dict[str, Any], *, is_strict: bool = Fal
     if breach is None and is_strict and check.is_in_doubt:
         raise UncheckableError
     return breach and f"`{breach.validator or 'false'}` at {_place(breach)}"
-
-
-class KeywordCheck:
-    """Reads single keywords from within a loose schema. A malformed one says nothing."""
-
-    def __init__(self, schema: dict[str, Any]) -> None:
-        self._schema = schema
-
-    @functools.cached_property
-    def _readers(self) -> tuple["_Check", Any]:
-        check, validator_class = _check_for(_draft_of(self._schema), is_strict=False)
-        check.begin(self._schema)
-        return check, validator_class(self._schema, registry=referencing.Registry())
-
-    def breaks(self, value: object, keywords: dict[str, Any]) -> bool:
-        return bool(_unless_malformed(lambda: list(self._readers[1].descend(value, keywords))))
-
-    def matches(self, pattern: str, text: str) -> bool | None:
-        """False only if no caller's library would take the text."""
-        return _unless_malformed(lambda: self._matches(pattern, text))
-
-    def _matches(self, pattern: str, text: str) -> bool | None:
-        if depends_on_engine(pattern, text):
-            return None
-        if (is_match := self._matches_as_written(pattern, text)) is not False:
-            return is_match
-        # A schema shows neither a pattern's flags, nor that its text is stripped first.
-        return (
-            False if self._matches_as_written(f"(?mis){pattern}", text.strip()) is False else None
-        )
-
-    def _matches_as_written(self, pattern: str, text: str) -> bool | None:
-        reading = linear_reading(pattern)
-        return reading(text) if reading else self._readers[0].matches(pattern, text)
-
-
-def _unless_malformed(read: Callable[[], _Found]) -> _Found | None:
-    try:
-        return read()
-    except (RecursionError, MemoryError):
-        raise
-    except Exception:
-        # As in `first_breach`.
-        return None
 
 
 def is_checkable(schema: dict[str, Any]) -> bool:

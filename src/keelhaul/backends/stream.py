@@ -116,11 +116,6 @@ class Stream(Exchange):
         return self._answer.final_usage
 
     @property
-    def has_unchecked_arguments(self) -> bool:
-        """Whether its calls were too large to search for missing members on the event loop."""
-        return self._answer.has_unchecked_arguments
-
-    @property
     def is_cut_unseen(self) -> bool:
         """Whether the server says that it ran to its limit, though it sent no text."""
         return self._answer.has_hit_limit and not self._answer.chars

@@ -10,27 +10,6 @@ _SIGN_OR_FRACTION = re.compile(r"^-|\.[0-9]+(?=S$)")
 _SCHEME_AND_HOST = re.compile(r"[^:]*:(?://[^/?#]*)?|")
 # Browsers' URL standard leaves these as they are in parts of a URL, where RFC 3986 has escapes.
 _LEFT_UNESCAPED = re.compile(r"""[]["<>\\^`{|}]|%(?![0-9A-Fa-f]{2})""")
-# What a text has if any library takes it for the format. Their parsers are laxer than the standard.
-_MARKS = {
-    **dict.fromkeys(("date", "date-time", "time"), re.compile(r"\A\W*T?\d|\b\d{4}\b|\d:\d")),
-    "duration": re.compile(r"\A\W*(\d|[Pp][Tt]?(\d|\Z))"),
-    "email": re.compile("@"),
-    "ipv4": re.compile(r"\d\.\d"),
-    "ipv6": re.compile(":"),
-    "hostname": re.compile(r"\A\s*\S+\s*\Z"),
-    "uri": re.compile(r"[:/]|\.\w"),
-    **dict.fromkeys(("uuid", *(f"uuid{n}" for n in "1345678")), re.compile("([0-9A-Fa-f]-?){32}")),
-}
-# A longer text would hold up the event loop, and is given the benefit of the doubt.
-_MOST_SEARCHED_CHARS = 200
-
-
-def may_be_taken_for(format_name: object, value: object) -> bool:
-    """False only for a text that is plainly not of that format."""
-    if not isinstance(format_name, str) or not isinstance(value, str):
-        return True
-    mark = _MARKS.get(format_name)
-    return mark is None or len(value) > _MOST_SEARCHED_CHARS or mark.search(value) is not None
 
 
 def spellings(format_name: str, value: str) -> list[str]:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from keelhaul.backends.arguments import Requirements, parse
+from keelhaul.backends.arguments import parse, required_members
 from keelhaul.backends.chunks import CallFragment, storable
 from keelhaul.backends.faults import AttemptError, DemandError
 from keelhaul.jobs.messages import FunctionCall, ToolCall
@@ -60,7 +60,7 @@ class ToolCalls:
         functions = (tool.get("function") for tool in tools)
         self._declared = {str(f.get("name")): f for f in functions if isinstance(f, dict)}
         self._offered = set(map(name_of, tools))
-        self._requirements = Requirements()
+        self._required: dict[str, set[str]] = {}
         self._calls: list[_Call] = []
         self._latest_by_index: dict[int | None, _Call] = {}
         # The ids that alone showed a `{}` to be no call by itself.
@@ -127,10 +127,6 @@ class ToolCalls:
         return bool(is_named) and text.lstrip().startswith("{") and call.has_whole_arguments
 
     @property
-    def has_unchecked_arguments(self) -> bool:
-        return self._requirements.has_given_up
-
-    @property
     def is_last_closed(self) -> bool:
         """An empty object does not count, since it may stand for arguments that never came."""
         return bool(parse(self.latest_arguments()))
@@ -187,7 +183,9 @@ class ToolCalls:
         arguments = "{}" if arguments.strip() in ("", "null") else arguments
         if (members := parse(arguments)) is None:
             raise DemandError("a tool call's arguments were not a JSON object")
-        if self._requirements.are_unmet(members, self._declared.get(name, {}).get("parameters")):
+        if name not in self._required:
+            self._required[name] = required_members(self._declared.get(name, {}).get("parameters"))
+        if not self._required[name] <= members.keys():
             raise DemandError("a tool call lacked an argument that its tool requires")
         return arguments
 

@@ -26,22 +26,11 @@ class ToolChoice(NamedTuple):
 
 
 def strict_schemas(tools: Sequence[dict[str, Any]]) -> dict[str, object]:
-    return _schemas([each for each in _functions(tools) if each.get("strict") is True])
-
-
-def loose_schemas(tools: Sequence[dict[str, Any]]) -> dict[str, object]:
-    return _schemas([each for each in _functions(tools) if each.get("strict") is not True])
-
-
-def _functions(tools: Sequence[dict[str, Any]]) -> list[dict[str, Any]]:
-    return [each for tool in tools if isinstance(each := tool.get("function"), dict)]
-
-
-def _schemas(functions: list[dict[str, Any]]) -> dict[str, object]:
+    functions = [each for tool in tools if isinstance(each := tool.get("function"), dict)]
     return {
         str(function.get("name")): function["parameters"]
         for function in functions
-        if isinstance(function.get("parameters"), dict)
+        if function.get("strict") is True and isinstance(function.get("parameters"), dict)
     }
 
 

@@ -1,0 +1,12 @@
+# What is checked of a tool that is not strict
+
+0.7.0 searched a loose tool's call for missing members at any depth. In a union, that meant guessing which branch the model had meant, while allowing for everything that the caller's library might convert, such as "5" for 5.
+Each fix to that guess refused some other sound call or passed an unsound one (W214), and the search had grown to about 800 lines in five files.
+
+A loose tool is one whose caller validates it, and can hand the error back to the model. So the check is now only for a whole JSON object with its top-level `required` members, which catches a call that was cut or garbled.
+A `$ref` at the top is followed once, because pydantic writes a recursive model that way. `strict` still gets the full check, in another process.
+
+This is a narrower promise, and not a fix: a loose call that lacks a nested member now reaches its caller. The search's tests went with it.
+
+The other half of the plan is not done. A prototype that left whole schemas to `jsonschema-rs`, with patterns handed to the `regex` package, passed the official suite and J144's five cases, and checked a 7.5 kB output in 1.4 ms against 15.6.
+It differed from 25 of the project's tests, on formats, malformed schemas and dialects of patterns. `jsonschema-rs` alone will not do, since its `\w` refuses "été".
