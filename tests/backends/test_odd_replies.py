@@ -17,8 +17,9 @@ class Edit(pydantic.BaseModel):
     new: str
 
 
-def task(parameters=None):
-    tools = ({"type": "function", "function": {"name": "edit", "parameters": parameters or {}}},)
+def task(parameters=None, **fields):
+    function = {"name": "edit", "parameters": parameters or {}, **fields}
+    tools = ({"type": "function", "function": function},)
     return Task("job_1", JobRequest("Go.", (StepRequest(system="Be brief.", tools=tools),)), 0.0)
 
 
@@ -56,14 +57,14 @@ async def test_an_error_with_a_repetitive_word_is_read_in_time(harness):
     ],
     ids=["dict", "tuple", "long list"],
 )
-async def test_a_required_member_is_missed_wherever_it_belongs(harness, shape, holding):
+async def test_a_strict_tools_member_is_missed_wherever_it_belongs(harness, shape, holding):
     async def outcome(edit):
         script = streamed(fragment(json.dumps({"edits": holding(edit)})), finish(), DONE)
-        return await harness.play(script, task=task(parameters))
+        return await harness.play(script, task=task(parameters, strict=True))
 
     parameters = pydantic.create_model("Arguments", edits=(shape, ...)).model_json_schema()
     assert (await outcome(WHOLE)).finish_reason == "tool_calls"
-    assert "lacked an argument" in (await outcome(HALF))[1]
+    assert "`required`" in (await outcome(HALF))[1]
 
 
 async def test_an_id_and_name_in_every_fragment_count_once(harness):
