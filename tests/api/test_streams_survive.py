@@ -85,25 +85,34 @@ def test_no_text_comes_from_a_server_that_would_start_again(cluster):
     assert len(cluster[1].answered) == 1
 
 
-@pytest.mark.parametrize("fault", ["pause", "kill"])
+@pytest.mark.parametrize("fault", ["pause", "stop", "kill"])
 def test_a_chat_outlives_its_executor(cluster, fault):
-    """The lost executor's request is still open. One that was paused wakes to more of its text."""
+    """The lost executor's request is still open. One that was paused wakes to more of its text.
+
+    One that is stopping has given up its slots by the time that its server breaks off.
+    """
     m, model = cluster
 
     def busy():
         return [name for name, load in m.loads("n1").items() if load.get("jobs_in_flight")]
 
     assert within(30, lambda: m.is_ready(*m.founders) and not busy())
-    may_go_on = threading.Event()
+    may_go_on, model.after_pause = threading.Event(), (RESET,) * (fault == "stop")
     first = begin(cluster, may_go_on)
     assert within(30, lambda: is_whole(first.text, CUT))
     (executor,) = within(30, busy)
     sound = next(name for name in m.founders if name != executor)
     chat = Chat(m.url(sound), first.key)
     assert within(30, lambda: chat.text == first.text)
-    getattr(m, fault)(executor)
+    (striking := threading.Thread(target=getattr(m, fault), args=[executor])).start()
+    if fault == "stop":
+        striking.join(1)
+        may_go_on.set()
     assert within(30, lambda: len(model.answered) == 2)
     may_go_on.set()
     if fault == "pause":
         m.resume(executor)
     require_unbroken(m, chat, sound)
+    striking.join()
+    if fault != "pause":
+        m.start(executor)

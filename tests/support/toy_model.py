@@ -57,6 +57,8 @@ class ToyModel:
     # Answers to users stop before this place. They end with `then`, or go on once that is set.
     stops_at: int | None = None
     then: object = RESET
+    # What follows such a pause.
+    after_pause: tuple = ()
     logprob: float | None = None
     # The bodies of the requests whose text a client may see.
     answered: list = field(default_factory=list)
@@ -92,6 +94,7 @@ class ToyModel:
                 if isinstance(then, threading.Event):
                     while not then.is_set():
                         yield 0.02
+                    yield from self.after_pause
                 else:
                     yield then
             choice = {"delta": {"content": token(place, writer)}}

@@ -59,6 +59,19 @@ def test_with_no_such_server_it_fails_at_once(servers):
     assert len(pool.sent) == servers and pool.is_idle()
 
 
+@pytest.mark.parametrize("is_dealt_one", [False, True])
+def test_it_waits_a_while_for_servers_that_other_executors_hold(is_dealt_one):
+    pool, task, first = begin()
+    pool.router.hold(pool.now, pool.models, {})
+    pool.servers[first.server].dead = True
+    pool.run(SLOTS_WITHIN_S - 1)
+    assert not pool.failures
+    if is_dealt_one:
+        pool.router.hold(pool.now, pool.models, dict.fromkeys(pool.servers, 4))
+    pool.run(15)
+    assert (task in pool.completed) is is_dealt_one is (task not in pool.failures)
+
+
 def test_text_that_is_no_answer_is_not_continued():
     pool, task, first = begin()
     del pool.servers[first.server].streams[first]

@@ -16,8 +16,8 @@ from keelhaul.routing.state import RouterState
 
 # These say that the server gave way, and nothing against the text so far.
 _INTERRUPTIONS = (Fault.DISCONNECTED, Fault.BROKEN, Fault.OVERLOADED)
-# A step that has come from another executor waits this long for slots of its stem's model.
-SLOTS_WITHIN_S = 5.0
+# If only other executors hold servers for it, a step waits this long to get one or to move.
+SLOTS_WITHIN_S = 10.0
 
 
 def after_failure(state: RouterState, now: float, run: Run, failure: Failure, code: str) -> None:
@@ -35,9 +35,10 @@ def _unpin(state: RouterState, now: float, run: Run, problem: tuple[str, str]) -
     step, earlier = run.step, run.step.history.continuation
     if run.next_stem is None:
         return
-    unable = earlier.unable if earlier and earlier.stem is run.next_stem else set()
-    continuation = Continuation(run.next_stem, run.choice.model, unable, run.host, problem)
-    if _has_server(step, continuation):
+    is_repeat = earlier is not None and earlier.stem is run.next_stem
+    since, unable = (earlier.since, earlier.unable) if earlier and is_repeat else (now, set())
+    continuation = Continuation(run.next_stem, run.choice.model, since, unable, run.host, problem)
+    if _has_hope(now, step, continuation):
         # Their text would not begin with this stem.
         _close_others(state, now, step, run)
         step.history.continuation, run.task.streaming = continuation, None
@@ -47,7 +48,7 @@ def inherit(state: RouterState, step: Step, stem: Stem) -> None:
     """The step's last executor was lost, and a watcher has told of the text that it had sent."""
     for model in fitting.permitted_models(step.job, step.index, state.models):
         if stem.model in (each.name for each in fitting.variants(step, model)):
-            step.history.continuation = Continuation(stem, model, set())
+            step.history.continuation = Continuation(stem, model, step.ready_at, set())
 
 
 def note_unable(run: Run) -> bool:
@@ -62,10 +63,8 @@ def note_unable(run: Run) -> bool:
 
 def is_hopeless(now: float, step: Step) -> bool:
     """Whether the step has a stem that no server is left to take. Its client must not wait."""
-    if (continuation := step.history.continuation) is None or _has_server(step, continuation):
-        return False
-    is_new_here = continuation.left is None and not continuation.unable
-    return not (is_new_here and now - step.ready_at < SLOTS_WITHIN_S)
+    continuation = step.history.continuation
+    return continuation is not None and not _has_hope(now, step, continuation)
 
 
 def call_off(state: RouterState, now: float, step: Step) -> tuple[str, str] | None:
@@ -84,12 +83,17 @@ def call_off(state: RouterState, now: float, step: Step) -> tuple[str, str] | No
     return continuation.problem
 
 
-def _has_server(step: Step, continuation: Continuation) -> bool:
+def _has_hope(now: float, step: Step, continuation: Continuation) -> bool:
     model, ruled_out = continuation.model, {continuation.left, *continuation.unable}
-    return bool(fitting.allowed_models(step, [model])) and any(
-        server.slots and server.down_at is None and server not in ruled_out
-        for server in model.servers
-    )
+    if not fitting.allowed_models(step, [model]):
+        return False
+    working = [server for server in model.servers if server.slots and server.down_at is None]
+    if not ruled_out.issuperset(working):
+        return True
+    # A step that is moved gets its stem again from its watchers. One that has just come here may
+    # be ahead of its slots.
+    is_expected = model.servers_elsewhere > 0 and not continuation.unable
+    return is_expected and now - continuation.since < SLOTS_WITHIN_S
 
 
 def _close_others(state: RouterState, now: float, step: Step, kept: Run | None) -> None:

@@ -28,6 +28,7 @@ class Continuation(msgspec.Struct):
 
     stem: Stem
     model: ModelState
+    since: float
     # The servers that did not show that they would continue it.
     unable: set[Server]
     # The server that broke off, and the code and words to fail with if no other takes over.
