@@ -1,8 +1,9 @@
-"""Getting results out: the feed of ended jobs, and reports."""
+"""Getting results out: the feed of ended jobs, reports and usage."""
 
 import asyncio
 import math
 from collections.abc import Mapping
+from datetime import UTC, date, datetime, timedelta
 
 import msgspec
 from aiohttp import web
@@ -11,7 +12,7 @@ from keelhaul.api import replies
 from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call
 from keelhaul.api.parsing import decode_query
-from keelhaul.api.shapes import EndedQuery, Report, ReportQuery
+from keelhaul.api.shapes import EndedQuery, Report, ReportQuery, UsagePage, UsageQuery
 
 # How long a page looks for one tenant's jobs among the others', before it comes back empty.
 _SEARCH_S = 2.0
@@ -58,3 +59,13 @@ async def report(call: Call) -> web.Response:
     tenant = acting_for(call.tenant, query.tenant or None)
     with call.until_hang_up():
         return replies.json(Report(await call.service.report(tenant, query.by, query.since_s)))
+
+
+async def usage(call: Call) -> web.Response:
+    query = decode_query(call.http.query, UsageQuery)
+    tenant = acting_for(call.tenant, query.tenant or None)
+    first_day = query.first_day or (datetime.now(UTC) - timedelta(seconds=query.since_s)).date()
+    days = first_day, query.last_day or date.max
+    with call.until_hang_up():
+        rows = await call.service.usage(tenant, *days, is_for_tenant=call.tenant is not None)
+    return replies.json(UsagePage(rows))

@@ -64,6 +64,8 @@ from keelhaul.api.shapes import (
     SettingsVersion,
     TagOutcome,
     TagQuery,
+    UsagePage,
+    UsageQuery,
     WantedKey,
 )
 from keelhaul.jobs.bodies import AppendBody, JobBody, ToolResultsBody
@@ -120,6 +122,8 @@ ROUTES = (
           query=EndedQuery, reply=EndedPage),
     Route("GET", "/v1/report", results.report, "tenant", "Sum up the jobs that ended lately",
           query=ReportQuery, reply=Report),
+    Route("GET", "/v1/usage", results.usage, "tenant", "Each day's tokens and money",
+          query=UsageQuery, reply=UsagePage, refusals=(422,)),
 
     Route("POST", "/v1/chat/completions", chat.complete, "tenant", "Run a workflow as a chat",
           headers=_KEYED, body=ChatRequest, reply=ChatCompletion,

@@ -77,6 +77,7 @@ class Client:
     delete_tag = _blocking(AsyncClient.delete_tag)
     ended = _blocking(AsyncClient.ended)
     report = _blocking(AsyncClient.report)
+    usage = _blocking(AsyncClient.usage)
     plan = _blocking(AsyncClient.plan)
     status = _blocking(AsyncClient.status)
     reconfigure = _blocking(AsyncClient.reconfigure)

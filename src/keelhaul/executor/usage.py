@@ -1,11 +1,15 @@
 """Counts the tokens of every request to a model server, whether or not its output is kept."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from typing import cast
 
+from keelhaul.config.schema import Cost, Model, with_adapters_filled_in
 from keelhaul.executor.run import Branch
 from keelhaul.jobs.prompt_size import estimate_tokens
+from keelhaul.jobs.result import Hidden
+from keelhaul.money.amounts import cost_of
+from keelhaul.money.usage import Tally
 from keelhaul.routing.interface import Attempt, Completion
 from keelhaul.telemetry.counters import Counters, add, usage_key
 
@@ -15,13 +19,38 @@ _OTHER_TENANTS = "(others)"
 
 
 class Usage:
-    def __init__(self, counters: Counters) -> None:
-        self._counters = counters
+    def __init__(self, counters: Counters, tally: Tally) -> None:
+        self._counters, self._tally = counters, tally
+        # By the name of each paid model, and of each of its adapters.
+        self._costs: dict[str, Cost] = {}
         # For the tenants that have had a quota.
         self._metered: dict[str, int] = {}
 
     def meter(self, tenants: Iterable[str]) -> None:
         self._metered = dict.fromkeys(tenants, 0) | self._metered
+
+    def price(self, models: Sequence[Model]) -> None:
+        self._costs = {
+            each.name: each.cost for each in with_adapters_filled_in(models) if each.cost
+        }
+
+    def count_committed(self, branch: Branch) -> None:
+        """Call while the branch still has the step whose output was committed."""
+        if (result := branch.result) is None or not result.model:
+            return
+        sums, counted = self._tally.of(branch.run.tenant, result.model), result.prompt_tokens
+        sums.answers += 1
+        sums.output_tokens += result.output_tokens
+        sums.cached_tokens += result.cached_tokens
+        if result.hidden_counts == Hidden.NOTHING:
+            sums.own_cached_tokens += result.cached_tokens
+        if counted and result.hidden_counts != Hidden.BOTH_COUNTS:
+            sums.prompt_tokens += counted
+        else:
+            sums.prompt_tokens += estimate_tokens(branch.inputs.prompt_chars())
+        # With no counts, it has been charged as its worst case.
+        if counted and (cost := self._costs.get(result.model)) is not None:
+            sums.cost += cost_of(cost, counted, result.output_tokens)
 
     def count(self, attempt: Attempt, completion: Completion | None = None) -> None:
         """Call as a request ends. One that no model ran counts for nothing."""
@@ -41,6 +70,11 @@ class Usage:
         prompt_tokens, output_tokens = _tokens(attempt, completion)
         add(counters.prompt_tokens_used, key, prompt_tokens)
         add(counters.output_tokens_used, key, output_tokens)
+        sums = self._tally.of(tenant, attempt.model)
+        is_telling = completion is not None and completion.hidden_counts == Hidden.BOTH_COUNTS
+        shown = estimate_tokens(attempt.prompt_chars) if is_telling else prompt_tokens
+        sums.all_prompt_tokens += shown
+        sums.all_output_tokens += output_tokens
         branch.known_prompt_tokens += prompt_tokens
         self._meter(branch, branch.known_prompt_tokens, output_tokens)
 

@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractContextManager
+from datetime import date
 from functools import partial
 from itertools import chain
 from typing import Generic, TypeVar, cast
@@ -70,6 +71,7 @@ from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
 from keelhaul.leader.attendance import LEASE_S
 from keelhaul.membership.generations import Generations, partition_of
 from keelhaul.membership.waiting import Waiting
+from keelhaul.money.usage import UsageRow
 from keelhaul.peers import requests
 from keelhaul.planning.scale_down import ScaleDownGuard
 from keelhaul.planning.traces import Traffic
@@ -422,6 +424,12 @@ class NodeService(Generic[_Worker]):
             await add_up(totals, sums.items())
             sums.clear()
         return await report_rows(totals)
+
+    async def usage(
+        self, tenant: str | None, first_day: date, last_day: date, *, is_for_tenant: bool
+    ) -> list[UsageRow]:
+        query = requests.ReadUsage(tenant, first_day, last_day, is_for_tenant)
+        return await self._ask(0, query, list[UsageRow])
 
     async def traffic(self, until: float) -> Traffic:
         reports = await self.reports(whole_cluster=True)

@@ -60,15 +60,17 @@ class Purse(Generic[_Request]):
         self._waiting[request] = _Claim(model, cost_of(model.cost, *most), tenant)
         self.has_news = True
 
-    def end(self, request: _Request, billed: Tokens | None) -> None:
-        """With no `billed`, one that was granted counts in full."""
+    def end(self, request: _Request, billed: Tokens | None) -> int:
+        """Returns what it counts for. With no `billed`, one that was granted counts in full."""
         self._waiting.pop(request, None)
-        if (claim := self._open.pop(request, None)) is not None:
-            tab, cost = self._tabs[claim.model.id], claim.model.cost
-            spent = cost_of(cost, *billed) if cost and billed else claim.worst_case
-            tab.held -= Counter({claim.tenant: claim.worst_case})
-            tab.unrecorded += Counter({claim.tenant: spent})
-            self.has_news = True
+        if (claim := self._open.pop(request, None)) is None:
+            return 0
+        tab, cost = self._tabs[claim.model.id], claim.model.cost
+        spent = cost_of(cost, *billed) if cost and billed else claim.worst_case
+        tab.held -= Counter({claim.tenant: claim.worst_case})
+        tab.unrecorded += Counter({claim.tenant: spent})
+        self.has_news = True
+        return spent
 
     def report(self) -> Report:
         self._asked, self.has_news = list(self._waiting.items()), False

@@ -17,6 +17,8 @@ from keelhaul.peers.requests import Amend, DigestFile
 from keelhaul.runtime.partition_peers import PartitionPeers
 from keelhaul.settings.copy import News
 
+# Only the first partition reads the documents whose names begin so. No process is sent them.
+USAGE_PREFIX = "usage/"
 # By node: the sections in which its file differs from this node's.
 Odd = dict[str, list[str]]
 
@@ -45,7 +47,7 @@ class DocumentLog:
         shard, refusal = self._replica.shards[0], self._condition.unreadable()
         is_sure = self._replica.up and not self._condition.unusable()
         age_s = max(time.monotonic() - shard.current_at, 0.0) if is_sure else math.inf
-        return News.of(shard.ledger.documents, known, age_s, refusal)
+        return News.of(self._shared(), known, age_s, refusal)
 
     async def amend(self, request: Amend) -> News:
         """The answer holds all that was committed before the request, and perhaps its document."""
@@ -55,7 +57,7 @@ class DocumentLog:
             await self._confirm(0)
             if request.document is not None:
                 await self._commit(request.document, request.known)
-        return News.of(self._replica.shards[0].ledger.documents, request.known, 0.0)
+        return News.of(self._shared(), request.known, 0.0)
 
     def read(self, name: str) -> tuple[Document | None, float]:
         """For the leader: a document that only it revises, and the log's clock."""
@@ -64,14 +66,22 @@ class DocumentLog:
         shard = self._replica.shards[0]
         return shard.ledger.documents.get(name), shard.clock(asyncio.get_running_loop().time())
 
+    async def current(self, prefix: str) -> dict[str, Document]:
+        """Those whose names begin so, with all that was committed before the call."""
+        await self._confirm(0)
+        documents = self._replica.shards[0].ledger.documents
+        return {name: each for name, each in documents.items() if name.startswith(prefix)}
+
     async def revise(self, name: str, last: Document | None, body: bytes) -> int:
-        """Returns the revision that has this body, once it is committed right after `last`."""
+        """Returns the revision that has this body, once it is committed right after `last`.
+
+        Its caller revises one document at a time, and so need not wait for the others' turns.
+        """
         revision = last.revision if last else 0
         if body == (last.body if last else b""):
             return revision
         document = Document(name, revision + 1, random.getrandbits(63), body)
-        async with self._turn:
-            await self._commit(document, {name: last.nonce} if last else {})
+        await self._commit(document, {name: last.nonce} if last else {})
         if self._replica.shards[0].ledger.documents.get(name) != document:
             raise not_leader(DEPOSED)
         return document.revision
@@ -88,6 +98,10 @@ class DocumentLog:
         if membership.is_quorum({node for node, each in heard.items() if not odd[each]}):
             return {}
         return {each: sections for each, sections in odd.items() if sections}
+
+    def _shared(self) -> dict[str, Document]:
+        documents = self._replica.shards[0].ledger.documents
+        return {name: each for name, each in documents.items() if not name.startswith(USAGE_PREFIX)}
 
     async def _commit(self, document: Document, known: dict[str, int]) -> None:
         replica, name = self._replica, document.name

@@ -90,7 +90,8 @@ class ExecutorHost:
         # Set for a stop. That time may move, so it is asked at each tick.
         self.grades_end_at: Callable[[], float] | None = None
         self.load = load
-        self.usage = Usage(counters)
+        self.usage = Usage(counters, spending.tally)
+        self.core.on_commit = self.usage.count_committed
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
         self._client = create_client(self._finished, self._failed)
         self._client.check_models(lambda: self.core.assignment.models)
@@ -132,6 +133,7 @@ class ExecutorHost:
         self.core.confine(self._now(), config.tenant_models)
         self.core.configure(self._now(), models)
         self.core.weigh(config.weights)
+        self.usage.price(config.models)
         self.usage.meter(each.name for each in config.tenants if each.tokens_per_minute)
         if is_committed and self._early is not None:
             self.core.tick(self._now())

@@ -12,6 +12,7 @@ from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import DEFAULT_TENANT
 from keelhaul.money.funds import Funds
 from keelhaul.money.purse import Purse, Tokens
+from keelhaul.money.usage import Tally
 from keelhaul.peers.requests import ReportSpending
 from keelhaul.routing.interface import Attempt
 from keelhaul.runtime.treasury import Receipt
@@ -28,6 +29,7 @@ class Spending:
         self.funds = Funds(most_prompt_tokens)
         self._purse = Purse[Attempt](random.getrandbits(63))
         self.covers = self._purse.covers
+        self.tally = Tally(random.getrandbits(63))
         self._on_verdict: dict[Attempt, Callable[[Attempt], None]] = {}
         self._has_paid_models = False
         self._is_due, self._is_answered = asyncio.Event(), asyncio.Event()
@@ -47,7 +49,12 @@ class Spending:
         self._is_due.set()
 
     def end(self, attempt: Attempt, billed: Tokens | None) -> None:
-        self._purse.end(attempt, billed)
+        if spent := self._purse.end(attempt, billed):
+            sums = self.tally.of(attempt.inputs.request.tenant or DEFAULT_TENANT, attempt.model)
+            if billed is None:
+                sums.worst_case_cost += spent
+            else:
+                sums.all_cost += spent
         self._on_verdict.pop(attempt, None)
         if self._purse.has_news:
             self._is_due.set()

@@ -63,6 +63,7 @@ from keelhaul.runtime.standby import Standby
 from keelhaul.runtime.treasury import Receipt
 from keelhaul.runtime.unplaced import waiting_loads
 from keelhaul.runtime.uplink import Uplink
+from keelhaul.runtime.usage_book import UsageReporter
 from keelhaul.settings.copy import News
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.bucket import bucket_total
@@ -77,6 +78,8 @@ _LOAD_TICK_S = 0.05
 _IDLE_S = 0.008
 _POLL_S = 0.02
 _CATCH_UP_S = 0.3
+# A stop waits this long at most for the last of its usage to be committed.
+_LAST_USAGE_S = 1.5
 # With neither a leader nor a majority in reach for this long, no output will be committed soon.
 _STRANDED_S = 1.5
 
@@ -112,6 +115,7 @@ class Worker:
         self._metering = Metering()
         self._spending = Spending()
         self.funds = self._spending.funds
+        self._usage = UsageReporter(self._spending.tally)
         self._obstacles = BudgetObstacles(self.funds)
         self._shared_slots = SharedSlots(generations.partitions)
         self.executors: dict[int, ExecutorHost] = {}
@@ -159,6 +163,7 @@ class Worker:
                 self._metering.run(self._tokens_used, ask_leader, tokens_file, saves=saves)
             )
             tasks.create_task(self._spending.run(partial(self.ask_any_node, 0, result=Receipt)))
+            tasks.create_task(self._usage.run(partial(self.ask_any_node, 0, result=object)))
             if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             dialled, hosted = set[int](), set[int]()
@@ -304,6 +309,7 @@ class Worker:
         for executor in self.executors.values():
             executor.grades_end_at = grades_end_at
             executor.drain()
+        self._usage.hurry()
         await asyncio.gather(*(partition.hand_over() for partition in self.partitions.values()))
 
     async def finish_steps(self, until: float) -> None:
@@ -322,7 +328,8 @@ class Worker:
             elif self._now() - in_touch_at > _STRANDED_S:
                 break
             await asyncio.sleep(_POLL_S)
-        await self._spending.catch_up(_CATCH_UP_S)
+        usage_s = max(min(until - self._now(), _LAST_USAGE_S), _CATCH_UP_S)
+        await asyncio.gather(self._spending.catch_up(_CATCH_UP_S), self._usage.catch_up(usage_s))
 
     async def report(self, partition: int) -> list[WorkerReport]:
         """Every partition's executors are asked, so a process answers for its first only."""
