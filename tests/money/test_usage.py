@@ -1,7 +1,6 @@
 """Each tenant's daily tokens and money, which must count everything once and outlast the jobs."""
 
 import csv
-import datetime
 import random
 
 import pytest
@@ -15,7 +14,7 @@ from keelhaul.config.schema import Key
 from keelhaul.money import usage
 from keelhaul.money.usage import Batch, Page, Sums, Tally
 
-DAY = datetime.date(2027, 1, 1)
+DAY = "2027-01-01"
 FORMULA = Key("formula-token", '=SUM(1,"2")')
 
 
@@ -29,7 +28,7 @@ def test_lost_and_late_batches_count_once_and_on_their_own_day(seed):
         bodies[batch.day] = page.pack()
 
     for turn in range(400):
-        tally, day = rng.choice(tallies), DAY + datetime.timedelta(min(turn, 299) // 100)
+        tally, day = rng.choice(tallies), f"2027-01-0{1 + min(turn, 299) // 100}"
         if turn < 300:
             tally.of("acme", "small").output_tokens += (tokens := rng.randint(1, 99))
             used[day] = used.get(day, 0) + tokens

@@ -12,6 +12,7 @@ from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call, is_proxy_in_doubt
 from keelhaul.api.chat_request import ChatRequest, decode_chat, to_earlier_job, to_job
 from keelhaul.api.continuing import continued, digest_options, named_job
+from keelhaul.api.forwarded import usable_models
 from keelhaul.api.jobs import check_image_models, check_models
 from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.protocols import ClientProtocol, Fields
@@ -120,6 +121,10 @@ def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatR
     check_tenant(chat.tenant)
     tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
     if (workflow := chat_workflow(config, chat.model)) is None:
+        for model in usable_models(call, tenant):
+            if model.name == chat.model:
+                detail = f"`model` names a model that serves only /v1/{model.serves}."
+                raise Problem(404, "model_not_found", detail)
         raise no_such_model(config)
     request = to_job(chat, sampling, workflow, tenant)
     request = replace(request, body_digest=digest, traceparent=call.traceparent())

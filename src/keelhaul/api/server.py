@@ -111,6 +111,7 @@ class ApiServer:
         timer = asyncio.get_running_loop().call_later(1.5 * grace_s, self._end_requests)
         await self._server.shutdown(grace_s)
         timer.cancel()
+        self.shared.forwarder.close()
         await self.shared.schemas.aclose()
 
     def _end_requests(self) -> None:

@@ -142,7 +142,9 @@ class _Fetch(Exchange):
         may_send: Callable[[], bool],
         *,
         takes_part: bool,
+        most_bytes: int,
     ) -> None:
+        self._most_bytes = most_bytes
         self._takes_part, self._may_send = takes_part, may_send
         self.outcome: asyncio.Future[tuple[int, bytes] | str] = pool.loop.create_future()
         super().__init__(pool, route.origin, route.request(body))
@@ -154,10 +156,10 @@ class _Fetch(Exchange):
         self.settle(f"{_UNREACHABLE}{cause}")
 
     def on_body(self) -> None:
-        if self.connection is not None and len(self.connection.body) > MAX_FETCH_BYTES:
+        if self.connection is not None and len(self.connection.body) > self._most_bytes:
             part = self.connection.status, bytes(self.connection.body)
             self.settle(
-                part if self._takes_part else f"the reply passed {MAX_FETCH_BYTES >> 20} MiB"
+                part if self._takes_part else f"the reply passed {self._most_bytes >> 20} MiB"
             )
 
     def on_response(self, connection: Connection, cause: str | None) -> None:
@@ -179,13 +181,14 @@ async def fetch(
     timeout_s: float,
     *,
     takes_part: bool = False,
+    most_bytes: int = MAX_FETCH_BYTES,
     may_send: Callable[[], bool] = lambda: True,
 ) -> tuple[int, bytes]:
     """The status and the body of a small reply, or with `takes_part` the start of any.
 
     Raises FetchError. `may_send` is asked just before each write, and after a no it only waits.
     """
-    exchange = _Fetch(pool, route, body, may_send, takes_part=takes_part)
+    exchange = _Fetch(pool, route, body, may_send, takes_part=takes_part, most_bytes=most_bytes)
     timer = pool.loop.call_later(timeout_s, exchange.settle, f"no reply within {timeout_s:g} s")
     try:
         outcome = await exchange.outcome

@@ -6,12 +6,14 @@ import re
 from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.backends.cache_probe import CACHE
 from keelhaul.backends.client import ModelClient
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
+from keelhaul.backends.forwarding import Forwarded, Forwarder
 from keelhaul.backends.listings import OtherModel, other_model
 from keelhaul.backends.llama_cpp import OwnApi, is_llama_cpp
 from keelhaul.backends.ollama import loaded_context
@@ -83,6 +85,7 @@ class _Inspector:
         self._timeout_s = timeout_s
         self._turns = asyncio.Semaphore(AT_ONCE)
         self._pool = ConnectionPool()
+        self._forwarder = Forwarder(lambda: models)
         self._listed: dict[tuple[str, str], OtherModel | None] = {}
         self._samples: dict[Attempt, asyncio.Future[Completion | Failure]] = {}
         self._fingerprints: dict[str, object] = {}
@@ -91,12 +94,15 @@ class _Inspector:
 
     async def aclose(self) -> None:
         self._pool.close()
+        self._forwarder.close()
         await self._client.aclose()
 
     async def inspect(self, model: Model, url: str) -> Finding:
         finding = Finding(model.name, url)
         async with self._turns:
-            if (card := await self._check_listing(model, finding)) is not None:
+            if model.serves != "chat":
+                await self._check_forwarded(model, finding)
+            elif (card := await self._check_listing(model, finding)) is not None:
                 await self._check_sample(model, finding)
                 await self._check_context(model, card, finding)
                 await self._check_tools(model, finding)
@@ -136,6 +142,18 @@ class _Inspector:
             if len(cards) == 1:
                 (card,) = cards.values()
         return card
+
+    async def _check_forwarded(self, model: Model, finding: Finding) -> None:
+        others = tuple(url for url in model.servers if url != finding.url)
+        texts = {"input": "Hello."}, {"query": "Hello.", "documents": ["Hello."]}
+        sample = Forwarded(dict(texts[model.serves == "rerank"]), 1, 6)
+        try:
+            async with asyncio.timeout(self._timeout_s):
+                await self._forwarder.forward(replace(model, draining=others), sample)
+        except AttemptError as error:
+            finding.errors.append(f"POST /{model.serves}: {error.failure(model, 0).message}")
+        except TimeoutError:
+            finding.errors.append(f"did not finish a short request within {self._timeout_s:g} s")
 
     async def _verdict(self, question: Question[_T], model: Model, finding: Finding) -> _T | None:
         if model.cost is not None or finding.errors:

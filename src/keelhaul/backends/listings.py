@@ -184,6 +184,11 @@ class Listings:
         server.is_serial |= is_cause
         return is_cause
 
+    def has_answered(self, url: str) -> bool:
+        """Whether the server showed a sign of life when it was last asked."""
+        server = self._servers.get(url)
+        return server is not None and server.failure is None
+
     def restarts(self, url: str) -> int:
         """A number that rises whenever another process may have taken the address."""
         server = self._servers.get(url)

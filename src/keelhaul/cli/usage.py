@@ -47,7 +47,7 @@ async def command(
 def _line(row: UsageRow) -> list[str]:
     tokens = [f"{count:,}" for count in (row.prompt_tokens, row.cached_tokens, row.output_tokens)]
     money = [f"{amount:,.4f}" for amount in (row.cost, row.discarded_cost, row.worst_case_cost)]
-    return [str(row.day), row.tenant, row.model, *tokens, *money]
+    return [row.day, row.tenant, row.model, *tokens, *money]
 
 
 def _cell(value: object) -> object:

@@ -41,6 +41,10 @@ _WILDCARDS = ("0.0.0.0", "::")
 _CONTROL = re.compile(r"[\x00-\x1f\x7f]")
 _TAG = re.compile(r"[\w:.-]+")
 _VISIBLE_ASCII = re.compile(r"[!-~]+")
+_ONLY_FOR_CHATS = (
+    *("cost", "budget_per_day", "quality", "quality_model", "reasoning_tag", "extra_sampling"),
+    *("inputs", "tools", "listed_only", "scale_weight", "kv_tokens"),
+)
 _TOKEN = re.compile(r"[!-~]([ -~]*[!-~])?")
 _TOKEN_RULE = "must be printable ASCII, not empty and with no space at either end"
 
@@ -50,6 +54,8 @@ def check_rules(config: Config) -> None:
     _check_nodes(config)
     _check_access(config)
     _require(bool(config.models), "models", "needs at least one model")
+    for_steps = config.for_steps()
+    _require(bool(for_steps.models), "models", "needs at least one model that serves chats")
     for index, model in enumerate(config.models):
         key = f"models[{index}]"
         _require_label(model.name, f"{key}.name")
@@ -57,9 +63,10 @@ def check_rules(config: Config) -> None:
         if model.base is None:
             _check_model(model, key)
             _check_cost(model, key)
-            _check_judge(model, key, config.base_models)
+            _check_judge(model, key, for_steps.base_models)
+            _check_forwarded(model, key)
         else:
-            _check_adapter(model, key, config.base_models)
+            _check_adapter(model, key, for_steps.base_models)
     _require_distinct((f"models[{i}].name", m.name) for i, m in enumerate(config.models))
     _require_distinct(
         (f"models[{i}].servers[{j}]", url.rstrip("/"))
@@ -67,10 +74,10 @@ def check_rules(config: Config) -> None:
         for j, url in enumerate(model.servers)
     )
     for index, workflow in enumerate(config.workflows):
-        _check_workflow(workflow, f"workflows[{index}]", config.models)
+        _check_workflow(workflow, f"workflows[{index}]", for_steps.models)
     _require_distinct((f"workflows[{i}].name", w.name) for i, w in enumerate(config.workflows))
     _check_tenants(config)
-    _check_trials(config)
+    _check_trials(for_steps)
     if config.archive is not None:
         _check_archive(config.archive)
 
@@ -251,6 +258,13 @@ def _check_model(model: Model, key: str) -> None:
     else:
         _require(model.quality == "url", f"{key}.quality_url", 'needs quality = "url"')
         _check_url(model.quality_url, f"{key}.quality_url")
+
+
+def _check_forwarded(model: Model, key: str) -> None:
+    plain = Model(model.name)
+    for name in _ONLY_FOR_CHATS if model.serves != "chat" else ():
+        cause = f'cannot be set with serves = "{model.serves}"'
+        _require(getattr(model, name) == getattr(plain, name), f"{key}.{name}", cause)
 
 
 def _check_cost(model: Model, key: str) -> None:

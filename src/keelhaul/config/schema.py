@@ -68,6 +68,8 @@ class Model(Section, frozen=True):
     name: str
     servers: tuple[str, ...] = ()
     model: str | None = None
+    # A model that serves anything but chats runs no step. Requests are passed on to its servers.
+    serves: Literal["chat", "embeddings", "rerank"] = "chat"
     slots: int = 16
     context_tokens: int = 32_768
     # The size of each server's KV memory, for servers that do not publish it.
@@ -149,7 +151,7 @@ class Model(Section, frozen=True):
     @property
     def is_ordered(self) -> bool:
         """Whether it has a place in the order from weakest to strongest."""
-        return not self.listed_only and self.base is None
+        return not self.listed_only and self.base is None and self.serves == "chat"
 
     def address(self, server: str) -> str:
         """Where requests to one of its servers go."""
@@ -254,6 +256,11 @@ class Config(Section, frozen=True):
 
     def models_of(self, tenant: str | None) -> tuple[str, ...] | None:
         return next((each.models for each in self.tenants if each.name == tenant), None)
+
+    def for_steps(self) -> "Config":
+        """With only the models that run steps. Nothing that routes a step sees the others."""
+        models = tuple([model for model in self.models if model.serves == "chat"])
+        return self if len(models) == len(self.models) else replace(self, models=models)
 
     @property
     def base_models(self) -> list[Model]:

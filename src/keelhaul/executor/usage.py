@@ -64,9 +64,7 @@ class Usage:
                 self._meter(branch, estimate_tokens(attempt.prompt_chars), 0)
             return
         counters, tenant = self._counters, branch.run.tenant
-        key, pairs = usage_key(attempt.model, tenant), counters.output_tokens_used
-        if key not in pairs and len(pairs) >= _MOST_PAIRS:
-            key = usage_key(attempt.model, _OTHER_TENANTS)
+        key = self._series(attempt.model, tenant)
         prompt_tokens, output_tokens = _tokens(attempt, completion)
         add(counters.prompt_tokens_used, key, prompt_tokens)
         add(counters.output_tokens_used, key, output_tokens)
@@ -77,6 +75,21 @@ class Usage:
         sums.all_output_tokens += output_tokens
         branch.known_prompt_tokens += prompt_tokens
         self._meter(branch, branch.known_prompt_tokens, output_tokens)
+
+    def count_forwarded(self, tenant: str, model: str, tokens: int) -> None:
+        """For an embedding or rerank request that was answered."""
+        add(self._counters.prompt_tokens_used, key := self._series(model, tenant), tokens)
+        add(self._counters.output_tokens_used, key, 0)
+        sums = self._tally.of(tenant, model)
+        sums.answers += 1
+        sums.prompt_tokens += tokens
+        sums.all_prompt_tokens += tokens
+        if tenant in self._metered:
+            self._metered[tenant] += tokens
+
+    def _series(self, model: str, tenant: str) -> str:
+        key, pairs = usage_key(model, tenant), self._counters.output_tokens_used
+        return key if key in pairs or len(pairs) < _MOST_PAIRS else usage_key(model, _OTHER_TENANTS)
 
     def _meter(self, branch: Branch, step_prompt_tokens: int, output_tokens: int) -> None:
         prompt_tokens = _unmetered(branch, step_prompt_tokens)

@@ -7,6 +7,7 @@ from keelhaul.admission.load import LoadSignal
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.earlier_sessions import Partitions
+from keelhaul.jobs.problem import Problem
 from keelhaul.leader.protocol import Profile
 from keelhaul.money.funds import Funds
 from keelhaul.peers.requests import Request
@@ -33,6 +34,12 @@ class Host(Partitions, Protocol):
 
     async def wait_for_balances(self, within_s: float) -> None:
         """Returns once `funds` has any, or after this long."""
+
+    def quota_refusal(self, tenant: str) -> Problem | None:
+        """For a request that makes no job, and so meets no leader."""
+
+    def count_forwarded(self, tenant: str, model: str, tokens: int) -> None:
+        """Toward the tenant's quota and usage, and the metrics."""
 
     def stir(self, now: float) -> None:
         """Call whenever there was work to do."""

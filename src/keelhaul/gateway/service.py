@@ -30,7 +30,7 @@ from keelhaul.api.service import (
     WorkerReport,
 )
 from keelhaul.config.permitted import may_see_images, models_named_by
-from keelhaul.config.schema import Config
+from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway import submission
@@ -97,6 +97,8 @@ class NodeService(Generic[_Worker]):
     ) -> None:
         self.name = name
         self.config = config
+        # The models that run no step. They are left out until the settings are known.
+        self.forwarded: tuple[Model, ...] = ()
         self.settings = settings
         self.counters = Counters()
         self.scale_down_guard = ScaleDownGuard()
@@ -425,10 +427,17 @@ class NodeService(Generic[_Worker]):
             sums.clear()
         return await report_rows(totals)
 
+    def check_quota(self, tenant: str) -> None:
+        if (problem := self._started().quota_refusal(tenant)) is not None:
+            raise problem
+
+    def count_forwarded(self, tenant: str, model: str, tokens: int) -> None:
+        self._started().count_forwarded(tenant, model, tokens)
+
     async def usage(
         self, tenant: str | None, first_day: date, last_day: date, *, is_for_tenant: bool
     ) -> list[UsageRow]:
-        query = requests.ReadUsage(tenant, first_day, last_day, is_for_tenant)
+        query = requests.ReadUsage(tenant, str(first_day), str(last_day), is_for_tenant)
         return await self._ask(0, query, list[UsageRow])
 
     async def traffic(self, until: float) -> Traffic:

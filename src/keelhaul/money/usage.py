@@ -4,8 +4,6 @@ Each process sends what it has counted as numbered batches, one at a time. A day
 totals beside the number of each process's last batch, so that a repeat counts once.
 """
 
-import datetime
-
 import msgspec
 from msgspec.structs import astuple
 
@@ -39,6 +37,8 @@ class Sums(msgspec.Struct, array_like=True, gc=False):
         return Sums(*map(sum, zip(astuple(self), astuple(other), strict=True)))
 
 
+# In UTC, such as "2027-01-31", so that days sort as text.
+Day = str
 # By tenant, and then by the name that the model had.
 Table = dict[str, dict[str, Sums]]
 
@@ -47,14 +47,14 @@ class Batch(msgspec.Struct, frozen=True, array_like=True):
     # Drawn at random as the process starts.
     process: int
     number: int
-    day: datetime.date
+    day: Day
     table: Table
 
 
 class UsageRow(msgspec.Struct):
     """One tenant's use of one model on one day in UTC. Money is in the unit of `cost`."""
 
-    day: datetime.date
+    day: Day
     tenant: str
     model: str
     # These five count committed steps, and embedding and rerank requests that were answered.
@@ -79,7 +79,7 @@ class Tally:
         self._process, self._number = process, 0
         self._table: Table = {}
         # By day: what waits for the batch before it.
-        self._unsent: dict[datetime.date, Table] = {}
+        self._unsent: dict[Day, Table] = {}
         self._batch: Batch | None = None
 
     @property
@@ -93,7 +93,7 @@ class Tally:
         except KeyError:
             return self._table.setdefault(tenant, {}).setdefault(model, Sums())
 
-    def next_batch(self, today: datetime.date) -> Batch | None:
+    def next_batch(self, today: Day) -> Batch | None:
         """It is the same one until `note_committed`. All counted since the last call is today's."""
         if self._table:
             _add(self._unsent.setdefault(today, {}), self._table)
@@ -126,9 +126,7 @@ class Page(msgspec.Struct, array_like=True):
             self.last_batches[batch.process] = batch.number
             _add(self.table, batch.table)
 
-    def rows(
-        self, day: datetime.date, tenant: str | None, *, is_for_tenant: bool
-    ) -> list[UsageRow]:
+    def rows(self, day: Day, tenant: str | None, *, is_for_tenant: bool) -> list[UsageRow]:
         return [
             _row(day, name, model, sums, is_for_tenant=is_for_tenant)
             for name in (sorted(self.table) if tenant is None else [tenant])
@@ -145,9 +143,7 @@ def _add(table: Table, more: Table) -> None:
             own[model] = own[model] + sums if model in own else sums + Sums()
 
 
-def _row(
-    day: datetime.date, tenant: str, model: str, sums: Sums, *, is_for_tenant: bool
-) -> UsageRow:
+def _row(day: Day, tenant: str, model: str, sums: Sums, *, is_for_tenant: bool) -> UsageRow:
     # A request that ended just before midnight may be committed just after it.
     return UsageRow(
         day,

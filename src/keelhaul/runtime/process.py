@@ -77,9 +77,9 @@ class Process(ABC):
         )
         self._discovery = Discovery()
         self._discovery.refresh(config, _DISCOVER_S)
-        config = self._in_force()
+        self._config = config = self._in_force()
         self.service = NodeService[Worker](
-            own.name, config, self._settings, is_runner=profile.is_runner
+            own.name, config.for_steps(), self._settings, is_runner=profile.is_runner
         )
         self._settings.starting = self.service.starting
         self._file = anchored(file)
@@ -282,11 +282,11 @@ class Process(ABC):
         while True:
             await asyncio.sleep(_DISCOVER_S)
             # The file's are read too, since they may be committed at any moment.
-            config = self.service.config
+            config = self._config
             models = *self._settings.file.models, *config.models
             if any(model.servers_file or model.servers_dns for model in models):
                 await self._discovery.read_again(replace(config, models=models), _DISCOVER_S / 2)
-                if (config := self._in_force()) != self.service.config:
+                if (config := self._in_force()) != self._config:
                     counts = {model.name: len(model.servers) for model in config.models}
                     _log.info("the servers changed", extra={"servers": counts})
                     self._configure()
@@ -308,7 +308,7 @@ class Process(ABC):
                 self.service.worker.alerts = self._alerts(now(), watch.error)
 
     def _alerts(self, now: float, file_error: str | None) -> list[Alert]:
-        config, name = self.service.config, self._own.name
+        config, name = self._config, self._own.name
         alerts = [
             Alert("servers_unreadable", "ticket", f"{cause}.", (model,))
             for model, cause in self._discovery.errors(config).items()
@@ -327,7 +327,9 @@ class Process(ABC):
         return replace(config, models=with_queries_apart(config.models))
 
     def _configure(self) -> None:
-        self.service.config = self._in_force()
+        self._config = config = self._in_force()
+        self.service.config = config.for_steps()
+        self.service.forwarded = tuple([each for each in config.models if each.serves != "chat"])
         if self.service.worker is not None:
             self.service.worker.configure()
 

@@ -8,7 +8,7 @@ from contextlib import suppress
 import msgspec
 
 from keelhaul.jobs.problem import Problem, invalid
-from keelhaul.money.usage import Batch, Page, Tally, UsageRow
+from keelhaul.money.usage import Batch, Day, Page, Tally, UsageRow
 from keelhaul.peers.requests import AddUsage, ReadUsage
 from keelhaul.runtime.document_log import USAGE_PREFIX, DocumentLog
 
@@ -46,7 +46,7 @@ class UsageBook:
     async def read(self, query: ReadUsage) -> list[UsageRow]:
         rows: list[UsageRow] = []
         for name, document in sorted((await self._documents.current(USAGE_PREFIX)).items()):
-            day = datetime.date.fromisoformat(name.removeprefix(USAGE_PREFIX))
+            day = name.removeprefix(USAGE_PREFIX)
             if query.first_day <= day <= query.last_day:
                 page = Page.unpack(document.body)
                 rows += page.rows(day, query.tenant, is_for_tenant=query.is_for_tenant)
@@ -55,7 +55,7 @@ class UsageBook:
                 await asyncio.sleep(0)
         return rows
 
-    async def _commit(self, day: datetime.date) -> None:
+    async def _commit(self, day: Day) -> None:
         now, name = asyncio.get_running_loop().time, f"{USAGE_PREFIX}{day}"
         await asyncio.sleep(self._next_commit_at - now())
         last, _ = self._documents.read(name)
@@ -104,5 +104,5 @@ class UsageReporter:
                     await self._has_reported.wait()
 
 
-def today() -> datetime.date:
-    return datetime.datetime.now(datetime.UTC).date()
+def today() -> Day:
+    return datetime.datetime.now(datetime.UTC).date().isoformat()

@@ -410,6 +410,12 @@ class Worker:
                 self.uplinks[number] = self._uplink(number)
             self._added.put_nowait(number)
 
+    def quota_refusal(self, tenant: str) -> Problem | None:
+        return self._metering.refusal(tenant)
+
+    def count_forwarded(self, tenant: str, model: str, tokens: int) -> None:
+        next(iter(self.executors.values())).usage.count_forwarded(tenant, model, tokens)
+
     def _known_settings(self) -> KnownSettings:
         return KnownSettings(self._settings.version, self._settings.current_at)
 
