@@ -30,6 +30,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [A session follows from one log](sessions-from-one-log.md)
 - [Storing a conversation's text once](text-stored-once.md)
 - [Calls that are not stored](unstored-calls.md)
+- [Stored responses](stored-responses.md)
 - [Which models a step may use](which-models-a-step-may-use.md)
 - [Background jobs and trials](background-jobs.md)
 - [The router's cost](router-cost.md)

@@ -108,7 +108,7 @@ def test_the_official_node_client(base_url):
     found = json.loads(printed)
     assert "job_" in found.pop("cut_chat")
     assert "job_" in found.pop("cut_response")
-    assert "previous_response_id" in found.pop("refused")
+    assert "resp_1" in found.pop("refused")
     assert found == {
         "tools": ANSWER,
         "streamed_tools": ANSWER,
@@ -127,8 +127,7 @@ async def test_a_response_has_the_servers_counts_and_refuses_what_needs_state(cl
     assert (response.usage.input_tokens, response.usage.output_tokens) == (11, 7)
     picture = [{"role": "user", "content": [{"type": "input_image", "image_url": "x"}]}]
     for name, value in {
-        "previous_response_id": response.id,
-        "background": True,
+        "conversation": "conv_1",
         "tools": [{"type": "web_search"}],
         "reasoning": {"mode": "pro"},
         "input": picture,

@@ -169,9 +169,3 @@ def test_a_response_keeps_only_the_type_and_name_of_a_large_format(running):
     last = json.loads(events.rpartition("data: ")[2])
     assert last["response"]["text"] == {"format": form | {"schema": {}}}
     assert len(events) < 20_000
-
-
-def test_a_reference_to_a_stored_item_is_refused_with_its_remedy(running):
-    body = {"model": "auto", "input": [{"type": "item_reference", "id": "msg_1"}]}
-    status, refusal = post(running, "responses", body)
-    assert (status, "`store: false`" in refusal["detail"]) == (422, True)

@@ -207,8 +207,30 @@ def test_the_caller_gets_the_call_and_its_next_request_goes_on_with_the_job(site
     chat = protocol(site, "review", stream).ask()
     job_id = chat.reply.id
     assert (chat.text, len(chat.calls)) == ("Testing.", 1)
-    assert (chat.tell(FAILED).ask().text, chat.calls, chat.reply.id) == ("Reject.", [], job_id)
+    reply_id = f"{job_id}-1" if protocol is Response else job_id
+    assert (chat.tell(FAILED).ask().text, chat.calls, chat.reply.id) == ("Reject.", [], reply_id)
     assert (chat.runs("PLAN"), chat.runs("TEST"), chat.runs("VERDICT")) == (1, 1, 1)
+
+
+def test_a_response_that_names_the_one_before_goes_on_with_its_job(site):
+    with openai.OpenAI(base_url=f"{site.url('n1')}/v1", api_key=ACME.token) as client:
+        responses, tags = client.responses, {"Keelhaul-Tags": "pupil"}
+        chain = [responses.create(model="twice", input="Review it.", extra_headers=tags)]
+        for result in "All pass.", FAILED:
+            call_id = chain[-1].output[-1].call_id
+            told = [{"type": "function_call_output", "call_id": call_id, "output": result}]
+            chain.append(
+                responses.create(model="twice", previous_response_id=chain[-1].id, input=told)
+            )
+        assert [each.id for each in chain] == [chain[0].id + end for end in ("", "-1", "-2")]
+        assert chain[-1].output_text == "Reject."
+        assert [responses.retrieve(each.id) for each in chain] == chain
+        with pytest.raises(openai.NotFoundError):
+            responses.retrieve(f"{chain[0].id}-3")
+        last = responses.create(model="auto", previous_response_id=chain[-1].id, input="Why?")
+    sent = site.call("n1", f"/v1/jobs/{last.id}?include=request")[1]["request"]["messages"]
+    texts = "Review it.", "Testing.", "All pass.", "Testing.", FAILED, "Reject.", "Why?"
+    assert tuple(message["content"] for message in sent) == texts
 
 
 def test_parallel_calls_come_in_one_reply(site):

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from keelhaul.api.access import acting_for
@@ -15,9 +16,10 @@ from keelhaul.api.continuing import continued, digest_options, named_job
 from keelhaul.api.forwarded import usable_models
 from keelhaul.api.jobs import check_image_models, check_models
 from keelhaul.api.parsing import check_steps, check_tenant
-from keelhaul.api.protocols import ClientProtocol, Fields
+from keelhaul.api.protocols import ClientProtocol, Fields, Responses
 from keelhaul.api.service import DrawnKey
 from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
+from keelhaul.api.stored_responses import Restated, restate, without_references
 from keelhaul.api.submitting import find, submit_job
 from keelhaul.api.workflows import chat_workflow, no_such_model, placeholder
 from keelhaul.config.catalogue import catalogue_of
@@ -25,7 +27,7 @@ from keelhaul.jobs.problem import Problem, key_ended
 from keelhaul.jobs.repeated_requests import digest_body
 from keelhaul.jobs.request import DEFAULT_TENANT, MAX_LABEL_CHARS, JobRequest
 from keelhaul.jobs.steps import early_callers
-from keelhaul.jobs.view import Rendered
+from keelhaul.jobs.view import Job, Rendered
 from keelhaul.leader.attendance import FIRST_ATTENDANT
 
 # How long a proxy has to repeat a request. It may first try a dead node for a second.
@@ -47,13 +49,29 @@ async def submit_chat(
     call: Call, protocol: ClientProtocol, given: Fields, key: str | None, *, may_continue: bool
 ) -> Submitted:
     digest = digest_body(protocol.name, given) if key or call.proxy_key() else None
-    fields = protocol.as_chat(given)
+    if not isinstance(protocol, Responses):
+        restated = Restated(protocol.as_chat(given))
+    else:
+        try:
+            restated = await restate(call, given)
+        except Problem as problem:
+            # An earlier try may have copied a response that has since been deleted.
+            if key is None or problem.code != "not_found":
+                raise
+            if (repeated := await _repeat_of_response(call, given, key, digest)) is None:
+                raise
+            return repeated
+    fields = restated.fields
     if (earlier := named_job(fields) if may_continue else None) is not None:
         call.need_room_to_wait()
-        if (going_on := await continued(call, fields, earlier, key, digest)) is not None:
+        going_on = await continued(call, fields, earlier, key, digest, restated.tags)
+        if going_on is not None:
+            if restated.response is not None and restated.response.is_background:
+                await let_go(call, going_on.job.id)
             return Submitted(*going_on)
     try:
-        chat, request = allowed_job(call, fields, digest)
+        chat, request = allowed_job(call, fields, digest, restated.tags)
+        request = restated.onto(request)
         if uncheckable := await call.shared.schemas.refusal(request.steps, call.tenant):
             raise uncheckable
     except Problem as problem:
@@ -81,6 +99,19 @@ async def submit_chat(
                 raise
             refusal = problem.with_traceback(None)
     raise refusal
+
+
+async def _repeat_of_response(
+    call: Call, given: Fields, key: str, digest: bytes | None
+) -> Submitted | None:
+    chat, stand_in = allowed_job(call, without_references(given), digest)
+    call.need_room_to_wait()
+    if (job := await find(call, stand_in, key)) is None:
+        return None
+    # Where a server counted no tokens, the reply's usage goes by the size of the real prompt.
+    job = await call.service.read(job.id, stand_in.tenant, with_request=True)
+    request = msgspec.convert(msgspec.json.decode(job.json, type=Job).request, JobRequest)
+    return Submitted(chat, replace(request, live=stand_in.live), job)
 
 
 def attendant_of(call: Call, turn: int) -> int | None:
@@ -114,7 +145,9 @@ async def let_go(call: Call, job_id: str) -> bool:
     return False
 
 
-def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatRequest, JobRequest]:
+def allowed_job(
+    call: Call, fields: Fields, digest: bytes | None, inherited_tags: Sequence[str] = ()
+) -> tuple[ChatRequest, JobRequest]:
     config = call.service.config
     extra_sampling = catalogue_of(config.models).extra_sampling
     chat, sampling = decode_chat(fields, extra_sampling)
@@ -130,7 +163,7 @@ def allowed_job(call: Call, fields: Fields, digest: bytes | None) -> tuple[ChatR
     request = replace(request, body_digest=digest, traceparent=call.traceparent())
     check_steps(request)
     if early_callers(request.steps):
-        request = replace(request, options_digest=digest_options(call, fields))
+        request = replace(request, options_digest=digest_options(call, fields, inherited_tags))
     check_models(request.steps, config, tenant)
     check_image_models(request, config, tenant)
     if (headers := SessionHeaders.of(call.http)) is not None:
@@ -179,4 +212,5 @@ async def _submit_keyed(call: Call, request: JobRequest, key: str, earlier: str 
 
 async def _submit_keyless(call: Call, request: JobRequest) -> Rendered:
     key = call.proxy_key() or DrawnKey(f"chat-{secrets.token_hex(16)}")
-    return (await submit_job(call, replace(request, attended=True), key))[0]
+    is_background = request.response is not None and request.response.is_background
+    return (await submit_job(call, replace(request, attended=not is_background), key))[0]

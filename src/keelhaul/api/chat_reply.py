@@ -87,6 +87,8 @@ class Heading:
     id: str
     created: int
     model: str | None
+    # See `chat_turns`.
+    turn: int = 0
 
 
 @dataclass(frozen=True, slots=True)

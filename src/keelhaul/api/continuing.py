@@ -37,12 +37,13 @@ class Continued(NamedTuple):
     turn: int
 
 
-def digest_options(call: Call, fields: Fields) -> bytes:
+def digest_options(call: Call, fields: Fields, inherited_tags: Sequence[str] = ()) -> bytes:
     """Of all that a later request must have in common with this chat, but for the history."""
     headers = SessionHeaders.of(call.http)
     options = {name: value for name, value in fields.items() if name not in _FREE_TO_CHANGE}
     # Erasing a tag must find a tool's result too.
-    options["headers"] = [headers and headers.session, sorted(headers.tags if headers else ())]
+    tags = {*inherited_tags, *(headers.tags if headers else ())}
+    options["headers"] = [headers and headers.session, sorted(tags)]
     return digest_body("options", options)
 
 
@@ -55,7 +56,12 @@ def named_job(fields: Fields) -> str | None:
 
 
 async def continued(
-    call: Call, fields: Fields, job_id: str, key: str | None, body_digest: bytes | None
+    call: Call,
+    fields: Fields,
+    job_id: str,
+    key: str | None,
+    body_digest: bytes | None,
+    inherited_tags: Sequence[str],
 ) -> Continued | None:
     """Posts the chat's results to the job that they name. None if a new job must start."""
     chat, _ = decode_chat(fields, extra_sampling=fields)
@@ -65,7 +71,8 @@ async def continued(
             found = await call.service.read(job_id, tenant, with_request=True)
             job = msgspec.json.decode(found.json, type=Job)
             # With a key, a repeat gets the same failure. Without, it is a new try.
-            if found.options_digest != digest_options(call, fields) or (job.error and key is None):
+            is_alike = found.options_digest == digest_options(call, fields, inherited_tags)
+            if not is_alike or (job.error and key is None):
                 return None
             request = msgspec.convert(job.request, JobRequest)
             if not (turns := _turns(job, request.messages or (), chat.messages)):

@@ -30,6 +30,9 @@ LARGE_BODY_BYTES = 512 * 2**10
 # That one tenant's calls on tags cancel or erase together.
 TAG_JOBS_AT_ONCE = 500
 
+# Of one response: the tags with those that it inherits, and the responses whose items it names.
+CHAIN_TAGS, REFERRED_RESPONSES = 256, 1024
+
 KEY_CHARS = 1024
 WAIT_S = 300
 PAGE_JOBS = 1000

@@ -7,7 +7,7 @@ from keelhaul.api.chat_reply import ChatFormat, Heading, ReplyFormat
 from keelhaul.api.chat_request import ChatRequest
 from keelhaul.api.messages_reply import MessagesFormat
 from keelhaul.api.responses_reply import ResponsesFormat
-from keelhaul.api.responses_request import as_chat
+from keelhaul.api.responses_request import as_chat, has_references
 from keelhaul.api.responses_tools import namespaced_names
 
 # A body's members, without those that are null.
@@ -48,7 +48,7 @@ class Responses:
         return as_chat(given)
 
     def as_earlier_chats(self, given: Fields) -> list[Fields]:
-        return [as_chat(given, reorders=False)]
+        return [] if has_references(given) else [as_chat(given, reorders=False)]
 
     def reply_format(self, heading: Heading, given: Fields, chat: ChatRequest) -> ReplyFormat:
         return ResponsesFormat(

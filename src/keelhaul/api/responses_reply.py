@@ -11,14 +11,15 @@ from keelhaul.api.responses_request import OWN_REASONING
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import MAX_LABEL_CHARS
+from keelhaul.jobs.view import JobError
 
-_Status = Literal["in_progress", "completed", "incomplete", "failed"]
+_Status = Literal["in_progress", "completed", "incomplete", "failed", "cancelled"]
 _Item = dict[str, Any]
 _FAILURE_CODES = {"context_exceeded": "context_length_exceeded", "rejected": "invalid_prompt"}
 
 
 class Response(msgspec.Struct):
-    """`id` is the job's."""
+    """`id` is the job's, with a number after it if the job has answered before."""
 
     id: str
     object: Literal["response"]
@@ -37,6 +38,11 @@ class Response(msgspec.Struct):
     parallel_tool_calls: bool = True
 
 
+def response_id(job_id: str, turn: int) -> str:
+    """A job that waits for tools gives a response in each turn. See `chat_turns`."""
+    return f"{job_id}-{turn}" if turn else job_id
+
+
 class ResponsesFormat:
     def __init__(
         self,
@@ -45,10 +51,10 @@ class ResponsesFormat:
         namespaced: dict[str, tuple[str, str]],
     ) -> None:
         self._namespaced = namespaced
-        self._heading = heading
+        self._heading, self._id = heading, response_id(heading.id, heading.turn)
         self._text = {"format": _echo_of(text_format or {"type": "text"})}
         self._numbers = itertools.count()
-        self._message_id = f"msg_{heading.id}"
+        self._message_id = f"msg_{self._id}"
         self._in_text = {"item_id": self._message_id, "output_index": 0, "content_index": 0}
         self._has_begun_text = False
 
@@ -71,6 +77,12 @@ class ResponsesFormat:
         if outcome.truncated:
             response.incomplete_details = {"reason": "max_output_tokens"}
         return response
+
+    def unanswered(self, error: JobError | None = None) -> Response:
+        """For a job that still runs, or that ended with this error."""
+        if error is None or error.code == "cancelled":
+            return self._response("in_progress" if error is None else "cancelled")
+        return self._failed(error.code, error.message)
 
     def opening(self) -> bytes:
         return self._event("created", response=self._response("in_progress")) + self.heartbeat()
@@ -106,11 +118,14 @@ class ResponsesFormat:
     def error(self, problem: Problem) -> bytes:
         # Some clients read the event's own members, and some only a nested object.
         error = {"message": problem.detail, "code": problem.code, "param": None}
-        events, failed = self._encoded("error", error | {"error": error}), self._response("failed")
-        # Codex reads only this event, and goes by its code to retry, shorten its history or stop.
-        code = _FAILURE_CODES.get(problem.code, "server_error")
-        failed.error = {"code": code, "message": problem.detail}
-        return events + self._event("failed", response=failed)
+        # Codex reads only the second, and goes by its code to retry, shorten its history or stop.
+        events = self._encoded("error", error | {"error": error})
+        return events + self._event("failed", response=self._failed(problem.code, problem.detail))
+
+    def _failed(self, code: str, message: str) -> Response:
+        failed = self._response("failed")
+        failed.error = {"code": _FAILURE_CODES.get(code, "server_error"), "message": message}
+        return failed
 
     def _reasoning_events(self, index: int, item: _Item) -> list[bytes]:
         place = {"item_id": item["id"], "output_index": index, "content_index": 0}
@@ -134,7 +149,7 @@ class ResponsesFormat:
     def _response(self, status: _Status) -> Response:
         heading = self._heading
         return Response(
-            heading.id, "response", heading.created, heading.model, status, text=self._text
+            self._id, "response", heading.created, heading.model, status, text=self._text
         )
 
     def _message(self, status: _Status, content: list[_Item]) -> _Item:
@@ -143,7 +158,7 @@ class ResponsesFormat:
 
     def _reasoning(self, text: str) -> _Item:
         return {
-            "id": f"rs_{self._heading.id}",
+            "id": f"rs_{self._id}",
             "type": "reasoning",
             "summary": [],
             "content": [{"type": "reasoning_text", "text": text}],
@@ -153,7 +168,7 @@ class ResponsesFormat:
     def _call(self, number: int, call: ToolCall) -> _Item:
         namespace, name = self._namespaced.get(call.function.name, (None, call.function.name))
         return {
-            "id": f"fc_{self._heading.id}_{number}",
+            "id": f"fc_{self._id}_{number}",
             "type": "function_call",
             "status": "completed",
             "call_id": call.id,

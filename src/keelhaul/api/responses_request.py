@@ -1,6 +1,6 @@
-"""The stateless part of OpenAI's Responses API, restated as the chat that asks the same."""
+"""A request to OpenAI's Responses API, restated as the chat that asks the same."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -14,7 +14,7 @@ from keelhaul.jobs.problem import invalid
 from keelhaul.jobs.request import MAX_MESSAGES, Tokens
 
 _Fields = dict[str, Any]
-_STATEFUL = ("previous_response_id", "conversation", "prompt")
+_STATEFUL = ("conversation", "prompt")
 # Some clients send back only a reasoning item's `encrypted_content`. Ours is this and the text.
 OWN_REASONING = "plain:"
 
@@ -90,6 +90,10 @@ class _Thoughts(_Item, tag="reasoning"):
         return [part.text for part in self.content]
 
 
+class _Reference(msgspec.Struct, forbid_unknown_fields=True, tag="item_reference"):
+    id: str
+
+
 _Input = _Message | _Call | _CallOutput | _Thoughts
 
 
@@ -111,8 +115,10 @@ class ResponsesRequest(msgspec.Struct):
     """Any other field is taken as in a chat, such as `temperature`, `stream` and `live`."""
 
     model: str
-    input: str | Annotated[list[_Input], Meta(max_length=MAX_MESSAGES)]
+    input: str | Annotated[list[_Input | _Reference], Meta(max_length=MAX_MESSAGES)]
     instructions: str | None = None
+    previous_response_id: str | None = None
+    background: bool = False
     max_output_tokens: Tokens | None = None
     tools: Tools = []
     tool_choice: Choice | None = None
@@ -124,31 +130,56 @@ class ResponsesRequest(msgspec.Struct):
     # These are accepted only with values that ask for the default behaviour.
     include: list[Literal["reasoning.encrypted_content"]] = []
     truncation: Literal["disabled"] | None = None
-    background: bool = False
 
 
-def as_chat(given: _Fields, *, reorders: bool = True) -> _Fields:
-    """`given` must hold no null at its top level. Jobs that 0.4.0 stored were not reordered."""
+def is_reference(item: Any) -> bool:
+    """A reference may leave its type out."""
+    if not (isinstance(item, dict) and isinstance(item.get("id"), str)):
+        return False
+    if (kind := item.get("type")) is not None:
+        return bool(kind == "item_reference")
+    return all(value is None or name == "id" for name, value in item.items())
+
+
+def has_references(given: _Fields) -> bool:
+    items = given.get("input")
+    has_items = isinstance(items, list) and any(map(is_reference, items))
+    return has_items or isinstance(given.get("previous_response_id"), str)
+
+
+def as_chat(
+    given: _Fields,
+    *,
+    reorders: bool = True,
+    history: Sequence[_Fields] = (),
+    output: Sequence[_Fields] = (),
+) -> _Fields:
+    """`given` must hold no null at its top level. Jobs that 0.4.0 stored were not reordered.
+
+    `history` and `output` are the previous response's messages and items. References are left out,
+    so put their items in their places first.
+    """
     if name := next((name for name in _STATEFUL if name in given), None):
         raise invalid(f"`{name}` is not supported. Send the whole history in `input`.")
     if isinstance(given.get("input"), list):
         given["input"] = [_with_type(item) for item in given["input"]]
-        if any(isinstance(i, dict) and i["type"] == "item_reference" for i in given["input"]):
-            raise invalid(
-                "`input` cannot hold an `item_reference`. Set `store: false` in your client, "
-                "so that it sends each item whole."
-            )
     try:
         request = msgspec.convert(given, ResponsesRequest)
     except msgspec.ValidationError as error:
         raise invalid(explain(error, ResponsesRequest)) from None
-    if request.background:
-        raise invalid("`background` is not supported. Submit a job to /v1/jobs instead.")
+    items: list[_Input] = (
+        [_Message("user", request.input)] if isinstance(request.input, str) else []
+    )
     if isinstance(request.input, list):
-        check_images(list(_images(request.input)))
+        items = [item for item in request.input if not isinstance(item, _Reference)]
+        check_images(list(_images(items)))
+    instructions = (
+        [{"role": "system", "content": request.instructions}] if request.instructions else []
+    )
+    items[:0] = msgspec.convert(output, list[_Input])
     chat = {
         "model": request.model,
-        "messages": _messages(request, reorders=reorders),
+        "messages": [*instructions, *history, *_history(items, reorders=reorders)],
         "max_tokens": request.max_output_tokens,
         "tools": chat_tools(request.tools, given),
         "tool_choice": chat_choice(request.tool_choice, request.tools),
@@ -168,7 +199,8 @@ def _with_type(item: Any) -> Any:
     """A message may leave its type out, and clients write null for what an item lacks."""
     if not isinstance(item, dict):
         return item
-    return {"type": "message"} | {name: value for name, value in item.items() if value is not None}
+    kind = "item_reference" if is_reference(item) else "message"
+    return {"type": kind} | {name: value for name, value in item.items() if value is not None}
 
 
 def _images(items: list[_Input]) -> Iterator[tuple[str, str]]:
@@ -184,15 +216,6 @@ def _images(items: list[_Input]) -> Iterator[tuple[str, str]]:
                 if not isinstance(item, _Message) or item.role != "user":
                     raise invalid(f"`{path}` is an image, which only a user's message may hold.")
                 yield f"{path}.image_url", part.image_url
-
-
-def _messages(request: ResponsesRequest, *, reorders: bool) -> list[_Fields]:
-    messages: list[_Fields] = []
-    if request.instructions:
-        messages.append({"role": "system", "content": request.instructions})
-    if isinstance(request.input, str):
-        return [*messages, {"role": "user", "content": request.input}]
-    return messages + _history(request.input, reorders=reorders)
 
 
 def _history(items: list[_Input], *, reorders: bool) -> list[_Fields]:

@@ -22,6 +22,7 @@ from keelhaul.api import (
     results,
     session_headers,
     settings,
+    stored_responses,
     tags,
 )
 from keelhaul.api.call import Call
@@ -131,7 +132,13 @@ ROUTES = (
           media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
     Route("POST", "/v1/responses", chat.respond, "tenant", "Run a workflow as a response",
           headers=_KEYED, body=ResponsesRequest, reply=Response,
-          media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
+          media="text/event-stream", refusals=(404, 409, 412, 429, 502, 504)),
+    Route("GET", "/v1/responses/{id}", stored_responses.retrieve, "tenant", "Read a response",
+          query=stored_responses.ResponseQuery, reply=Response, refusals=(404,)),
+    Route("POST", "/v1/responses/{id}/cancel", stored_responses.cancel, "tenant",
+          "Cancel a response", reply=Response, refusals=(404, 504)),
+    Route("DELETE", "/v1/responses/{id}", stored_responses.delete, "tenant",
+          "Cancel and erase a response", reply=stored_responses.Deletion, refusals=(404, 504)),
     Route("POST", "/v1/messages", messages.create, "tenant", "Run a workflow as a message",
           headers=_KEYED, body=MessagesRequest, reply=AssistantMessage, error=MessagesError,
           media="text/event-stream", refusals=(404, 412, 429, 502, 504)),

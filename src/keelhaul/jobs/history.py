@@ -229,7 +229,8 @@ class JobState:
         if first:
             self._sum_up(first)
             job.from_step, job.earlier_crc = first, self._crcs[first]
-        facts = request.live, finished, servers, b"", request.options_digest
+        response = None if request.response is None else _to_json(request.response)
+        facts = request.live, finished, servers, b"", request.options_digest, response
         return Rendered(job.id, job.version, ended, _to_json(job), *facts)
 
     def _sum_up(self, steps: int) -> None:

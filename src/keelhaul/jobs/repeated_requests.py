@@ -39,6 +39,7 @@ def is_repeat(request: JobRequest, stored: JobRequest) -> bool:
         *_INCIDENTAL,
         "attended",
         "options_digest",
+        "response",
         "format_1_digest",
         "settings_version",
         # Releases up to 0.7.0 took no note of `store`.

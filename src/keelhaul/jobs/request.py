@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from keelhaul.jobs.messages import Message, indentation_chars, last_user_message
 from keelhaul.jobs.sampling import extra_options
 from keelhaul.jobs.sessions import BeforeHeaders, SessionCall, session_tag
+from keelhaul.jobs.stored_response import StoredResponse
 from keelhaul.jobs.template import INPUT, Template
 from keelhaul.jobs.trials import Trial
 
@@ -290,6 +291,8 @@ class JobRequest(JobFields, frozen=True):
     model_lists: tuple[tuple[int, ModelList], ...] = ()
     # Whether it was sent with `store: false`. It is then deleted soon after its end.
     is_unstored: bool = False
+    # Set if the Responses API made it, unless it `is_unstored`.
+    response: StoredResponse | None = None
     session: SessionCall | None = None
     before_headers: BeforeHeaders | None = None
     # Its steps need at least the settings that it, or an append, was accepted under. Every job

@@ -205,3 +205,5 @@ class Rendered(msgspec.Struct, frozen=True, array_like=True, gc=False):
     records: bytes = b""
     # See `JobRequest.options_digest`.
     options_digest: bytes | None = None
+    # `JobRequest.response` as JSON, since a schema may hold numbers that MessagePack cannot.
+    response: bytes | None = None
