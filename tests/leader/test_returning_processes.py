@@ -44,3 +44,21 @@ def test_a_new_leader_prefers_the_later_of_two_hand_outs(has_finished):
     partition.answer(successor, "Streamed.")
     assert partition.state(job).progress.results[0].output == "Streamed."
     assert len(partition.sent) == 2
+
+
+def test_a_claim_that_comes_too_late_does_not_take_a_job_whose_text_is_being_read():
+    partition = ScriptedPartition()
+    first = partition.add_executor()
+    job = partition.submit(live=True)
+    partition.pause(first)
+    late = partition.add_executor()
+    partition.run(3)
+    partition.pause(late)
+    partition.resign()
+    partition.elect()
+    partition.resume(first)
+    partition.run(6)
+    partition.watch(partition.leader.jobs[job.record.key_hash])
+    partition.resume(late)
+    partition.run(0.5)
+    assert first.attempts and not late.attempts

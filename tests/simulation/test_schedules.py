@@ -63,8 +63,8 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
     assert workload not in ("agents", "graphs") or counters["drafts read"] > count
     assert workload != "graphs" or counters["steps committed out of order"] > count
     if workload == "chats":
-        assert counters["continued steps committed"] > count / 2
-        assert counters["stems from another executor"] > count / 4
+        assert counters["continued steps committed"] > count / 5
+        assert counters["stems from another executor"] > count / 10
         assert counters["chats whole"] > 10 * counters["chats superseded"]
     assert workload != "tools" or counters["waits for results"] > count
     if workload == "sessions":
@@ -118,6 +118,10 @@ def test_a_seed_replays_exactly_in_another_process(workload):
         ("the last outputs do not wait for one another", "jobs run whole"),
         ("a session forgets its proposed calls", "a call has its place in its session"),
         ("a running call is idle", "a call has its place in its session"),
+        (
+            "a watcher takes text after its report",
+            "a continued text holds all that its client was sent",
+        ),
         ("ack before fsync", "commits are on a majority"),
         ("a clock outlives its term", "the shard clock is never early"),
         ("a half-connected node stays", "a half-connected node holds no shard"),

@@ -273,7 +273,9 @@ class Handout:
         """
         if job.stage is OFFERED or claim.handout < job.handout:
             return None
-        if claim.handout == job.handout and job.executor is not None:
+        # Once the claims are in, watchers read its present executor's text in preference to any.
+        is_being_read = job.watchers is not None and self.executors.is_settled
+        if job.executor is not None and (claim.handout == job.handout or is_being_read):
             return None
         history: list[Entry] = self._history(job) if job.stage is ACCEPTED else []
         known = set(claim.records)
