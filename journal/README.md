@@ -83,6 +83,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 ## Jobs and the API
 
 - [Usage that can be billed](usage.md)
+- [Embeddings are passed on, and are not jobs](embeddings.md)
 - [A tool call in the middle of a job](tools-in-the-middle.md)
 - [The HTTP layer](http-api.md)
 - [Agent jobs](agent-jobs.md)

@@ -23,6 +23,8 @@ URL = url_of(picture())
 DATA = URL.partition(",")[2]
 BLOCK = {"type": "image", "source": {"type": "base64", "media_type": "image/png", "data": DATA}}
 INPUT_IMAGE = {"type": "input_image", "image_url": URL}
+SHOT = {"name": "shot", "arguments": "{}"}
+SEEN = {"role": "assistant", "content": "Seen."}
 pytestmark = pytest.mark.xdist_group("api-images")
 
 
@@ -137,13 +139,45 @@ def test_no_url_is_fetched(running, url):
     assert not [request for request in server.requests if "photo" in request.path]
 
 
-def test_only_a_user_s_own_message_may_hold_one(url):
-    result = {"type": "tool_result", "tool_use_id": "a", "content": [BLOCK]}
-    output = {"type": "function_call_output", "call_id": "a", "output": [INPUT_IMAGE]}
+@pytest.mark.parametrize("after", [[], [user(text("Well?"))], [SEEN, user(text("Well?"))]])
+@pytest.mark.parametrize("path", ["chat/completions", "responses", "messages"])
+def test_a_tool_s_image_is_shown_after_the_results(running, url, mark, path, after):
+    if path == "responses":
+        calls = [{"type": "function_call", "call_id": id, **SHOT} for id in "ab"]
+        outputs = {"a": [INPUT_IMAGE], "b": [{"type": "input_text", "text": "B"}, INPUT_IMAGE]}
+        results = [
+            {"type": "function_call_output", "call_id": id, "output": outputs[id]} for id in "ab"
+        ]
+    elif path == "messages":
+        uses = [{"type": "tool_use", "id": id, "name": "shot", "input": {}} for id in "ab"]
+        calls, outputs = [SEEN | {"content": uses}], {"a": [BLOCK], "b": [text("B"), BLOCK]}
+        blocks = [{"type": "tool_result", "tool_use_id": id, "content": outputs[id]} for id in "ab"]
+        results = [user(*blocks)]
+    else:
+        made = [{"type": "function", "id": id, "function": SHOT} for id in "ab"]
+        calls = [{"role": "assistant", "tool_calls": made}]
+        outputs = {"a": [part(URL)], "b": [text("B"), part(URL)]}
+        results = [{"role": "tool", "tool_call_id": id, "content": outputs[id]} for id in "ab"]
+    history = [user(text(mark)), *calls, *results, *after]
+    body = {"input": history} if path == "responses" else {"messages": history, "max_tokens": 9}
+    assert ask(f"{url}/v1/{path}", body | {"model": "auto"})[0] == 200
+    assert not sent(running, mark, ("small", "large"))
+    _, _, first, second, shown, *rest = sent(running, mark)[0]
+    assert (first["tool_call_id"], second["tool_call_id"], second["content"]) == ("a", "b", "B")
+    assert "image" in first["content"]
+    a, b = (text(f"From the result of the tool call {id}:") for id in "ab")
+    own = [text("Well?")] if len(after) == 1 else []
+    assert shown == user(a, part(URL), b, part(URL), *own)
+    assert [turn["role"] for turn in rest] == ([] if own else [turn["role"] for turn in after])
+
+
+def test_an_image_in_the_wrong_place_or_form_is_refused(url):
+    broken = BLOCK | {"source": BLOCK["source"] | {"data": "AAAA"}}
+    result = {"type": "tool_result", "tool_use_id": "a", "content": [broken]}
     for path, body, words in [
         ("chat/completions", {"messages": [user(part(URL)) | {"role": "system"}]}, "user's"),
-        ("responses", {"input": [output]}, "`input[0].output[0]` is an image"),
-        ("messages", {"max_tokens": 9, "messages": [user(result)]}, "Put the image after it"),
+        ("responses", {"input": [SEEN | {"content": [INPUT_IMAGE]}]}, "`input[0].content[0]` is"),
+        ("messages", {"max_tokens": 9, "messages": [user(result)]}, "content[0].content[0]"),
     ]:
         status, refusal = ask(f"{url}/v1/{path}", body | {"model": "auto"})
         assert status == 422 and words in refusal, refusal

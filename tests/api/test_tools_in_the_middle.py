@@ -8,6 +8,7 @@ import msgspec
 import openai
 import pytest
 from support.model_servers import chats
+from support.pictures import part, picture, url_of
 from support.scripted_server import DONE, delta, finish, streamed, usage
 from support.site import ACME, NODES, ZETA, Site, bearer
 from support.waiting import within
@@ -33,6 +34,7 @@ WORKFLOWS = {
             VERDICT | {"needs": ["a", "b"]},
         ]
     },
+    "array": {"steps": [TEST | {"for_each": {"items": ["x", "y"]}}]},
     "loop": {
         "steps": [
             TEST | {"name": "a"},
@@ -57,7 +59,8 @@ def reviewer(body):
     """It gives every call the same id, as some servers do."""
     results = [each["content"] for each in body["messages"] if each["role"] == "tool"]
     asked = json.dumps(body["messages"][-1])
-    if "TEST" in asked or ("SOLVE" in asked and not results):
+    wants_to = "TEST" in asked or ("SOLVE" in asked and not results)
+    if wants_to and body.get("tool_choice") != "none":
         function = {"name": "run_tests", "arguments": '{"all": true}'}
         call = delta("Testing.", tool_calls=[{"index": 0, "id": "call_0", "function": function}])
         ending = "length" if body["max_tokens"] == 10 else "tool_calls"
@@ -343,6 +346,20 @@ def test_a_call_of_the_callers_own_tool_is_followed_by_a_real_answer(site, workf
     )
     assert chat.ask().calls
     assert (chat.tell(FAILED).ask().text, chat.calls) == ("Reject.", [])
+
+
+def test_an_answer_that_could_not_hold_its_steps_calls_is_refused(site):
+    with pytest.raises(openai.UnprocessableEntityError, match="could not return its calls"):
+        Chat(site, "array").ask()
+    assert not Chat(site, "array", tool_choice="none").ask().calls
+
+
+def test_a_results_image_is_not_dropped_to_go_on_with_a_job(site):
+    chat = Chat(site, "review").ask().tell([part(url_of(picture()))])
+    # No model here takes images, so the new job is refused.
+    with pytest.raises(openai.UnprocessableEntityError, match="inputs"):
+        chat.ask()
+    assert not chat.runs("VERDICT")
 
 
 def test_a_cut_call_is_not_handed_over_and_no_verdict_is_given(site):

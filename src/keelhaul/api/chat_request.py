@@ -213,7 +213,14 @@ def _check_copies(options: object, steps: int) -> None:
 
 def _check_array(step: StepRequest, chat: ChatRequest) -> None:
     """The step's output may be the chat's answer."""
-    if step.for_each is not None and (chat.has_format or chat.tools or chat.demands_a_call):
+    if step.for_each is None:
+        return
+    if step.tools and (chat.tool_choice or step.tool_choice) != "none":
+        raise invalid(
+            "This `model` is a workflow whose answer may be the array of a step with `for_each` "
+            "and `tools`, and a chat could not return its calls. Add a step after that one."
+        )
+    if chat.has_format or chat.tools or chat.demands_a_call:
         field = "response_format" if chat.has_format else "tools" if chat.tools else "tool_choice"
         cause = "the answer may be the array of a step with `for_each`"
         raise invalid(f"`{field}` cannot be given for this workflow, since {cause}.")

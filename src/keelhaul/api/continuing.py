@@ -124,6 +124,9 @@ def _results(asked: Asked, messages: Sequence[Message]) -> list[ToolResult]:
         return []
     if _calls(echo.tool_calls or ()) != _calls(list(asked.calls.values())):
         return []
+    # A job stores only text as a result, so a new job must show the model an image.
+    if any(each.has_images for each in answers):
+        return []
     outputs = {each.tool_call_id: each.text for each in answers if each.role == "tool"}
     if outputs.keys() != {call.id for call in asked.calls.values()}:
         return []

@@ -57,11 +57,6 @@ class _ToolResultBlock(_Block, tag="tool_result"):
     is_error: bool | None = None
     status: Literal["completed"] | None = None
 
-    def __post_init__(self) -> None:
-        # Servers take only text as a tool's result, and elsewhere it would speak as the user.
-        if isinstance(self.content, list) and _ImageBlock in map(type, self.content):
-            raise ValueError("A `tool_result` cannot hold an image. Put the image after it")
-
 
 class _ThinkingBlock(_Block, tag="thinking"):
     thinking: str
@@ -196,8 +191,13 @@ _BILLING_BLOCK = "x-anthropic-billing-header:"
 def _images(request: TokenCountRequest) -> Iterator[tuple[str, str]]:
     for index, turn in enumerate(request.messages):
         for place, block in enumerate(turn.blocks):
+            path = f"messages[{index}].content[{place}]"
             if isinstance(block, _ImageBlock):
-                yield f"messages[{index}].content[{place}].source.data", block.url
+                yield f"{path}.source.data", block.url
+            elif isinstance(block, _ToolResultBlock) and isinstance(block.content, list):
+                for inner, part in enumerate(block.content):
+                    if isinstance(part, _ImageBlock):
+                        yield f"{path}.content[{inner}].source.data", part.url
 
 
 def _messages(request: TokenCountRequest) -> Iterator[_Fields]:

@@ -41,7 +41,7 @@ class _PlainText(_InputText, tag="text"):
 
 
 class _InputImage(msgspec.Struct, forbid_unknown_fields=True, tag="input_image"):
-    """Only in a user's message. `image_url` is a base64 data URL."""
+    """Only in a user's message or a call's output. `image_url` is a base64 data URL."""
 
     image_url: str
     detail: Detail | None = None
@@ -213,8 +213,8 @@ def _images(items: list[_Input]) -> Iterator[tuple[str, str]]:
         for place, part in enumerate(() if isinstance(parts, str) else parts):
             if isinstance(part, _InputImage):
                 path = f"input[{index}].{field}[{place}]"
-                if not isinstance(item, _Message) or item.role != "user":
-                    raise invalid(f"`{path}` is an image, which only a user's message may hold.")
+                if isinstance(item, _Message) and item.role != "user":
+                    raise invalid(f"`{path}` is an image, which no {item.role} message may hold.")
                 yield f"{path}.image_url", part.image_url
 
 

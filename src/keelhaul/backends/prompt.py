@@ -11,7 +11,7 @@ from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.joins import Join
 from keelhaul.config.schema import Model
 from keelhaul.jobs.inputs import Inputs
-from keelhaul.jobs.messages import Message, TextPart, ToolCall
+from keelhaul.jobs.messages import Message, Part, TextPart, ToolCall
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
@@ -139,6 +139,8 @@ def step_messages(prompt: Prompt, dialect: Dialect) -> list[Turn]:
     else:
         text = request.template(step.prompt).expand(prompt.inputs.texts())
         messages = _with_last_user_text(list(request.messages or ()), text)
+    if request.sends_images(step):
+        messages = _without_images_in_results(messages)
     if not dialect.takes_developer:
         messages = _without_developer(messages)
     if step.system and messages[0].role in _SYSTEM_ROLES:
@@ -206,6 +208,33 @@ def _with_last_user_text(messages: list[Turn], text: str) -> list[Turn]:
             messages[index] = replace(message, content=text)
             return messages
     return [*messages, _Text("user", text)]
+
+
+def _without_images_in_results(messages: list[Turn]) -> list[Turn]:
+    """Servers take only text as a result, so its images begin a user's turn after the results."""
+    turns: list[Turn] = []
+    moved: list[Part] = []
+    for turn in messages:
+        if isinstance(turn, Message) and turn.role == "tool" and turn.has_images:
+            # Without this, an image would speak as the user.
+            moved.append(TextPart(f"From the result of the tool call {turn.tool_call_id}:"))
+            moved += [part for part in _parts(turn) if not isinstance(part, TextPart)]
+            turn = replace(turn, content=turn.text or "The result is an image, which follows.")
+        elif moved and turn.role != "tool":
+            if turn.role == "user":
+                name = turn.name if isinstance(turn, Message) else None
+                turn = Message("user", (*moved, *_parts(turn)), name)
+            else:
+                turns.append(Message("user", tuple(moved)))
+            moved = []
+        turns.append(turn)
+    return [*turns, Message("user", tuple(moved))] if moved else turns
+
+
+def _parts(turn: Turn) -> tuple[Part, ...]:
+    if isinstance(turn, Message) and isinstance(turn.content, tuple):
+        return turn.content
+    return (TextPart(turn.text),) if turn.text else ()
 
 
 def _without_developer(messages: list[Turn]) -> list[Turn]:

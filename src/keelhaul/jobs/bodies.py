@@ -64,7 +64,7 @@ class ImageUrlBody(ImageUrl, frozen=True, forbid_unknown_fields=True):
 
 
 class ImagePartBody(ImagePart, frozen=True, forbid_unknown_fields=True):
-    """Only in a user's message."""
+    """Only in a user's message or a tool's result."""
 
     image_url: ImageUrlBody
     cache_control: Ignored = None
@@ -113,8 +113,8 @@ class MessageBody(Message, frozen=True, forbid_unknown_fields=True):
             _drop(self, "tool_calls")
         if self.content is None and self.role != "assistant":
             raise ValueError(f"A {self.role} message needs `content`")
-        if self.role != "user" and self.has_images:
-            raise ValueError("Only a user's message may have an image in its `content`")
+        if self.role not in ("user", "tool") and self.has_images:
+            raise ValueError("Only a user's or a tool's message may have an image in its `content`")
 
 
 Messages = Annotated[tuple[MessageBody, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]

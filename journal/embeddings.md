@@ -1,0 +1,20 @@
+# Embeddings are passed on, and are not jobs
+
+Frameworks ask for embeddings at the same base URL as chats, and 0.7.0 answered 404.
+
+A job would put every input and vector in the log, though such a request is short, has one step, and is safe to repeat. So the process that takes it sends it to a server (`backends/forwarding.py`), under the same keys and quotas, and counts it in the tenant's usage.
+The price is that it does not outlast its node: the client must repeat it.
+
+## Cost
+
+`benchmarks/api/embedding_cost.py` asks a mock server directly and through a node. These are the medians of one run on three cores of a loaded machine.
+
+| inputs | directly | through a node |
+| --- | --- | --- |
+| 1 | 0.41 ms | 1.39 ms |
+| 32 | 1.11 ms | 4.55 ms |
+| 2,048 | 252 ms | 448 ms |
+
+## What is left
+
+Such a model has no `cost`, each process counts its `slots` by itself, and `/v1/pool` does not show it.
