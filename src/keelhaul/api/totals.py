@@ -36,6 +36,8 @@ def _server_total(url: str, model: str, parts: list[ServerLoad]) -> ServerLoad:
         reserved_tokens=sum(part.reserved_tokens for part in parts),
         cause=next((part.cause for part in parts if part.cause and part.state == state), ""),
         changed_id=next((part.changed_id for part in parts if part.changed_id), None),
+        prompt_tokens=sum(part.prompt_tokens for part in parts),
+        kv_tokens=next((part.kv_tokens for part in parts if part.kv_tokens), None),
     )
 
 

@@ -49,14 +49,16 @@ class Demand:
         self._steps_left: StepsLeft = {}
         self._snapshots = deque[_Snapshot]()
 
-    def count(self, options: Sequence[Option]) -> None:
-        """Call for each step of a normal job, as its output is chosen."""
+    def count(self, options: Sequence[Option], widths: Sequence[float] = ()) -> None:
+        """Call for each step of a normal job, as its output is chosen. See `Commit.widths`."""
         allowed, seconds = _BETWEEN.join([option.model for option in options]), self._seconds
-        for option in options:
+        for index, option in enumerate(options):
             key = f"{allowed}{_BETWEEN}{option.model}"
             if key not in seconds and option is options[0] and len(seconds) >= _MOST_KEYS:
                 return
-            seconds[key] = seconds.get(key, 0.0) + option.predicted_s
+            seconds[key] = seconds.get(key, 0.0) + option.predicted_s * (
+                widths[index] if widths else 1
+            )
         self._steps_ended[allowed] += 1
 
     def tick(self, now: float, *steps_left: StepsLeft) -> None:

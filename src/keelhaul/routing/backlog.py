@@ -233,7 +233,8 @@ class Backlog:
         return {model: model.slots - model.taken for model in self._paid if model.slots}
 
     def _queues(self) -> list[StepQueue]:
-        return [self._shared_queue, *[model.queue for model in self._models]]
+        queues = [self._shared_queue, *[model.queue for model in self._models]]
+        return queues + [model.memory_queue for model in self._models if model.held_back]
 
     def _least_step_s(self, model: ModelState) -> float:
         if model.speed.samples:

@@ -312,6 +312,9 @@ class Commit:
 
     task: Task
     result: StepResult
+    # For each of the step's options: how many slots it would stand for there, by its KV memory.
+    # Empty where that is not known.
+    widths: tuple[float, ...] = ()
 
 
 @dataclass(slots=True)
@@ -375,6 +378,9 @@ class ServerLoad(msgspec.Struct):
     cause: str = ""
     # The model id that it gave before and the one that it gives now, if that has changed.
     changed_id: tuple[str, str] | None = None
+    # The KV memory that its running requests' prompts hold, and its size if that is stated.
+    prompt_tokens: int = 0
+    kv_tokens: int | None = None
 
     @property
     def degraded(self) -> bool:

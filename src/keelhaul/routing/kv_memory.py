@@ -11,7 +11,7 @@ from keelhaul.routing.pool.prefill import QUICK_READING_S
 from keelhaul.routing.pool.prefixes import EDGES
 from keelhaul.routing.pool.prompts import Prefix
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import REVISION_CHARS, Run
+from keelhaul.routing.pool.work import SILENCE_S, Run
 from keelhaul.routing.server_choice import memory_fit
 from keelhaul.routing.state import RouterState
 
@@ -21,6 +21,12 @@ LARGE_TOKENS, LARGE_FOR_S = 3000, 600.0
 LEAST_TOKENS = 2048
 TICKS_PER_ROUND = 5
 ROOMIEST = 8
+# Outputs are counted again this often, or a quarter as often on a server with much room.
+REVISION_S = 0.7
+# Each round's weight in the share of time that servers spend reading.
+READING_RATE = 0.05
+# A stream is flowing if it was heard this lately. One paused stream may have any cause.
+FLOWING_S, LEAST_PAUSED = 1.5, 2
 # The time for which memory is held is a mean over requests that would fill this many servers.
 TURNOVER_SERVERS = 3.0
 
@@ -66,11 +72,10 @@ def _pin(state: RouterState, run: Run, prefix: Prefix) -> int:
     match = prefix.match(path, server)
     run.cached_chars, run.matched_chars, run.match_age = match.cached, match.kept, match.age
     run.shared_chars = match.running
-    if (
-        match.kept >= TELLING_CHARS
-        and server.memory.stated_tokens == math.inf
-        and not model.is_paid
-    ):
+    memory = server.memory
+    # On an overfull server, some of the requests that are counted are not really in memory.
+    is_telling = match.kept >= TELLING_CHARS and memory.used_tokens < memory.whole_tokens
+    if is_telling and memory.stated_tokens == math.inf and not model.is_paid:
         run.tokens_since = server.memory.tokens_since(path)
     if not prefix.keys:
         return 0
@@ -98,7 +103,7 @@ def note_end(now: float, run: Run) -> None:
         memory.own_tokens -= run.own_tokens
         memory.passing_tokens -= run.passing_tokens
     else:
-        memory.own_tokens = memory.passing_tokens = 0.0
+        memory.own_tokens = memory.passing_tokens = server.silent_tokens = 0.0
     if memory.line:
         server.model.freed[server] = None
 
@@ -107,16 +112,27 @@ def tick(state: RouterState, now: float, number: int) -> None:
     state.claims.tick(now)
     for model in state.models[number % TICKS_PER_ROUND :: TICKS_PER_ROUND]:
         if now - model.had_large_at < LARGE_FOR_S:
-            for server in model.servers:
-                if server.counted_slots:
-                    state.read_gauges(now, server)
-                if server.runs:
-                    _revise(now, server)
+            _look_over(state, now, model)
         if model.has_known_memory or model.speed.prefill.capacity.tokens < math.inf:
-            measure(model)
+            measure(state, model)
 
 
-def measure(model: ModelState) -> None:
+def _look_over(state: RouterState, now: float, model: ModelState) -> None:
+    working = reading = 0
+    for server in model.servers:
+        if server.counted_slots:
+            state.read_gauges(now, server)
+            working, reading = working + 1, reading + (server.reading_until > now)
+        if server.reading_until > now + QUICK_READING_S:
+            unread = [run.read_by for run in server.runs if run.first_heard_at is None]
+            server.reading_until = max(unread, default=now)
+        if server.runs and now >= server.memory.revise_at:
+            _revise(now, server)
+            server.memory.revise_at = now + REVISION_S * (1 if memory_fit.is_tight(server) else 4)
+    model.reading_share += READING_RATE * (reading / (working or 1) - model.reading_share)
+
+
+def measure(state: RouterState, model: ModelState) -> None:
     """Call when the model's servers, their slots or their gauges have changed."""
     prefill, least = model.speed.prefill, math.inf
     guess = prefill.capacity.tokens if prefill.is_cached else math.inf
@@ -125,15 +141,24 @@ def measure(model: ModelState) -> None:
         if published is not None and published < max(LEAST_TOKENS, server.most_prompt_tokens):
             published = None
         memory.stated_tokens = model.config.kv_tokens or published or math.inf
-        memory.whole_tokens = model.config.kv_tokens or published or guess
-        memory.tokens = memory.whole_tokens * min(max(server.slots, 1) / model.config.slots, 1.0)
+        share = min(max(server.slots, 1) / model.config.slots, 1.0)
+        # A guess rests on this router's own requests, so it is already for its share.
+        memory.whole_tokens = model.config.kv_tokens or published or guess / share
+        memory.tokens = share * memory.whole_tokens
         least = min(least, memory.whole_tokens)
     model.slot_tokens = least / model.config.slots
+    state.has_known_memory |= model.has_known_memory
     servers = [s for s in model.servers if s.counted_slots and s.memory.tokens < math.inf]
     fills = {server: _fill(server) for server in servers}
     model.roomiest = heapq.nsmallest(ROOMIEST, servers, key=fills.__getitem__)
     model.memory_tokens = sum([server.memory.tokens for server in servers])
     model.wanted_tokens = sum([server.memory.tokens * fill for server, fill in fills.items()])
+
+
+def prompt_tokens(server: Server) -> int:
+    """What the prompts of its running requests hold, with a shared prefix counted once."""
+    chars = server.memory.running_chars + sum([run.own_chars for run in server.runs])
+    return math.ceil(chars / server.model.speed.prompt_chars_per_token)
 
 
 def _fill(server: Server) -> float:
@@ -142,22 +167,20 @@ def _fill(server: Server) -> float:
 
 
 def _revise(now: float, server: Server) -> None:
-    """Works out afresh which prompts are being read, and what the growing outputs hold."""
+    """Works out afresh what the growing outputs hold."""
     memory, speed = server.memory, server.model.speed
-    if server.reading_until > now:
-        unread = [run.read_by for run in server.runs if run.first_heard_at is None]
-        server.reading_until = max(unread, default=now)
+    if memory.stated_tokens == math.inf and not server.model.is_paid:
+        _watch_for_preemption(now, server)
     if memory.tokens == math.inf:
         return
     memory.own_tokens = tokens = token_seconds = 0.0
     for run in server.runs:
         written = run.streamed_chars / speed.chars_per_token
-        if not written and speed.samples:
-            # It may be reasoning unseen.
-            written = min(max(now - run.read_by, 0.0) / speed.token_s, run.max_tokens)
-        rest = run.predicted_rest - max(written - _written_at_revision(run), 0.0)
-        run.own_tokens = run.own_chars / speed.prompt_chars_per_token + written
-        run.own_tokens += memory_fit.UNWRITTEN * max(rest, 0.0)
+        if speed.unseen_tokens >= 1 or (speed.samples and not written):
+            thinking_s = max((run.first_heard_at or now) - run.read_by, 0.0)
+            written = min(written + thinking_s / speed.token_s, run.max_tokens)
+        run.own_tokens = run.own_chars / speed.prompt_chars_per_token
+        run.own_tokens += memory_fit.output_tokens(run, written)
         memory.own_tokens += run.own_tokens
         held = _held_tokens(run)
         tokens, token_seconds = tokens + held, token_seconds + held * (now - run.started_at)
@@ -165,11 +188,22 @@ def _revise(now: float, server: Server) -> None:
     memory.evict()
 
 
+def _watch_for_preemption(now: float, server: Server) -> None:
+    """A server that has run out of memory pauses its latest streams, and goes on with the rest."""
+    speed, chars, paused, flowing = server.model.speed, 0.0, 0, 0
+    for run in server.runs:
+        if run.last_heard_at is None or run.is_being_judged:
+            continue
+        if now - run.last_heard_at < FLOWING_S:
+            flowing += 1
+            chars += run.step.prompt_chars - run.shared_chars + run.streamed_chars
+        elif now - run.last_heard_at > SILENCE_S:
+            paused += 1
+    if flowing > paused:
+        tokens = chars / speed.prompt_chars_per_token
+        speed.prefill.capacity.observe_running(tokens, is_full=paused >= LEAST_PAUSED)
+
+
 def _held_tokens(run: Run) -> float:
     shared_chars = run.step.prompt_chars - run.own_chars - run.shared_chars
     return run.own_tokens + max(shared_chars, 0) / run.choice.model.speed.prompt_chars_per_token
-
-
-def _written_at_revision(run: Run) -> float:
-    chars = run.revise_at_chars - REVISION_CHARS * run.predicted_rest
-    return chars / run.choice.model.speed.chars_per_token

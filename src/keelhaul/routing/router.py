@@ -102,7 +102,7 @@ class PolicyRouter:
         configured = self.state.permits.models
         self.state.hold(now, models, slots)
         for model in self.state.models:
-            kv_memory.measure(model)
+            kv_memory.measure(self.state, model)
         self._watch.regroup(now)
         self._dispatcher.grading.regroup()
         self.state.backlog.gauge()
@@ -349,7 +349,7 @@ class PolicyRouter:
             size = known.gauges.latest.kv_tokens
             known.gauges.note(now, gauges)
             if gauges.kv_tokens != size:
-                kv_memory.measure(known.model)
+                kv_memory.measure(self.state, known.model)
 
     def feedback(self, now: float, task: Task, correct: bool) -> None:
         whole = task if task.request.session is None else with_earlier_calls(task)
@@ -394,6 +394,8 @@ class PolicyRouter:
                 self._reserved_for_sent(now, s, unsent),
                 s.cause or s.recent_trouble(now),
                 self.state.model_ids.change(s.model.config, s.url),
+                kv_memory.prompt_tokens(s),
+                None if s.memory.stated_tokens == math.inf else int(s.memory.stated_tokens),
             )
             for s in (*self.state.servers.values(), *leaving)
         ]

@@ -42,6 +42,8 @@ class RouterState:
         self.paid: list[ModelState] = []
         self.funds = NO_FUNDS
         self.has_judges = False
+        # Whether the size of any server's KV memory has been known.
+        self.has_known_memory = False
         self.servers: dict[str, Server] = {}
         # Servers whose slots this router no longer holds, but that still run some of its requests.
         self.leaving: dict[str, Server] = {}
@@ -109,6 +111,7 @@ class RouterState:
             if model.config is not config:
                 # The servers may have been given other limits.
                 model.profiles.clear()
+                model.small_servers.clear()
                 model.most_accepted_tokens = model.most_accepted_chars = 0
             model.config, model.rank, model.servers = config, rank, []
             model.margin = model.ordered_margin = _margin_by_place(config, models)

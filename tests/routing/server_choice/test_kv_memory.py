@@ -11,7 +11,8 @@ from keelhaul.config.schema import Model, with_adapters_filled_in
 from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.sessions import SessionCall
-from keelhaul.routing.interface import Gauges, ReadGauges
+from keelhaul.planning.demand import Demand
+from keelhaul.routing.interface import Commit, Failure, Fault, Gauges, ReadGauges
 
 KV_TOKENS, TOKENS_READ_PER_S = 100_000, 20_000
 ROOMY = (2_000_000,) * 3
@@ -273,7 +274,7 @@ def check_accounts(model):
     for server in model.servers:
         held = [s.holders[server] for s in segments if server in s.holders]
         memory = server.memory
-        assert memory._running_chars == sum(each.chars for each in held if each.running)
+        assert memory.running_chars == sum(each.chars for each in held if each.running)
         assert memory._idle_chars == sum(each.kept_chars for each in held if not each.running)
         assert set(memory._idle) == {each for each in held if not each.running}
     children = Counter(segment.parent for segment in segments)
@@ -281,3 +282,43 @@ def check_accounts(model):
         assert segment.children == children[segment]
         assert segment.running == sum(each.running for each in segment.holders.values())
         assert segment.first_block == (segment.parent.end_block if segment.parent else 0)
+
+
+def test_a_tenant_that_floods_the_memory_leaves_another_its_share():
+    pool = warm(MemoryPool(one_model(2)))
+    for _ in range(80):
+        pool.prompt(40_000, deadline_s=900, tenant="flood")
+    pool.run(5)
+    others = [pool.prompt(40_000, deadline_s=900, tenant="other") for _ in range(6)]
+    pool.run(20)
+    assert set(others) <= set(pool.completed) and len(pool.completed) < 50
+
+
+def test_the_pool_shows_prompts_memory_and_demand_counts_it():
+    pool, commits = warm(MemoryPool(one_model(1))), []
+    pool.prompt(25_000)
+    load = pool.load("only-0")
+    assert (load.prompt_tokens, load.kv_tokens) == (pytest.approx(25_000, rel=0.01), KV_TOKENS)
+    perform = pool._perform
+    pool._perform = lambda action: commits.append(action) or perform(action)
+    pool.run(5)
+    (commit,) = [each for each in commits if isinstance(each, Commit)]
+    demand, (option,) = Demand(), commit.result.routing[0].options
+    demand.tick(0, {})
+    demand.count([option], commit.widths)
+    # It holds a quarter of a server of 32 slots.
+    assert 8 <= 60 * demand.slots(60)[0]["only\0only"] / option.predicted_s < 16
+
+
+@pytest.mark.parametrize("roomy", [2, 0])
+def test_long_prompts_find_the_few_servers_whose_context_has_been_raised(roomy):
+    pool = MemoryPool(one_model(16), Gauges())
+    refusal = Failure(Fault.CONTEXT, "too long", 400, context_tokens=32_768, prompt_tokens=40_000)
+    for server in list(pool.servers.values())[roomy:]:
+        server.fault = refusal
+    for _ in range(24):
+        pool.prompt(40_000, deadline_s=600)
+        pool.run(1)
+    pool.run(30)
+    assert (len(pool.completed), len(pool.failures)) == ((24, 0) if roomy else (0, 24))
+    assert len(pool.sent) <= 16 + 24 * (1 if roomy else 4)

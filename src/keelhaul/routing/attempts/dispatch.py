@@ -27,7 +27,7 @@ from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.slow_checks import SLOW_CHECKS
 from keelhaul.routing.pool.work import CANARY, Choice, Draft, RoutedJob, Run, Step, Ticket
-from keelhaul.routing.server_choice import eligible, fitting, placement
+from keelhaul.routing.server_choice import eligible, fitting, preview
 from keelhaul.routing.server_choice.fitting import MaxTokens
 from keelhaul.routing.server_health.canaries import Canaries
 from keelhaul.routing.state import REMOVED_MODEL_S, RouterState
@@ -86,8 +86,8 @@ class Dispatcher:
             tokens = step.tokens * stretch if step.tokens * stretch < limit else limit
             seconds = model.speed.seconds(step.prompt_chars, tokens) + job.extra_s
             choices.append(Choice(model, step.prospects[model], stretch, tokens, seconds, limit))
-        if job.prefix is not None or any(model.has_known_memory for model in limits):
-            placement.preview(now, step, choices)
+        if job.prefix is not None or self._state.has_known_memory:
+            preview.correct(now, step, choices)
         if self._state.paid:
             self.paid.charge(step, choices)
         if self._state.has_judges and self._may_repeat(step):
@@ -390,14 +390,15 @@ class Dispatcher:
         """The step waits for a server's memory, and so keeps no other step from a slot."""
         assert step.short_of is not None and step.ticket is not None
         model, (server, need) = choice.model, step.short_of
-        if step not in model.held_back or model.held_back[step][1] is not server:
-            model.withdraw(step)
-            model.hold_back(step, choice, server, need)
+        model.hold_back(step, choice, server, need)
         if server.background:
             self.room.clear(now, server)
 
     def _serve_lines(self, now: float, model: ModelState) -> None:
         """Offers memory that has come free to its server's line, and to the first of all lines."""
+        first = model.memory_queue.next_up(1, self._state.backlog.tenants)
+        if len(first) > 1:
+            model.promote(first[0])
         freed, model.freed = model.freed, {}
         for line in [server.memory.line for server in freed]:
             for step in heapq.nsmallest(QUEUE_LOOKAHEAD, line, key=line.__getitem__):
@@ -598,7 +599,9 @@ class Dispatcher:
         self._state.backlog_of(job.task).note_commit(len(step.drafts))
         job.last_server = best.run.host
         self._state.predictor.judge.commit(step, best)
-        self._state.actions.append(Commit(job.task, record.result(now, step, best)))
+        self._state.actions.append(
+            Commit(job.task, record.result(now, step, best), record.widths(step))
+        )
         self.sides.settle(now, step)
         step.drafts.clear()
         step.best = None

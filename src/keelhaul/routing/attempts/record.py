@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from keelhaul.config.addresses import without_queries
 from keelhaul.jobs.result import Decision, Option, StepResult
 from keelhaul.routing.pool.work import Choice, Draft, Run, Step
-from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.server_choice import fitting, memory_fit
 
 RECORDED_SETBACKS = 8
 
@@ -17,6 +17,19 @@ def option(step: Step, choice: Choice) -> Option:
         int(choice.tokens),
         round(choice.seconds * 100) / 100,
         round(choice.price * 100_000) / 100_000,
+    )
+
+
+def widths(step: Step) -> tuple[float, ...]:
+    """See `Commit.widths`."""
+    if not any(model.has_known_memory for model in step.prospects):
+        return ()
+    models = {fitting.asked_of(step, model).name: model for model in step.prospects}
+    return tuple(
+        memory_fit.slots_worth(step, models[each.model], each.predicted_s)
+        if each.model in models
+        else 1.0
+        for each in step.options
     )
 
 

@@ -7,7 +7,7 @@ from keelhaul.routing.attempts import record
 from keelhaul.routing.interface import Close, FreeSlot, Send
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import JUDGE, REVISION_CHARS, SILENCE_S, Choice, Run, Step
-from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.server_choice import fitting, memory_fit
 from keelhaul.routing.state import RouterState
 
 # The time that a server is given to notice a closed connection, before its slot is used again.
@@ -82,6 +82,8 @@ def _free_slot(state: RouterState, now: float, run: Run) -> None:
     server, model, rest = run.host, run.choice.model, run.reserved_tokens
     if not run.is_side or run.reason == JUDGE:
         seconds, had_turn = now - run.started_at, run.reason not in _OUT_OF_TURN
+        if model.has_known_memory:
+            seconds *= memory_fit.slots_worth(run.step, model, seconds)
         tenants = state.backlog_of(run.task).tenants
         tenants.note_request(run.step.job.tenant, seconds, had_turn=had_turn)
     del server.runs[run]

@@ -18,7 +18,7 @@ from keelhaul.routing.pool.crashes import (
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.step_history import MAX_FAILURES, SHUN_S
 from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Run, Step
-from keelhaul.routing.server_choice import eligible, fitting
+from keelhaul.routing.server_choice import eligible, fitting, small_servers
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.state import RouterState
 
@@ -80,6 +80,7 @@ class Retries:
         if fault is Fault.CONTEXT:
             # If the guess proves right, the search for the limit needs all its attempts.
             is_free = fitting.was_cut_by_untested_guess(run, failure.cut_tokens)
+            is_free |= small_servers.note_refusal(now, run, failure)
             fitting.note_overflow(now, run, failure, self._state.models)
             if is_free or self._spend(now, step, TOO_LONG[0], f"{TOO_LONG[1]} {said}"):
                 self._dispatcher.retry(now, step)

@@ -13,6 +13,8 @@ from keelhaul.routing.state import RouterState
 
 # A request is overdue once it has been silent for this many times what was predicted.
 MARGIN = 4
+# The length of unseen reasoning is much harder to predict.
+THINKING_MARGIN = 8
 UNMEASURED_PREFILL_S = 12.0
 UNMEASURED_CHAR_S = 5e-5
 # Short prompts can suggest that a long one takes hours to read, so patience has this bound.
@@ -42,7 +44,10 @@ def patience_s(run: Run) -> float:
         usual_s = MARGIN * speed.seconds(chars)
     else:
         usual_s = max(MARGIN * max(speed.prefill_s, _reading_s(speed, chars)), UNMEASURED_PREFILL_S)
-    return max(min(usual_s, most_s) + 1.5 * run.step.job.extra_prefill_s, SILENCE_S)
+    thinking_s = (
+        THINKING_MARGIN * speed.unseen_s(run.choice.tokens) + 1.5 * run.step.job.extra_prefill_s
+    )
+    return max(min(usual_s, most_s) + thinking_s, SILENCE_S)
 
 
 def is_excused(now: float, run: Run, patience_s: float) -> bool:

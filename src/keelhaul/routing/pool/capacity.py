@@ -1,7 +1,8 @@
-"""The size of a model's KV memory, as its cache hits show it, where its servers do not say.
+"""The size of a model's KV memory, as its servers' behaviour shows it, where they do not say.
 
 A server keeps a prompt for as long as that fits beside all that it has used since. So each long
-prompt that returns shows the memory to be larger or smaller than that sum.
+prompt that returns shows the memory to be larger or smaller than that sum. So does a
+server that pauses some streams for want of memory.
 """
 
 import math
@@ -19,6 +20,8 @@ MISS_RATE = 0.25
 DOUBT, ERODED = 0.75, 0.99
 # Each hit raises the guess by this factor, since a router that trusts it never tries any more.
 DRIFT = 1.001
+# The same for each look at a server whose streams all flow. Below this size, pauses show nothing.
+RUNNING_DRIFT, LEAST_TOKENS = 1.0001, 32_000
 
 
 class Capacity(msgspec.Struct):
@@ -31,11 +34,23 @@ class Capacity(msgspec.Struct):
         """A prompt of `own` tokens returned after `others`, and found this share of itself."""
         self.proved_tokens /= DRIFT
         if share >= WHOLE:
-            self.proved_tokens = max(self.proved_tokens, others + own)
-            self.tokens = max(self.tokens * DRIFT, self.proved_tokens)
+            self._fit(others + own, DRIFT)
         elif others + own > DOUBT * self.proved_tokens > 0:
             # Any other miss had another cause, such as a restart or a history that was rewritten.
-            self.proved_tokens *= ERODED
-            most = max(others + share * own, self.proved_tokens)
-            if most < self.tokens:
-                self.tokens = most + (1 - MISS_RATE) * (min(self.tokens, 1.5 * most) - most)
+            self._overflow(others + share * own)
+
+    def observe_running(self, tokens: float, *, is_full: bool) -> None:
+        """A server's flowing streams hold this much, and if `is_full` it has paused others."""
+        if not is_full:
+            self._fit(tokens, RUNNING_DRIFT)
+        elif tokens > max(DOUBT * self.proved_tokens, LEAST_TOKENS):
+            self._overflow(tokens)
+
+    def _fit(self, tokens: float, drift: float) -> None:
+        self.proved_tokens = max(self.proved_tokens, tokens)
+        self.tokens = max(self.tokens * drift, self.proved_tokens)
+
+    def _overflow(self, tokens: float) -> None:
+        self.proved_tokens *= ERODED
+        if (most := max(tokens, self.proved_tokens)) < self.tokens:
+            self.tokens = most + (1 - MISS_RATE) * (min(self.tokens, 1.5 * most) - most)

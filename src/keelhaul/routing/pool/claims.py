@@ -23,14 +23,14 @@ if TYPE_CHECKING:
 
 # Until they have been seen: the chances of a second turn for a plain prompt and for an agent's, and
 # of a further turn after that. Each guess weighs as much as this many turns.
-PLAIN_CHANCE, AGENT_CHANCE, LATER_CHANCE, GUESS_TURNS = 0.1, 0.7, 0.9, 3
+PLAIN_CHANCE, AGENT_CHANCE, LATER_CHANCE, GUESS_TURNS = 0.1, 0.9, 0.9, 3
 MEMORY = 200
 MOST_TURNS_LEFT = 20.0
 # A claim lasts for this many of the usual pauses, within these bounds. A conversation that pauses
 # for longer costs less to read again than to keep.
 PAUSES_CLAIMED, LEAST_CLAIM_S, MOST_CLAIM_S = 4.0, 10.0, 60.0
 # Room is kept for a conversation to grow for up to this many turns.
-GROWTH_TURNS = 10.0
+GROWTH_TURNS = 4.0
 # Clients choose their own labels and prompts, so their numbers need bounds.
 MOST_HABITS, MOST_ENDS = 4096, 40_000
 
@@ -124,7 +124,6 @@ class Claims:
     def foresee(self, request: JobRequest, prefix: Prefix, steps_left: int) -> None:
         """`steps_left` are those of the same job, after the one at hand."""
         conversation = prefix.conversation
-        assert conversation is not None
         later, turns = self.habit(request, is_later=True), 0.0
         if (chance := conversation.habit.chance) > 0:
             turns = chance / max(1 - later.chance, 1 / MOST_TURNS_LEFT)
@@ -134,7 +133,6 @@ class Claims:
     def settle(self, prefix: Prefix, server: Server, leaf: Segment, shared_blocks: int) -> None:
         """Moves the conversation, and its claim, to the server that was just sent its prompt."""
         conversation = prefix.conversation
-        assert conversation is not None
         self._withdraw(conversation)
         if conversation.server is None:
             conversation.shared_blocks = shared_blocks
@@ -149,7 +147,6 @@ class Claims:
     def pause(self, now: float, prefix: Prefix) -> None:
         """The job has ended, or its prompts no longer extend this one."""
         conversation = prefix.conversation
-        assert conversation is not None
         conversation.is_active, conversation.ended_at = False, now
         if conversation.server is None:
             return

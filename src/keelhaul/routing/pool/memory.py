@@ -53,6 +53,8 @@ class Memory:
         self.passing_tokens = 0.0
         # The mean age of the running requests, each weighted by its memory.
         self.age_s = 0.0
+        # When to count their outputs again.
+        self.revise_at = 0.0
         # What its conversations are expected to add to their prompts soon.
         self.growth_chars = 0
         # The steps that wait for room here, each with its priority, a number that breaks ties,
@@ -60,21 +62,20 @@ class Memory:
         self.line: dict[Step, tuple[float, float, float]] = {}
         # The uncached text that the server has been sent, which pushes older text out.
         self.chars_read = 0.0
-        self._running_chars = self._idle_chars = self._claimed = 0
+        self.running_chars = self._idle_chars = self._claimed = 0
         # Those that no request is using, in the order in which the server would evict them.
         self._idle: OrderedDict[Holding, None] = OrderedDict()
 
     @property
     def used_tokens(self) -> float:
         """What the running requests hold, and are about to."""
-        return self.own_tokens + self._running_chars / self._chars_per_token
+        return self.own_tokens + self.running_chars / self._chars_per_token
 
     @property
     def wanted_tokens(self) -> float:
         """With the claims, and with the steps that wait."""
         tokens = (
-            self.own_tokens
-            + (self._running_chars + self._claimed / CERTAIN) / self._chars_per_token
+            self.own_tokens + (self.running_chars + self._claimed / CERTAIN) / self._chars_per_token
         )
         return tokens + sum([need for _, _, need in self.line.values()]) if self.line else tokens
 
@@ -89,7 +90,7 @@ class Memory:
     def tokens_since(self, path: Path) -> float:
         """What the server has used since this prompt's end, apart from the prompt itself."""
         own = [each for segment, _ in path if (each := segment.holders.get(self._server))]
-        chars = self._running_chars - sum([each.chars for each in own if each.running])
+        chars = self.running_chars - sum([each.chars for each in own if each.running])
         for holding in reversed(self._idle) if own and not own[-1].running else ():
             if holding is own[-1]:
                 break
@@ -166,7 +167,7 @@ class Memory:
     def evict(self) -> None:
         """Does as the server must have done, to make room for the running requests."""
         idle, model = self._idle, self._server.model
-        room = (self.stated_tokens - self.own_tokens) * self._chars_per_token - self._running_chars
+        room = (self.stated_tokens - self.own_tokens) * self._chars_per_token - self.running_chars
         most = max(MOST_IDLE // (len(model.servers) or 1), LEAST_IDLE)
         if self._idle_chars <= room and len(idle) <= most:
             return
@@ -199,7 +200,7 @@ class Memory:
 
     def _count(self, holding: Holding, sign: int) -> None:
         if holding.running:
-            self._running_chars += sign * holding.chars
+            self.running_chars += sign * holding.chars
             return
         self._idle_chars += sign * holding.kept_chars
         if claims := holding.claims:

@@ -57,6 +57,8 @@ class ModelState:
         self.servers: list[Server] = []
         # By URL, so that they outlast the slots here.
         self.profiles = defaultdict[str, ServerProfile](ServerProfile)
+        # By URL: the context of each that has lately said it has less than is set, and when.
+        self.small_servers: dict[str, tuple[int, float]] = {}
         # The largest `max_tokens` and the longest prompt that its servers have taken.
         self.most_accepted_tokens = self.most_accepted_chars = 0
         # Slots on healthy servers, and those servers that have one free.
@@ -91,6 +93,8 @@ class ModelState:
         self.roomiest: list[Server] = []
         # The memory of all those servers, and how much of it was lately wanted.
         self.memory_tokens = self.wanted_tokens = 0.0
+        # The recent share of their time that went to reading prompts.
+        self.reading_share = 0.0
         # For how long a request's memory is usually held.
         self.turnover_s = 0.0
         # The steps that wait for memory and not for a slot, each in the line of one server.
@@ -98,7 +102,6 @@ class ModelState:
         self.memory_queue = StepQueue()
         # The servers whose lines may be able to move, since they were last served.
         self.freed: dict[Server, None] = {}
-        self._held_count = 0
 
     @property
     def steps(self) -> list[Step]:
@@ -216,11 +219,22 @@ class ModelState:
         self.queue.join(step, priority)
 
     def hold_back(self, step: Step, choice: Choice, server: Server, need: float) -> None:
+        """Moves a waiting step into a server's line."""
         assert step.priority is not None
-        self._held_count += 1
+        if (held := self.held_back.get(step)) is None:
+            self.withdraw(step)
+            self.memory_queue.join(step, step.priority)
+        else:
+            del held[1].memory.line[step]
         self.held_back[step] = choice, server
-        server.memory.line[step] = step.priority, self._held_count, need
-        self.memory_queue.join(step, step.priority)
+        server.memory.line[step] = step.priority, self.memory_queue.places[step][1], need
+
+    def promote(self, step: Step) -> None:
+        """Puts a step that waits for memory before all others, since it is its tenant's turn."""
+        step.priority = self.memory_queue.priority_at(0) - 1e-6
+        self.memory_queue.move(step, step.priority)
+        line = self.held_back[step][1].memory.line
+        line[step] = step.priority, *line[step][1:]
 
     def withdraw(self, step: Step) -> None:
         if self.held_back and (held := self.held_back.pop(step, None)) is not None:

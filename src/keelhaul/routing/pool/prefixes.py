@@ -47,6 +47,11 @@ class Segment:
     running: int = 0
 
     @property
+    def start(self) -> int:
+        """The characters before it."""
+        return EDGES[self.first_block]
+
+    @property
     def end_block(self) -> int:
         return self.first_block + len(self.keys)
 

@@ -72,7 +72,8 @@ class Prefix:
         # The blocks before its last message, which a client may yet rewrite.
         last = sum(map(len, parts[-2:])) if task.request.messages else 0
         self.settled_blocks = bisect_right(EDGES, self.chars - last) - 1
-        self.conversation: Conversation | None = None
+        # `Claims.begin` sets it, before the prompt is matched or sent.
+        self.conversation: Conversation
         # For each model of which the job uses an adapter, the id that it is asked for by.
         self._adapters: dict[ModelState, str | None] = {}
 
@@ -118,7 +119,7 @@ class Prefix:
         if not (kept or wanted):
             return NO_MATCH
         last = self.conversation
-        if last is not None and last.server is server and kept == EDGES[last.blocks]:
+        if last.server is server and kept == EDGES[last.blocks]:
             # The server also has the end of the last prompt, which was too short for a block.
             rest = min(last.chars, self.chars) - kept
             kept, cached, scarce = (

@@ -60,6 +60,8 @@ class Server:
     most_running: float = math.inf
     # The sum of what its runs reserve. `reserve` works it out afresh, so nothing can leak.
     reserved_tokens: float = 0.0
+    # What the silent ones, which reserve nothing, were predicted to write. They may be thinking.
+    silent_tokens: float = 0.0
     memory: Memory = field(init=False)
     # The longest prompt that it has answered.
     most_prompt_tokens: int = 0
@@ -292,7 +294,7 @@ class Server:
         """
         if not self.runs:
             return 0
-        tokens, output_at = 0.0, self.heard_at
+        tokens, output_at, self.silent_tokens = 0.0, self.heard_at, 0.0
         if now - output_at >= SILENCE_S or output_at <= stale_through:
             output_at = self.last_output_at()
         is_lifeless = (
@@ -308,6 +310,7 @@ class Server:
             is_silent = now - heard_at >= SILENCE_S or heard_at <= stale_through
             rest = 0.0 if is_lifeless or is_silent else run.predicted_rest
             tokens += rest
+            self.silent_tokens += run.predicted_rest - rest
             if rest != run.reserved_tokens:
                 run.choice.model.reserve(run, rest)
         self.reserved_tokens = tokens

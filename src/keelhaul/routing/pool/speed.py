@@ -27,6 +27,8 @@ class Speed(msgspec.Struct):
     # The longest pause within a stream.
     pause_s: float = 0.0
     output_chars: float = 400.0
+    # The part of `tokens` that is reasoning which the servers do not stream.
+    unseen_tokens: float = 0.0
     prompt_chars_per_token: float = 4.0
     # The number of finished requests, each weighted by how typical it is likely to be.
     experience: float = 0.0
@@ -52,17 +54,27 @@ class Speed(msgspec.Struct):
 
     def seconds(self, prompt_chars: int, tokens: float = 0, cached_chars: float = 0.0) -> float:
         """With no `tokens`, the time until the first one."""
-        first_s = (
-            self.prefill.seconds(prompt_chars, cached_chars) if self.samples else self.prefill_s
-        )
+        is_fitted = self.prefill.samples > 0
+        first_s = self.prefill.seconds(prompt_chars, cached_chars) if is_fitted else self.prefill_s
         return first_s + tokens * self.decode_s / self.tokens
 
+    def unseen_s(self, tokens: float) -> float:
+        """How long an output of this length is silent for, after its prompt has been read."""
+        return tokens * self.unseen_tokens / self.tokens * self.token_s
+
     def observe(
-        self, prefill_s: float, tokens: int, chars: int, decode_s: float, pause_s: float
+        self,
+        prefill_s: float,
+        tokens: int,
+        chars: int,
+        decode_s: float,
+        pause_s: float,
+        unseen: int = 0,
     ) -> None:
         self.samples += 1
         rate = 1 / min(self.samples, MEMORY)
         self.tokens += rate * (max(tokens, 1) - self.tokens)
+        self.unseen_tokens += rate * (unseen - self.unseen_tokens)
         self.output_chars += rate * (chars - self.output_chars)
         self.decode_s += rate * (max(decode_s, 1e-6) - self.decode_s)
         self.prefill_s += rate * (prefill_s - self.prefill_s)

@@ -410,9 +410,11 @@ class Run(Attempt):
         self.revise_at_chars = self.streamed_chars + REVISION_CHARS * self.predicted_rest
 
     def remaining_tokens(self) -> float:
+        return self.tokens_after(self.streamed_chars / self.choice.model.speed.chars_per_token)
+
+    def tokens_after(self, done: float) -> float:
         """The mean of what is still to come of a log-normal length, given how far it has got."""
         mean = self.choice.tokens
-        done = self.streamed_chars / self.choice.model.speed.chars_per_token
         if done < 1:
             return mean
         shift = self.spread * math.sqrt(0.5)

@@ -3,6 +3,7 @@
 import math
 
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
+from keelhaul.jobs.messages import CHARS_PER_TOKEN
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.server import MOST_SLOWNESS
 from keelhaul.routing.pool.work import Run
@@ -11,6 +12,9 @@ SLOWNESS_RATE = 0.15
 # A request that takes this many times the usual suggests that its job's others will be slow too.
 UNUSUAL = 2.0
 LEAST_USUAL_S = 0.02
+# Unseen reasoning is timed by the pace of the text after it, if that has this many tokens. The rest
+# of the wait shows how long the prompt took, unless the reasoning took this many times as long.
+TIMED_TOKENS, MOST_THINKING = 16, 4.0
 
 
 def measure(now: float, run: Run, completion: Completion, woke_at: float, teaches: bool) -> None:
@@ -33,13 +37,40 @@ def measure(now: float, run: Run, completion: Completion, woke_at: float, teache
         usual_s = speed.seconds(prompt_chars, completion.output_tokens, cached)
         _compare(now, run, usual_s if usual_s > LEAST_USUAL_S else LEAST_USUAL_S)
     if teaches:
-        prefill_s, chars = _prefill_s(now, run), max(run.streamed_chars, len(completion.text))
-        decode_s, tokens = now - run.started_at - prefill_s, completion.output_tokens
-        speed.observe(prefill_s, tokens, chars, decode_s, run.longest_pause_s)
-        _learn_cache(run, cached, prefill_s, is_reported=completion.cached_tokens is not None)
+        first_s, chars = _prefill_s(now, run), max(run.streamed_chars, len(completion.text))
+        unseen, thinking_s = _unseen_tokens(run, completion), 0.0
+        if unseen:
+            thinking_s = _thinking_s(now, run, completion, cached)
+            chars += CHARS_PER_TOKEN * unseen
+        prefill_s, tokens = first_s - thinking_s, completion.output_tokens
+        decode_s = now - run.started_at - prefill_s
+        speed.observe(prefill_s, tokens, chars, decode_s, run.longest_pause_s, unseen)
+        _learn_hits(run, cached, prefill_s, is_reported=completion.cached_tokens is not None)
+        if thinking_s < MOST_THINKING * max(prefill_s, 1.0):
+            speed.prefill.observe(prompt_chars, cached, prefill_s, run.behind_s)
 
 
-def _learn_cache(run: Run, cached: float, prefill_s: float, *, is_reported: bool) -> None:
+def _unseen_tokens(run: Run, completion: Completion) -> int:
+    """The reasoning that its server counted and did not stream."""
+    if not (tokens := min(completion.reasoning_tokens, completion.output_tokens)):
+        return 0
+    calls = sum([len(call.function.arguments) for call in completion.tool_calls or ()])
+    return tokens if run.streamed_chars - len(completion.text) - calls < tokens else 0
+
+
+def _thinking_s(now: float, run: Run, completion: Completion, cached: float) -> float:
+    """The part of the time before the first output that went to unseen reasoning."""
+    speed, first_s = run.choice.model.speed, _prefill_s(now, run)
+    seen = completion.output_tokens - completion.reasoning_tokens
+    reading_s = run.behind_s + speed.prefill.reading_s(run.step.prompt_chars - cached)
+    if seen >= TIMED_TOKENS:
+        thinking_s = completion.reasoning_tokens * (now - run.started_at - first_s) / seen
+        if thinking_s < MOST_THINKING * max(reading_s, 1.0):
+            return min(thinking_s, first_s)
+    return max(first_s - reading_s, 0.0)
+
+
+def _learn_hits(run: Run, cached: float, prefill_s: float, *, is_reported: bool) -> None:
     prefill, chars = run.choice.model.speed.prefill, run.step.prompt_chars
     if run.matched_chars >= SHORTEST_PREFIX_CHARS:
         share: float | None = min(cached / run.matched_chars, 1.0)
@@ -53,7 +84,6 @@ def _learn_cache(run: Run, cached: float, prefill_s: float, *, is_reported: bool
     elif cached >= SHORTEST_PREFIX_CHARS and not prefill.is_cached:
         # The server has begun to cache, and what was learned no longer holds.
         prefill.expect_hits()
-    prefill.observe(chars, cached, prefill_s, run.behind_s)
 
 
 def _prefill_s(now: float, run: Run) -> float:

@@ -3,7 +3,8 @@
 import math
 
 from keelhaul.admission.refusal import Refusal
-from keelhaul.routing.pool.claims import has_begun
+from keelhaul.jobs.step_ids import NO_STEP
+from keelhaul.routing.pool import claims
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS
 from keelhaul.routing.pool.prompts import Prefix
@@ -15,7 +16,9 @@ from keelhaul.routing.state import RouterState
 LIKELY = 0.4
 # A new conversation is refused once this much of its models' memory is wanted. A larger one is
 # refused sooner, by this many times its share of a server.
-FULL, SIZE_BIAS = 1.4, 0.5
+FULL, SIZE_BIAS = 1.3, 0.5
+# None is refused while a model's servers spend less than this part of their time on prompts.
+BUSY_READING = 0.2
 NO_ROOM = "The model servers' memory is taken by conversations that have already begun."
 RETRY_S = 10.0
 
@@ -23,26 +26,24 @@ RETRY_S = 10.0
 def refusal(job: RoutedJob, state: RouterState) -> Refusal | None:
     """One conversation too many has the prompts of all the others on its server read again."""
     request = job.task.request
-    if not (models := _models_short_of_memory(job, state)) or has_begun(request):
+    if not (models := _models_short_of_memory(job, state)) or claims.has_begun(request):
         return None
     later = state.claims.habit(request, is_later=True)
     if state.claims.habit(request, is_later=False).chance < LIKELY:
         return None
-    chars = job.task.inputs.prompt_chars() + later.growth_chars * GROWTH_TURNS
+    chars = job.task.inputs.prompt_chars() + later.growth_chars * claims.GROWTH_TURNS
     need = chars / models[0].speed.prompt_chars_per_token
     size, wanted = sum([m.memory_tokens for m in models]), sum([m.wanted_tokens for m in models])
     if 2 * need < min([model.slot_tokens for model in models]):
         return None
     largest = max([model.roomiest[0].memory.whole_tokens for model in models])
-    is_idle = wanted < need
-    if is_idle or wanted / size + SIZE_BIAS * need / largest <= FULL or _is_known(job, state):
+    has_room = wanted < need or wanted / size + SIZE_BIAS * need / largest <= FULL
+    is_coping = any(m.reading_share < BUSY_READING and not m.held_back for m in models)
+    if has_room or is_coping or _is_known(job, state):
         # The next count is a moment away, and many may come before it.
         models[0].wanted_tokens += need
         return None
     return Refusal(NO_ROOM, RETRY_S)
-
-
-GROWTH_TURNS = 10
 
 
 def wait_s(job: RoutedJob, state: RouterState, turn: float) -> float:
@@ -53,7 +54,7 @@ def wait_s(job: RoutedJob, state: RouterState, turn: float) -> float:
     chars, least_s = job.task.inputs.prompt_chars(), math.inf
     for model in models:
         need = (
-            chars / model.speed.prompt_chars_per_token + memory_fit.UNWRITTEN * job.step_tokens[0]
+            chars / model.speed.prompt_chars_per_token + memory_fit.NEW_OUTPUT * job.step_tokens[0]
         )
         for server in model.roomiest:
             ahead = sorted([each for each in server.memory.line.values() if each[0] <= turn])
@@ -63,7 +64,7 @@ def wait_s(job: RoutedJob, state: RouterState, turn: float) -> float:
 
 def _models_short_of_memory(job: RoutedJob, state: RouterState) -> list[ModelState]:
     """The working models that the job may use, or none if one of those has no known limit."""
-    if not any(model.has_known_memory for model in state.models) or not job.step_tokens:
+    if not state.has_known_memory or job.task.step == NO_STEP or not job.step_tokens:
         return []
     permitted = fitting.permitted_models(job, job.task.index, state.models)
     models = [model for model in permitted if model.slots and not model.is_paid]

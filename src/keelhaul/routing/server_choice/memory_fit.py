@@ -2,36 +2,69 @@
 
 import math
 
+from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prompts import Match
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import Choice, Step
+from keelhaul.routing.pool.work import Choice, Run, Step
 
-# Requests seldom reach their ends together, so each counts for only this part of what it has yet to
-# write.
-UNWRITTEN = 0.7
+# Requests end while others grow. So a new one counts for only this part of its predicted output,
+# until it has written more. It then counts for that, and for this part of what is still to come.
+NEW_OUTPUT, OUTPUT_TO_COME = 0.4, 0.08
 # Running requests may fill this much of a server. A long one also leaves room for short ones: as
 # much as it needs itself, up to this part.
 FULL, SHORT_STEPS_ROOM = 0.98, 0.05
 # A step passes one that waits if it needs at most this part as much. All that have done so may hold
 # at most this part of the server.
 PASSING_SIZE, MOST_PASSING = 0.5, 0.3
-# A newcomer crowds others in full from this fill on. Each width below that, it does so less by a
-# factor of e. A conversation that is already there does so only from a higher fill, so that it
-# leaves a server only when that really has no room for it.
-CROWDED, WIDTH, CROWDED_AT_HOME = 0.97, 0.05, 1.0
+# A newcomer crowds others in full from this fill on, and less by a factor of e for each width below
+# it. The wider curve spreads conversations over a model's servers. The narrower one lets the model
+# fill up before they go to another.
+CROWDED, SERVER_WIDTH, MODEL_WIDTH = 0.95, 0.07, 0.02
+# A conversation that is already there crowds others only from this fill on. Each that then returns
+# evicts the next, so the excess counts this many times.
+CROWDED_AT_HOME, CASCADE = 0.98, 4.0
+# It pays only this part for that, so that it does not move from one overfull server to another.
 AT_HOME = 0.4
+# Below this fill, a light step is sure to fit.
+TIGHT = 0.45
 LEAST_TURNOVER_S = 0.1
 
 
 def need_tokens(step: Step, choice: Choice, held_chars: float) -> float:
     """What the step adds to a server that already holds that much of its prompt for others."""
     chars = max(step.prompt_chars - held_chars, 0.0)
-    return chars / choice.model.speed.prompt_chars_per_token + UNWRITTEN * choice.tokens
+    return chars / choice.model.speed.prompt_chars_per_token + NEW_OUTPUT * choice.tokens
+
+
+def output_tokens(run: Run, written: float) -> float:
+    return max(NEW_OUTPUT * run.choice.tokens, written + OUTPUT_TO_COME * run.tokens_after(written))
+
+
+def slots_worth(step: Step, model: ModelState, seconds: float) -> float:
+    """How many slots the step stands for, by its memory, during a request of that many seconds.
+
+    Its conversation keeps that memory through the pause that follows.
+    """
+    tokens = step.prompt_chars / model.speed.prompt_chars_per_token + step.tokens / 2
+    if (prefix := step.job.prefix) is not None:
+        habit = prefix.conversation.habit
+        tokens *= 1 + habit.chance * habit.pause_s / max(seconds, LEAST_TURNOVER_S)
+    return max(tokens / model.slot_tokens, 1.0)
 
 
 def is_heavy(step: Step, choice: Choice) -> bool:
     """Whether steps like it would fill a server's memory about as soon as its slots, or sooner."""
-    return 2 * need_tokens(step, choice, 0.0) > choice.model.slot_tokens
+    tokens = step.prompt_chars / choice.model.speed.prompt_chars_per_token + choice.tokens
+    return 2 * tokens > choice.model.slot_tokens
+
+
+def matters(step: Step, choice: Choice) -> bool:
+    """Whether memory may decide where the step goes."""
+    return bool(choice.model.roomiest and (choice.model.held_back or is_heavy(step, choice)))
+
+
+def is_tight(server: Server) -> bool:
+    return bool(server.memory.line) or server.memory.used_tokens > TIGHT * server.memory.tokens
 
 
 def wait_s(server: Server, need: float, ahead: list[float]) -> float:
@@ -61,7 +94,9 @@ def needs_ahead(step: Step, server: Server) -> list[float]:
     return [need for _, _, need in sorted([each for each in line.values() if each[:2] < own])]
 
 
-def crowding_tokens(step: Step, choice: Choice, server: Server, match: Match) -> float:
+def crowding_tokens(
+    step: Step, choice: Choice, server: Server, match: Match, width: float
+) -> float:
     """About how many tokens of others' conversations would no longer fit there, at each turn."""
     memory, prefix = server.memory, step.job.prefix
     conversation = None if prefix is None else prefix.conversation
@@ -69,17 +104,17 @@ def crowding_tokens(step: Step, choice: Choice, server: Server, match: Match) ->
     wanted = memory.wanted_tokens - (memory.line[step][2] if step in memory.line else 0.0)
     if conversation is not None and conversation.server is server and conversation.claim:
         own = need_tokens(step, choice, 0.0)
-        return AT_HOME * min(max(wanted + added - CROWDED_AT_HOME * size, 0.0), own)
+        return AT_HOME * min(CASCADE * max(wanted + added - CROWDED_AT_HOME * size, 0.0), own)
     before = (wanted + memory.growth_tokens) / size
     if conversation is not None:
         added += conversation.growth_chars / choice.model.speed.prompt_chars_per_token
-    return size * (_crowding(before + added / size) - _crowding(before))
+    return size * (_crowding(before + added / size, width) - _crowding(before, width))
 
 
-def _crowding(fill: float) -> float:
+def _crowding(fill: float, width: float) -> float:
     """The integral of a curve that rises exponentially to 1, and from there on slowly."""
     excess = fill - CROWDED
-    return WIDTH * math.exp(excess / WIDTH) if excess < 0 else WIDTH + excess + excess * excess
+    return width * math.exp(excess / width) if excess < 0 else width + excess + excess * excess
 
 
 def _limit(server: Server, need: float) -> float:
