@@ -24,6 +24,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [How far misses can fall, and what was left to take](misses-near-the-ceiling.md)
 - [Routing without scores](routing-without-scores.md)
 - [Routing by prefix caches](prefix-caches.md)
+- [Conversations and KV memory](kv-memory.md)
 - [Silence is not a fault](silence.md)
 - [Hundreds of models or adapters](many-models.md)
 - [Sessions](sessions.md)

@@ -70,19 +70,20 @@ async def read_gauges(pool: ConnectionPool, url: str, model: Model) -> Gauges | 
         status, page = await get("/metrics")
         gauges = parse_metrics(page) if status == 200 else Gauges()
         if status == _NOT_OFFERED or (status == 200 and b"\nllamacpp:" in page):
-            gauges.kv_tokens = parse_props((await get("/props"))[1])
+            gauges.kv_tokens, gauges.least_kv_tokens = _parse_props((await get("/props"))[1])
     except FetchError:
         return None
     return gauges
 
 
-def parse_props(body: bytes) -> int | None:
-    """llama.cpp's KV memory, at most. Its slots may share one context, and it does not say so."""
+def _parse_props(body: bytes) -> tuple[int | None, int | None]:
+    """llama.cpp's KV memory if each slot has a context of its own, and if they all share one."""
     try:
         props = msgspec.json.decode(body, type=_Props)
     except (ValueError, msgspec.DecodeError, RecursionError):
-        return None
-    return _count(props.default_generation_settings.n_ctx) * _count(props.total_slots) or None
+        return None, None
+    context = _count(props.default_generation_settings.n_ctx)
+    return context * _count(props.total_slots) or None, context or None
 
 
 def parse_metrics(page: bytes) -> Gauges:

@@ -366,6 +366,8 @@ class Gauges(msgspec.Struct):
     progress: int | None = None
     # How many adapters it can hold ready at once.
     adapter_slots: int | None = None
+    # What `kv_tokens` really is if the server ever says that its cache is full.
+    least_kv_tokens: int | None = None
 
 
 class ServerLoad(msgspec.Struct):

@@ -108,6 +108,12 @@ def note_end(now: float, run: Run) -> None:
         server.model.freed[server] = None
 
 
+def note_full(state: RouterState, now: float, server: Server) -> None:
+    server.gauges.was_full, server.model.had_large_at = True, now
+    state.read_gauges(now, server)
+    measure(state, server.model)
+
+
 def tick(state: RouterState, now: float, number: int) -> None:
     state.claims.tick(now)
     for model in state.models[number % TICKS_PER_ROUND :: TICKS_PER_ROUND]:
@@ -137,7 +143,7 @@ def measure(state: RouterState, model: ModelState) -> None:
     prefill, least = model.speed.prefill, math.inf
     guess = prefill.capacity.tokens if prefill.is_cached else math.inf
     for server in model.servers:
-        memory, published = server.memory, server.gauges.latest.kv_tokens
+        memory, published = server.memory, server.gauges.kv_tokens
         if published is not None and published < max(LEAST_TOKENS, server.most_prompt_tokens):
             published = None
         memory.stated_tokens = model.config.kv_tokens or published or math.inf

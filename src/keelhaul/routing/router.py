@@ -318,6 +318,8 @@ class PolicyRouter:
                 self._review_blind_servers(now)
                 self.preempt(now, attempt)
                 return
+            if failure.cache_was_full:
+                kv_memory.note_full(self.state, now, attempt.host)
             is_crowded_out = failure.cache_was_full or failure.fault is Fault.OVERLOADED
             if is_crowded_out and not attempt.task.is_background:
                 self._dispatcher.room.clear(now, attempt.host)

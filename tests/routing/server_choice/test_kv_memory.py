@@ -152,6 +152,14 @@ def test_long_prompts_wait_in_the_scheduler_until_they_fit(is_published):
     assert set(tasks) <= set(pool.completed) and pool.most_held <= KV_TOKENS
 
 
+def test_slots_that_prove_to_share_one_context_get_only_what_fits_in_that():
+    pool = warm(MemoryPool(one_model(1), Gauges(4 * KV_TOKENS, least_kv_tokens=KV_TOKENS)))
+    assert pool.load("only-0").kv_tokens == 4 * KV_TOKENS
+    pool.servers["only-0"].fault = Failure(Fault.OVERLOADED, "full", cache_was_full=True)
+    pool.prompt(100)
+    assert pool.load("only-0").kv_tokens == KV_TOKENS
+
+
 def test_a_prefix_that_requests_share_counts_once():
     pool = warm(MemoryPool(one_model(1)))
     for number in range(10):

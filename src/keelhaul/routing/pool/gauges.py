@@ -22,7 +22,13 @@ class Readings:
     # When it last showed requests running or waiting, and when its counters were last seen to rise.
     busy_at: float = -math.inf
     progressed_at: float = -math.inf
+    # Whether the server has said that its cache is full.
+    was_full: bool = False
     _asked_at: float = -math.inf
+
+    @property
+    def kv_tokens(self) -> int | None:
+        return (self.was_full and self.latest.least_kv_tokens) or self.latest.kv_tokens
 
     def ask(self, now: float, older_than_s: float = REFRESH_S) -> bool:
         """Whether to read the gauges now. After a yes, the caller must send `ReadGauges`."""
