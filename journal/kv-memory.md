@@ -1,1 +1,95 @@
 # Conversations and KV memory
+
+## The problem
+
+Release 0.7.0 counted a server's slots and its predicted output. Agents' prompts are about 400 KB,
+and servers run out of KV memory long before they run out of slots. Three studies showed the harm.
+
+- **Conversations evicted each other.** With 64 sessions on three models of six servers, every
+  session went to the strongest model, whose memory held half of them. 29% of prompt tokens were
+  cached (49% when it was run again), and a first token took 5 to 10 s.
+- **Long prompts blocked short ones,** because both queued inside the servers. With 1.2 long prompts
+  a second on eight servers, 3% of the short ones began within a second. Fewer `slots` was no cure:
+  with 4, 87% of calls were refused.
+- **Even with one model and ample memory, 12 to 18% of turns changed server.**
+
+An earlier estimate had found that filling servers by tokens gains only 0 to 10%. It held for
+prompts of ordinary length, and so short steps are still routed by slots.
+
+### Why turns changed server with one model
+
+A copy of 0.7.0 logged a cause for each of 134 moves in 951 later turns.
+
+| cause | moves |
+| --- | --- |
+| Another server looked about as warm. Prompts were hashed at lengths a quarter apart, so a server that had the conversation many turns ago, or only its shared start, could match as well as its own. | 78 |
+| Its server had been silent for 1.5 s while it read another prompt. That counted as a possible hang, which cancelled all credit for its cache. | 36 |
+| Its server had a queue of prompts to read. | 17 |
+| A retry. | 3 |
+
+## The design
+
+- **A radix tree replaces the index of hashes.** Blocks are 4 KB, or a 64th of the text before them.
+  A conversation that only grows stays one segment, so a turn touches two or three nodes. Each
+  server's copy of a segment has a count of running requests and a place in an eviction order. That
+  gives a shared prefix counted once, and a forecast of what the server has evicted.
+- **A conversation is known by its text:** the last block of one prompt appears in the next. Headers
+  only change the first guess at whether it will return.
+- **A paused conversation has a claim.** Weighting it by its chance of returning within the next
+  minute comes to the same, on average, as claiming in full for a minute and then not at all. The
+  second is simpler. In the recorded sessions the median pause is 10 s and the mean 174 s.
+- **Crowding has a steep fixed price.** An honest price for the seconds of rereading is too low,
+  since a second costs little until a deadline is near, and by then the server is thrashing. So
+  crowding is priced as a share of a server, on a curve that rises sharply near a full memory. A
+  conversation that is already there pays nothing until the memory is really overfull.
+- **Steps that wait for memory have a queue of their own,** and a place in one server's line. In the
+  queue for slots, eight long steps would have hidden every short one behind them.
+- **A size that is only guessed steers, but holds no step back.** A wrong guess then costs some
+  quality, and never idles a server.
+
+## What was tried
+
+The rows are those of `keelhaul bench routing`, on open worlds and one seed. A world has only about
+100 sessions, so a difference under a tenth is noise. Later comparisons of sessions replace each
+session's right or wrong by its chance of being wrong, given the models that it got. To save time,
+most of these runs also let the router's periodic work run less often.
+
+| change | where | before | after |
+| --- | --- | --- | --- |
+| The tree, claims, the price of crowding, and waiting to fit | Sessions, worlds 0 to 7 | 43.9% missed (0.7.0) | 26.4% |
+| A size guessed from lost caches | Sessions, worlds 2 and 3, which publish nothing | 32.9, 57.3% | 25.9, 14.5% |
+| Refusing new conversations from 1.1, 1.25, 1.45 or 1.7 times the memory | Sessions, the overloaded world 7 | 60.7% | 28.1, 24.7, 26.4, 28.6% |
+| The same | Worlds 0 and 6, which can just cope | 10.0, 4.2% | 22.7 and 7.8% at 1.1; 10.9 and 2.1% at 1.45 |
+| The price of a crowded server raised from 1 to 4 | The 64 sessions, on a virtual clock | 92.5% cached | 96.6% |
+| Counting an overflow at home four times, with the thresholds lowered by 0.05 | The same, three seeds | 94.4 to 96.2% | 96.5 to 96.9% |
+| Weighting a live step's wait behind other prompts, keeping one server clear of long ones, and leaving queued requests out of the fit of reading speed | Short prompts begun within 1 s at 0.6, 1.2 and 6 long ones a second, on a virtual clock | 89, 59, 55% | 99.5, 98, 94% |
+| A size guessed from paused streams, and load that counts silent requests | Reasoning, world 3 | 37.0% | 32.2% |
+| Reserving 40% of a new output, in place of 70% of all that is to come | Reasoning, world 4 | 33.8% | 28.1% |
+
+Wrong guesses, and what gained nothing:
+
+- **Reserving most of each output left a third of the memory empty.** In a steady state, requests
+  end as fast as others grow.
+- **Unseen reasoning had been timed as the reading of a prompt.** That made short prompts look
+  thousands of times too slow to read. It is now timed as output. Its gain alone was not measured.
+- **Making moves ten times dearer** cut them from 6.9 to 5.0% of turns, but added 6% to the misses.
+  Some moves take a conversation up to a stronger model that has found room.
+- **Charging a step for how long it holds memory** changed nothing in four reasoning worlds (1.004).
+- **Filling to 1.2 times the memory** gave 5% more misses than 1.0, and a wider curve for the choice
+  of model also 5%. Both are within the noise. A controller for the price was therefore not built.
+
+## Result
+
+The 64 sessions on real processes now find 96.1% of their prompts cached, of a possible 96.5%.
+
+## What is left
+
+- With one model, a rule that counts requests still has fewer late jobs than our count of predicted
+  tokens: 6.2 against 8.5% in reasoning's world 5. Some of that is copies of requests that think for
+  long unseen.
+- In a cold pool nothing has ended yet, so the wait for memory is underestimated. A flood of long
+  prompts is then admitted for about 20 s, and waits three times as long as it should.
+- The size of a silent server's memory is guessed only if it reports `cached_tokens` or pauses
+  streams. Other clients' use of a server's memory is not read from its gauges.
+- A headerless turn bids as a whole job, and a session's turn as a small part of one. So the first
+  kind wins the strong model's last room.

@@ -67,7 +67,10 @@ def test_a_damaged_page_raises_nothing_and_gives_no_negative_count():
     ("scripts", "gauges"),
     [
         ([reply(200, SGLANG)], Gauges(10_000, 4)),
-        ([reply(200, LLAMA), reply(200, PROPS)], Gauges(16_384, 1, progress=7, least_kv_tokens=4096)),
+        (
+            [reply(200, LLAMA), reply(200, PROPS)],
+            Gauges(16_384, 1, progress=7, least_kv_tokens=4096),
+        ),
         ([reply(501), reply(200, PROPS)], Gauges(16_384, least_kv_tokens=4096)),
         ([reply(501), reply(404, b"no")], Gauges()),
         ([reply(404, VLLM)], Gauges()),

@@ -395,18 +395,19 @@ class Dispatcher:
             self.room.clear(now, server)
 
     def _serve_lines(self, now: float, model: ModelState) -> None:
-        """Offers memory that has come free to its server's line, and to the first of all lines."""
-        first = model.memory_queue.next_up(1, self._state.backlog.tenants)
-        if len(first) > 1:
-            model.promote(first[0])
+        """Offers free memory to the step whose turn it is, and then to its server's own line."""
+        for _ in range(QUEUE_LOOKAHEAD):
+            step, *passed = model.memory_queue.next_up(1, self._state.backlog.tenants)
+            if passed:
+                model.promote(step)
+            self._take_slot(now, step, model.held_back[step][0])
+            if step in model.held_back or not model.held_back:
+                break
         freed, model.freed = model.freed, {}
         for line in [server.memory.line for server in freed]:
             for step in heapq.nsmallest(QUEUE_LOOKAHEAD, line, key=line.__getitem__):
                 if step in line:
                     self._take_slot(now, step, model.held_back[step][0])
-        for step in model.memory_queue.front(2):
-            if step in model.held_back:
-                self._take_slot(now, step, model.held_back[step][0])
 
     def refill(self, now: float, model: ModelState) -> None:
         """As `fill`, and if slots are left, offer them to steps that wait elsewhere."""
