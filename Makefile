@@ -54,7 +54,7 @@ model-check: install
 simulate: install
 	PYTHONPATH=tests $(BIN)/python -m simulation run 1:500 3:3000 5:1000 12:50 changes:3:500 \
 		restores:3:1000 restores:5:200 links:3:100 links:5:100 jobs:3:500 graphs:3:300 late:3:100 \
-		sessions:3:300
+		sessions:3:300 chats:3:300
 
 install: $(INSTALLED)
 

@@ -55,9 +55,20 @@ The new attempt's drafts begin at offset 0, with the stem. So the client's exist
 
 **A trap:** once a copy has won, the silent request may wake. The router closed copies that had written less than it, which would have ended the stream. It now closes the one that woke.
 
+**Found by an independent tester:** a step failed if its server died while its executor was stopping, since that executor had no other slots. It now waits to move, and gets its stem again from its watchers.
+
+**Found by the fault simulator** (`chats`, 1 seed of about 260): after three changes of leader in half a second, late claims moved a job twice, and all three executors' text had the same number. The client's stream was superseded.
+A late claim no longer takes a watched job from the executor that has it. After that, 900 seeds broke no promise. In them, 59 chats were superseded and 2,287 were whole. We did not look into those 59.
+
+## On real servers
+
+Two llama.cpp servers ran SmolLM2-135M at 16 bits behind three nodes. Two greedy answers of 90 tokens each went through a killed server, a stopped one, a paused executor and a killed one. All eight were the same as unbroken answers, with the same usage.
+
 ## Left for later
 
 - Steps with tools that have shown only text, reasoning, and formats.
 - Handing a flowing stream over in a planned stop. `Attempt.next_stem` is only set at a pause or a failure.
+- Only the servers that the executor holds are tried. If those cannot continue, one that another executor holds is not asked.
+- The mock servers of `keelhaul chaos` fail the probe, so its checks have yet to see a continued step.
 - A keyed chat that runs in its client's own process has only one copy of its text.
 - A stem that a watcher has only in part, cut at a piece's limit of 16,384 characters, is not reported, since it may end inside a token.

@@ -40,3 +40,19 @@ The watcher takes text only if it begins exactly where its own ends. The same te
 So there is nothing to reconcile when an attempt ends, and the client's side always knows what it sent. Any refusal, such as a full socket or a second watcher, falls back to the usual way.
 
 A surprise: the usual way had a cliff. The CPU queue lets 400 pieces through in a turn, and all watched streams were read in one. Each further piece went through a task and aiohttp. Watched streams are now read in groups of 128.
+
+## The reader's gain alone
+
+`26fbf9ac` against `62a2c52a`, three runs each in turn, on 32 AMD EPYC cores with Python 3.11. The first four rows ran side by side on separate cores.
+
+| | before | with the reader |
+| --- | --- | --- |
+| `stream_reading/run.py`, 16 tokens an event: µs a request | 1,201; 1,103; 1,126 | 898; 1,045; 790 |
+| One token an event | 2,213; 1,901; 2,028 | 1,477; 1,232; 1,245 |
+| That over https | 7,969; 7,353; 7,689 | 5,802; 7,078; 5,828 |
+| 1,000 live streams of 30 tokens a second on one node: cores | 0.94; 0.82; 0.95 | 0.69; 0.80; 0.58 |
+| `bench cluster real --rate 500 --warmup 35 --measure 15`: CPU ms a step | 6.49; 5.85; 6.18 | 6.29; 12.28; 5.63 |
+| Seconds of CPU that the host withheld in each run | 450; 433; 59 | 232; 745; 2 |
+
+The host disturbed four of the six runs badly, and the second of each refused jobs. So `real` shows no certain gain. Its quietest pair gave 0.91.
+The price is that an unbatched stream's end is seen 8 ms after it comes at the median, where it was 2 ms. It waits for the cycle in which its output would be handed on anyway.
