@@ -348,6 +348,32 @@ def test_a_call_of_the_callers_own_tool_is_followed_by_a_real_answer(site, workf
     assert (chat.tell(FAILED).ask().text, chat.calls) == ("Reject.", [])
 
 
+@pytest.mark.parametrize("key_of_results", [None, "second"])
+@pytest.mark.parametrize("ending", ["timed_out", "cancelled"])
+def test_a_reply_with_calls_outlasts_its_job(site, ending, key_of_results):
+    question, limit = f"Review {uuid.uuid4().hex}.", 4 if ending == "timed_out" else 60
+
+    def ask(key, **fields):
+        headers = {"Idempotency-Key": f"{key} {question}"} if key else {}
+        options = {"extra_body": {"timeout_s": limit}, "extra_headers": headers}
+        return client.responses.create(model="review", **fields, **options)
+
+    with openai.OpenAI(base_url=f"{site.url('n1')}/v1", api_key=ACME.token) as client:
+        first = ask("first", input=question)
+        if ending == "cancelled":
+            with Client(site.url("n2"), key=ACME.token) as jobs:
+                jobs.cancel(first.id)
+        assert within(20, lambda: job_of(site, first.id)["error"])
+        job = job_of(site, first.id)
+        assert job["error"]["code"] == ending
+        assert job["unanswered_calls"] and "tool_calls" not in job
+        assert client.responses.retrieve(first.id) == first == ask("first", input=question)
+        call_id = first.output[-1].call_id
+        result = {"type": "function_call_output", "call_id": call_id, "output": FAILED}
+        second = ask(key_of_results, previous_response_id=first.id, input=[result])
+        assert second.status == "completed" and not second.id.startswith(first.id)
+
+
 def test_an_answer_that_could_not_hold_its_steps_calls_is_refused(site):
     with pytest.raises(openai.UnprocessableEntityError, match="could not return its calls"):
         Chat(site, "array").ask()

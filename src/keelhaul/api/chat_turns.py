@@ -29,9 +29,10 @@ def asked_in(job: Job, turn: int) -> Asked | None:
     """None if that turn has not ended, or ended with the job."""
     wanted = {each.tool_call_id for each in job.tool_results or () if each.turn == turn + 1}
     cut: set[str] = set()
-    if not wanted and job.waiting and job.tool_calls:
-        wanted = {call.id for call in job.tool_calls}
-        cut = {call.id for call in job.tool_calls if call.cut}
+    # A reply stays as it was, even if the job then times out.
+    if not wanted and (awaited := job.tool_calls if job.waiting else job.unanswered_calls):
+        wanted = {call.id for call in awaited}
+        cut = {call.id for call in awaited if call.cut}
     if not wanted:
         return None
     callers = [

@@ -216,6 +216,8 @@ class JobState:
         )
         if progress.calls is not None:
             job.tool_calls = (not ended and awaited_calls(progress)) or msgspec.UNSET
+            if self.error is not None and progress.awaits_results:
+                job.unanswered_calls = awaited_calls(progress)
             job.tool_results = list(progress.calls.posted.values()) or msgspec.UNSET
         if with_request:
             add_item_texts(progress, job.steps, first)

@@ -171,6 +171,8 @@ class Job(msgspec.Struct):
     # Only if there are any: the calls whose results later steps need, and the results so far.
     tool_calls: list[AwaitedCall] | msgspec.UnsetType = msgspec.UNSET
     tool_results: list[PostedResult] | msgspec.UnsetType = msgspec.UNSET
+    # Only if it failed or was cancelled while `waiting`: what its `tool_calls` were.
+    unanswered_calls: list[AwaitedCall] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def output_index(self) -> int:
