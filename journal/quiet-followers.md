@@ -46,4 +46,10 @@ The leader now also names the peers that have used up half of their silence, and
 
 ## The gain
 
-It has not been measured alone yet.
+Under load it is small: a step of `real` took 0.97 and 0.99 times the CPU in [two undisturbed rounds](a-beat-that-follows-the-load.md#what-it-gains), which is within their noise.
+Seven idle nodes with four partitions went from 48 to 40 ms of CPU a second for each process, in one run of each on cores that other work shared.
+
+## A test that it seemed to break
+
+One seeded test of twelve nodes began to fail, though no node was quiet at that moment. Quiet spells had only shifted the random draws, and shown an older race.
+A peer that echoed a new start before saving it had no newer stamp to echo afterwards, so it stayed out of the starting node's reach for another 0.1 s. Its first heartbeat that has saved the start now counts as an answer.
