@@ -15,6 +15,11 @@ The price is that it does not outlast its node: the client must repeat it.
 | 32 | 1.11 ms | 4.55 ms |
 | 2,048 | 252 ms | 448 ms |
 
+## On a real llama.cpp
+
+With SmolLM2-135M and `--embeddings`, the vectors through a node equalled the server's own, and `keelhaul usage` had the server's counts.
+It answers 500 to an input that is larger than its batch. That first came out as a 503 and counted against the server, and is now a 400.
+
 ## What is left
 
 Such a model has no `cost`, each process counts its `slots` by itself, and `/v1/pool` does not show it.

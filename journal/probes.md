@@ -54,4 +54,5 @@ Each let a server that did have the limit become `failing`, so neither was kept.
 
 Two servers ran a one-layer model with random weights, one with a chat template that holds tools and one without. The probes depend on the server and its template, and not on the weights.
 `keelhaul check` warned of the right one. With eight chats at once, 32 of 32 ran on the other. Both servers took `cache_salt` and ignored it: an operator's key saw 84 of 85 tokens cached for a second tenant's copy of a text, and that tenant saw none.
-No real vLLM or SGLang was run.
+With SmolLM2-135M itself, `keelhaul check` also warned of the right template, but the chats did not finish on the overloaded machine.
+No real vLLM or SGLang was run, so what salts cost in cache hits is unmeasured.

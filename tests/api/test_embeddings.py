@@ -31,6 +31,9 @@ def embedder(mark=0.5, released=None, drops=0):
         if "too long" in texts:
             yield from refusal(400, "Input is too long for secret")
             return
+        if "too large" in texts:
+            yield from refusal(500, "input (1501 tokens) is too large to process. increase the...")
+            return
         vectors = [[float(len(text)), mark] for text in texts]
         if request.body.get("encoding_format") == "base64":
             vectors = [base64.b64encode(struct.pack("<2f", *each)).decode() for each in vectors]
@@ -128,6 +131,10 @@ def test_a_servers_refusal_is_passed_on_but_its_words_only_to_an_operator(pool):
     for key, is_shown in (ACME, False), (OPERATOR, True):
         status, problem = embed(pool, key, model="unnamed", input="too long")
         assert (status, "secret" in problem["detail"]) == (400, is_shown)
+
+
+def test_an_input_too_large_for_llama_cpp_is_the_callers_fault(pool):
+    assert embed(pool, model="unnamed", input="too large")[0] == 400
 
 
 def test_a_tenants_models_quota_and_usage_hold(pool):

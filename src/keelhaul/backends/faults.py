@@ -24,6 +24,7 @@ _UNREADABLE_REQUEST = re.compile(
     r"|Failed to initialize samplers|Unable to generate parser"
     r"|(Invalid|Unsupported|Missing|Expected) '?(tool|message|content|role|function)"
     r"|Cannot (use|specify|have) |Assistant response prefill|\w+ (param requires|input is not supp)"
+    r"|input (\(\d+ tokens\) )?is too large to process"
     r"|\[json\.exception\.(type_error\.302|out_of_range\.403)\]"
 )
 
