@@ -46,3 +46,5 @@ The simulator's `tools` workload posts results one by one, again and from rivals
 ## Left as it is
 
 A parallel step that nothing needs, and that is not the answer, may still end the job with a call that a chat's caller never sees. No answer rests on it.
+
+A result with an image starts a new job. To continue the old one, the record would have to hold the image, and the router would have to learn in mid-job that later steps need a model that sees it. Today it reads that from the request alone (`JobRequest.sends_images`).
