@@ -15,9 +15,13 @@ The job now records that it needs an attendant, and lives only while some proces
 
 The lease is 7 s, so that an election, a whole lease under the new leader and a sweep fit in 10 s. It is renewed every second, in one message for each process and partition.
 
-The price is that a pause looks like a death. A process that is paused or cut off for 7 s finds its keyless chats cancelled, and their callers get that error. Before, they got a late answer.
+At first every lapse cancelled the job. That broke the promise that a pause costs only time, since a node that was paused for 12 s found its chat cancelled.
+A dead process closes its links, and a paused one does not. So if any process has fallen silent since the last renewal, the job is taken from its executor, which stops the tokens, and is cancelled only 60 s later. A machine that loses power is treated like a paused one.
+Starting a new job when the process wakes was the other option. It would keep each chat's request in memory, and run committed steps again.
 
-Replies such as `stream_superseded`, and the 504 of a planned stop, promise that the job goes on. That promise must outlast the leader, so it is a record (`Unattended`). If the record cannot be committed in 3 s, the 504 says that the job may have been cancelled.
+A node that was killed, restarted and given the lead back kept its orphans alive for 12 s, because each new leader granted a whole lease. After a planned hand-over the lease is now 4 s.
+
+Replies such as `stream_superseded`, and the 504 of a planned stop, promise that the job goes on. That promise must outlast the leader, so it is a record (`Unattended`). A node that lags does not wait for that commit, since waiting 3 s made its chats end over 10 s after their jobs. Its 504 says that the job may be cancelled.
 
 ## A failure that was forgotten
 

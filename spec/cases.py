@@ -37,6 +37,7 @@ MISREADS = "old_release_reads_nothing_new"
 COMES_BACK = "late_try_creates_nothing"
 SERVES_OLD = "old_disk_serves_nothing"
 LAST_COPY = "last_copy_stays"
+USED_TWICE = "slot_is_used_once"
 COPY_ERASES = "copy_erases_nothing"
 
 
@@ -118,7 +119,13 @@ def claims(name, switches, breaks=None):
     return Case(name, switches, breaks, model="claims.pml")
 
 
+def roster(name, switches="", breaks=None, *, large=False):
+    return Case(f"roster: {name}", switches, breaks, large, "roster.pml", depth=1_000_000)
+
+
 MUST_HOLD = [
+    roster("two dealers", "REVISIONS=3"),
+    roster("two moves", "MOVES=2 LOSSES=2", large=True),
     Case("3 nodes", "N=3 TERMS=2 CRASHES=1"),
     Case("5 nodes", f"N=5 TERMS=1 CRASHES=1 {LEAN}"),
     Case("an archive ahead of its log", f"N=3 ARCHIVES=1 {LEAN}"),
@@ -198,6 +205,20 @@ MUST_HOLD = [
 
 # Each removes one safeguard, but for those that show a stated limit.
 MUST_FAIL = [
+    roster("1, no stints", "NO_STINTS", USED_TWICE),
+    roster("2, no wait for the roster", "FREES_AT_DETACH", USED_TWICE),
+    roster("2, no grace period", "NO_GRACE", USED_TWICE),
+    roster("5, jobs outlast a stint", "KEEPS_OLD_JOBS", USED_TWICE),
+    roster("3, back to an old dealer", "ANY_TERM MOVES=2", USED_TWICE),
+    roster("4, no wait for claims", "DEALS_AT_ONCE", USED_TWICE),
+    roster("5, leaders ignore it", "LEADERS_IGNORE_ROSTER", USED_TWICE),
+    roster("6, no hand-over", "NO_HAND_OVER", "cut_off_dealer_removes_nobody"),
+    roster(
+        "6, endless hand-overs",
+        "SUCCESSOR_HANDS_OVER TERMS=3 LOSSES=0 MOVES=0",
+        "dead_holders_are_removed",
+    ),
+    roster("limit: cut off from all", "CUT_FROM_ALL", USED_TWICE),
     Case("no recovery", f"NO_RECOVERY N=3 {HARM} {LEAN}", LOST),
     Case("later pages show commits", f"LATER_PAGES_COUNT N=3 ARCHIVES=1 {LEAN}", LOST),
     Case("one report fewer", f"FEWER_REPORTS N=3 {HARM} {LEAN}", LOST),

@@ -1,8 +1,8 @@
-"""A leader's CPU for assigning slots while its servers keep failing and recovering.
+"""The dealer's CPU for assigning slots while its servers keep failing and recovering.
 
     python benchmarks/partition_cost/slots.py
 
-Twenty servers change each second, on a virtual clock. Any release's Python can run this.
+Twenty servers change each second, on a virtual clock.
 """
 
 import random
@@ -17,13 +17,14 @@ TICK_S, TICKS = 0.05, 100
 
 def share_of_a_core(runners, servers):
     urls = [f"http://10.0.{n // 256}.{n % 256}/v1" for n in range(servers)]
-    executors, draw = Executors(0, 8, lambda _: None), random.Random(1)
+    executors, draw = Executors(0, 1, lambda _: None), random.Random(1)
     executors.configure([Model(f"m{n}", tuple(urls[n::3]), slots=16) for n in range(3)])
     executors.lead(0.0, 1)
     for n in range(-runners, 0):
         executors.connected(n)
         profile, status = Profile(str(n), 0, is_runner=True), Status(reaches_servers=True)
-        executors.attach(0.0, n, Attach(1, profile, status, {}, [], False))
+        executors.attach(0.0, n, Attach(1, profile, status, {}, [], False, process=-n))
+    executors.hear_roster(0.0, executors.review(0.0))
     began = time.process_time()
     executors.review(0.0)
     first_s, down = time.process_time() - began, set(draw.sample(urls, servers // 10))
@@ -44,7 +45,7 @@ def share_of_a_core(runners, servers):
         executors.tick(now)
         executors.review(now)
         spent_s += time.process_time() - began
-    assert sum(sum(each.slots.values()) for each in executors.placer.holders) == 2 * servers
+    assert sum(sum(each.slots.values()) for each in executors.dealer.holders) == 16 * servers
     return first_s, spent_s / (TICKS * TICK_S)
 
 

@@ -11,7 +11,6 @@ import pytest
 from support.job_calls import ended
 from support.machines import machines_in
 from support.model_servers import said, taking
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -72,7 +71,6 @@ def test_a_job_goes_on_when_a_runner_joins(tmp_path):
     run(tmp_path, adds_runner=True)
 
 
-@open_bug("J82", "A job of 40 s should complete")
 def test_a_job_goes_on_though_another_model_has_fewer_slots_than_partitions(tmp_path):
     run(tmp_path, adds_runner=True, is_scarce=True)
 

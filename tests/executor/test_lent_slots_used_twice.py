@@ -16,7 +16,6 @@ WIDE = [{"instruction": "Take 90 s.", "for_each": {"items": list(range(30))}}]
 
 
 def check(folder, node):
-    folder.mkdir(exist_ok=True)
     gauge = Gauge()
     options = {"models": {"only": {"slots": 16}}, "cluster": Cluster(workers=1, partitions=2)}
     with machines_in(folder, 3, answer=gauge, **options) as m:
@@ -26,7 +25,7 @@ def check(folder, node):
         assert within(30, lambda: m.loads("n1")["n2"].get("shards_led") == 1)
         time.sleep(3)
         job_in(m, 0, 2, WIDE, deadline_s=800)
-        assert within(10, lambda: gauge.now == 14), gauge.now
+        assert within(10, lambda: gauge.now == 16), gauge.now
         for _ in range(8):
             job_in(m, 1, 2, [{"instruction": "Take 90 s."}], deadline_s=800)
         assert gauge.most_held(3) == 16
@@ -35,10 +34,9 @@ def check(folder, node):
         assert most <= 16, f"the server has 16 slots, and ran {most} requests at once"
 
 
-def test_a_lenders_planned_stop_does_not_overfill_a_server(tmp_path):
-    """The new leader races the borrower's next plea, and would win about three times in four."""
-    for turn in range(5):
-        check(tmp_path / str(turn), "n2")
+@pytest.mark.parametrize("node", ["n1", "n2"], ids=["the dealer", "another leader"])
+def test_a_leaders_planned_stop_does_not_overfill_a_server(tmp_path, node):
+    check(tmp_path, node)
 
 
 def test_control_a_node_that_leads_nothing(tmp_path):

@@ -10,7 +10,6 @@ import pytest
 from support.job_calls import ended, job_in, partition
 from support.machines import machines_in, unique_answer
 from support.model_servers import PAID, chats, chunk, said
-from support.open_bugs import open_bug
 from support.scripted_server import DONE, END, HEAD, framed
 from support.waiting import within
 
@@ -89,7 +88,6 @@ def test_each_partition_gets_turns_at_the_last_strong_slot(tmp_path):
         assert all(seen[number, "large"] > seen[number, "small"] / 5 for number in (0, 1)), seen
 
 
-@open_bug("W224", "beside an idle slot")
 def test_a_background_step_borrows_a_slot_that_normal_steps_may_use_but_do_not(tmp_path):
     with two_partitions(tmp_path) as m:
         ended(m, job_in(m, 0, 2, [{"instruction": "Whose?", "models": ["large"]}]))

@@ -9,7 +9,6 @@ import pytest
 from support.job_calls import ended, job_in
 from support.machines import machines_in
 from support.model_servers import Gauge, many_servers
-from support.open_bugs import open_bug
 from support.scripted_server import HANG, HEAD, answering
 from support.waiting import within
 
@@ -89,7 +88,7 @@ def test_so_do_steps_on_slots_that_a_change_takes_away(tmp_path):
         assert gauges["a"].most <= 8
 
 
-def test_so_do_steps_on_slots_that_other_partitions_recall(tmp_path):
+def test_a_wide_job_of_long_items_does_not_starve_a_short_job(tmp_path):
     with site(tmp_path, 4) as (m, gauges):
         apply(m, only=("a", 16))
         for _ in range(2):
@@ -99,11 +98,12 @@ def test_so_do_steps_on_slots_that_other_partitions_recall(tmp_path):
         for number in 1, 1, 2, 2:
             job_in(m, number, 4, step("only", 100), **LONG)
         time.sleep(3)
+        assert gauges["a"].most == m.asked["a"] == 16
         assert_short_jobs_complete(m, [3])
-        assert gauges["a"].most <= 16
+        # One item is closed for the short job, and the mock counts it until it next writes.
+        assert gauges["a"].most_held(5) <= 16 and m.asked["a"] <= 18
 
 
-@open_bug("J170", "beside idle slots")
 def test_so_do_steps_from_before_a_growth_that_makes_slots_scarce(tmp_path):
     with site(tmp_path, 1, workers=2) as (m, gauges):
         apply(m, only=("a", 3))
@@ -113,9 +113,7 @@ def test_so_do_steps_from_before_a_growth_that_makes_slots_scarce(tmp_path):
         assert_short_jobs_complete(m)
 
 
-@pytest.mark.parametrize(
-    "workers", [1, pytest.param(3, marks=open_bug("J170", "slots stay idle", always=False))]
-)
+@pytest.mark.parametrize("workers", [1, 3])
 def test_slots_that_a_scarce_model_gains_are_used_beside_a_long_step(tmp_path, workers):
     """J181. With three workers the jobs move to another process, and the long step stays behind."""
     with site(tmp_path, 2, workers) as (m, gauges):
@@ -128,7 +126,6 @@ def test_slots_that_a_scarce_model_gains_are_used_beside_a_long_step(tmp_path, w
         assert gauges["a"].most == 4
 
 
-@open_bug("C190", "were sent again", always=False)
 def test_a_wide_job_breaks_off_no_paid_step_of_a_model_that_it_does_not_use(tmp_path):
     paid = {"cost": Cost(3.0, 15.0), "budget_per_day": 50.0, "context_tokens": 128_000}
     with site(tmp_path, 2) as (m, gauges):
@@ -155,7 +152,6 @@ def test_a_slot_that_all_took_turns_at_is_not_overfilled_when_one_gets_it(tmp_pa
         assert gauges[names[0]].most_held(5) == 1
 
 
-@open_bug("J171", "got no rival")
 def test_a_silent_request_gets_a_rival_though_its_partition_has_one_slot(tmp_path):
     asked = []
 
@@ -171,7 +167,6 @@ def test_a_silent_request_gets_a_rival_though_its_partition_has_one_slot(tmp_pat
         assert status == "completed"
 
 
-@open_bug("B170", "over their slots", always=False)
 def test_added_servers_overfill_none_beside_a_scarce_model(tmp_path):
     with site(tmp_path, 4) as (m, gauges):
         # The new servers come first in the order of dealing, whatever the port.
@@ -212,7 +207,6 @@ def test_a_server_whose_slots_are_lowered_beside_a_scarce_model_is_not_blamed(tm
             assert not [each for each in m.warnings("n1") if "failing" in each]
 
 
-@open_bug("J184", "beside idle slots", always=False)
 def test_servers_that_are_added_to_a_large_pool_serve_both_partitions(tmp_path):
     with site(tmp_path, 2) as (m, gauges):
         # The new servers come first in the order of dealing, whatever the port.

@@ -231,7 +231,7 @@ def test_a_live_step_streams_from_the_attempt_that_replaces_a_silent_one(partiti
     for attempt, text in (second, "Be"), (silent, "Late"):
         executor.drafted(attempt, 0, text)
         partition.pump()
-    assert [piece[4] for piece in executor.drafts.pop().pieces] == ["Be"]
+    assert [piece[4] for piece in executor.attachments[0].drafts.pop().pieces] == ["Be"]
 
 
 def test_the_servers_that_a_step_has_crashed_still_count_on_the_next_executor(partition):

@@ -3,7 +3,6 @@
 import pytest
 from support.job_calls import ended
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.scripted_server import answering
 
 from keelhaul.config.schema import Cluster
@@ -11,7 +10,6 @@ from keelhaul.config.schema import Cluster
 pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
 
-@open_bug("J79", "another partition's server would have answered", always=False)
 def test_a_job_that_all_its_partitions_servers_reject_goes_to_others(tmp_path):
     servers = [lambda _: answering(""), lambda _: answering("Fine.")]
     pool = {"only": (servers, {"slots": 1, "side_requests": False})}

@@ -48,8 +48,8 @@ class Stage:
         self.deliver()
 
     def deliver(self):
-        while self.executor.drafts:
-            drafts = self.executor.drafts.pop()
+        while self.executor.attachments[0].drafts:
+            drafts = self.executor.attachments[0].drafts.pop()
             if self.draws.random() >= self.loss:
                 self.feed.receive(drafts)
 

@@ -1,6 +1,7 @@
 """A conversation's turns go to one executor, whose servers have its prompt cached."""
 
 from collections import Counter
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -49,22 +50,35 @@ def test_a_conversation_keeps_its_executor_and_conversations_spread(job):
 
 
 @pytest.mark.parametrize("job", [chat, keyed, document])
-def test_a_live_conversation_stays_in_the_process_where_it_began(job):
+def test_a_live_conversation_keeps_its_executor_whichever_process_receives_it(job):
     partition = three_executors()
-    holders = partition.leader.executors.placer.holders
+    holders = partition.leader.executors.dealer.holders
     for conversation in range(12):
-        for turn in range(3):
-            watcher = holders[(conversation + turn) % 3].profile if turn < 2 else None
-            placed = partition.submit(**job(conversation, turn), watcher=watcher)
-            assert placed.executor == holders[conversation % 3].connection
+        homes = set()
+        for turn, holder in enumerate(holders):
+            homes.add(partition.submit(**job(conversation, turn), watcher=holder.profile).executor)
             partition.run(0.1, answering=True)
+        assert len(homes) == 1
+
+
+def test_a_live_job_with_no_prefix_to_keep_runs_in_the_process_that_received_it():
+    partition = three_executors()
+    for holder in partition.leader.executors.dealer.holders[::-1] * 3:
+        assert partition.submit(watcher=holder.profile).executor == holder.connection
+        partition.run(0.1, answering=True)
 
 
 def test_chats_that_all_arrive_in_one_process_are_still_spread():
     partition = three_executors()
-    own = partition.leader.executors.placer.holders[0]
+    own = partition.leader.executors.dealer.holders[0]
     counts = Counter(partition.submit(watcher=own.profile).executor for _ in range(180))
     assert 60 < counts[own.connection] < 80 and min(counts.values()) > 45
+
+
+def test_conversations_spread_evenly_over_their_homes():
+    placer, random = three_executors().leader.executors.placer, Random(1)
+    homes = Counter(placer.next_in_turn(random.getrandbits(32) + 1) for _ in range(3000))
+    assert 900 < min(homes.values()) <= max(homes.values()) < 1100
 
 
 def test_tenants_do_not_share_a_key():

@@ -3,6 +3,7 @@
 import pytest
 from support.scripted_partition import ScriptedPartition
 
+from keelhaul.consensus.outbox import HANDED_OVER
 from keelhaul.leader.attendance import FIRST_ATTENDANT, LEASE_S
 
 REPEAT = 77
@@ -42,7 +43,34 @@ def test_a_chat_is_cancelled_soon_after_its_process_falls_silent(partition, lose
     assert list(executor.runs) == [plain.record.key_hash]
 
 
-def test_so_is_one_whose_process_never_heard_of_its_job(partition):
+def test_so_is_one_whose_node_restarts_and_is_given_the_lead_back(partition):
+    orphan, served = partition.submit(attended=True), partition.submit(attended=True)
+    partition.run(0.5)
+    for cause in "", HANDED_OVER:
+        assert not is_cancelled(partition, orphan)
+        partition.resign()
+        partition.elect(cause)
+        partition.run(1.6)
+        attend(partition, served, 3)
+    assert is_cancelled(partition, orphan) and not is_cancelled(partition, served)
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_chat_is_only_suspended_at_first_if_some_process_has_fallen_silent(partition, returns):
+    (holder,) = partition.executors.values()
+    paused = partition.add_executor(is_runner=False)
+    chat = partition.submit(attended=True)
+    attend(partition, chat, 2)
+    partition.pause(paused)
+    partition.run(8)
+    assert not holder.attempts and not partition.state(chat).ended
+    partition.run(40)
+    attend(partition, chat, int(returns))
+    partition.run(25, answering=True)
+    assert is_cancelled(partition, chat) != returns and partition.state(chat).ended
+
+
+def test_a_chat_is_cancelled_if_its_process_never_heard_of_its_job(partition):
     chat = partition.submit(attended=True)
     partition.run(8)
     assert is_cancelled(partition, chat)

@@ -1,34 +1,28 @@
-import itertools
 from collections import Counter
-from itertools import product
 
-import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
+from support.lone_dealer import dealing
 from support.scripted_partition import pool
 
 from keelhaul.config.schema import Model
-from keelhaul.leader.executors import Executors
-from keelhaul.leader.protocol import Attach, Profile, Status
+from keelhaul.leader.protocol import Profile, Status
 from keelhaul.leader.sizing import (
     Demand,
     default_partitions,
     default_workers,
     executors_wanted,
-    partitions_served,
     reweighed,
 )
-from keelhaul.leader.slots import assign, partition_slots
+from keelhaul.leader.slots import assign, pool_slots
 
-SOUND = Status(reaches_servers=True)
 QUILLMARK = pool((360, 24), (180, 32), (60, 32))
 TEN_TIMES = pool((3600, 24), (1800, 32), (600, 32))
 sizes = st.lists(st.tuples(st.integers(1, 40), st.integers(1, 64)), min_size=1, max_size=3)
 
 
 def whole(models):
-    return partition_slots(models, 0, 1)
+    return list(map(pool_slots, models))
 
 
 def moved(before, after):
@@ -83,21 +77,11 @@ def test_no_holder_depends_on_a_single_server():
         assert {len(share) for share in shares} == {3}
 
 
-def test_no_partition_depends_on_a_single_server():
-    for servers, slots, partitions in product(range(1, 25), (4, 7, 16, 33), range(1, 17)):
-        (model,) = models = pool((servers, slots))
-        if default_partitions(models, partitions, 16) == partitions:
-            parts = [partition_slots(models, n, partitions)[0] for n in range(partitions)]
-            assert min(map(len, parts)) >= min(servers, 3)
-            assert sum(map(Counter, parts), Counter()) == dict.fromkeys(model.servers, slots)
-
-
-def test_partitions_divide_the_pool_and_a_draining_server_gets_no_slots():
+def test_a_draining_server_gets_no_slots():
     model = Model("m", tuple(f"http://s{n}" for n in range(9)), draining=("http://s0",))
     held = Counter()
-    for partition in range(4):
-        for share in assign(partition_slots([model], partition, 4), [{}] * 3, ()):
-            held.update(share)
+    for share in assign(whole([model]), [{}] * 3, ()):
+        held.update(share)
     assert dict(held) == {url: 0 if url in model.draining else 16 for url in model.servers}
 
 
@@ -132,60 +116,6 @@ def test_slots_move_to_the_executors_that_have_cpu_to_spare():
     assert reweighed([1.0, 0.5], [0.6, 0.1]) == [1.0, 0.5], "nothing moves while all have room"
 
 
-@pytest.mark.parametrize("partitions", [2, 3, 8, 16])
-def test_a_partition_can_use_whichever_servers_are_up(partitions):
-    (model,) = models = pool((12, 16))
-    for partition in range(partitions):
-        assert partition_slots(models, partition, partitions)[0].keys() == set(model.servers)
-
-
-def test_with_shared_slots_a_partition_uses_the_others_servers_while_its_own_are_down():
-    (model,) = models = pool((6, 1))
-    own = partition_slots(models, 0, 8)[0]
-    executors = Executors(0, 8, lambda executor: None)
-    executors.configure(models)
-    executors.connected(-1)
-    executors.lead(0.0, 1)
-    holder = executors.attach(0.0, -1, Attach(1, Profile("n1", 0), Status(), {}, [], False))
-    for down, usable in ([], own), ([*own][1:], own), ([*own], model.servers), ([], own):
-        executors.hear(holder, Status(down=down))
-        executors.review(2.0)
-        assert holder.slots == dict.fromkeys(usable, 1)
-
-
-def sharing(first=SOUND):
-    """A leader of shared slots, with two machines of two workers. `first` is n1's first's."""
-    executors = Executors(1, 8, lambda executor: None)
-    executors.configure(pool((6, 1)))
-    executors.lead(0.0, 1)
-    for number, (machine, worker) in enumerate(itertools.product(("n1", "n2"), (0, 1))):
-        executors.connected(-1 - number)
-        status = replace(SOUND if number else first, access=machine.encode())
-        executors.attach(
-            0.0, -1 - number, Attach(1, Profile(machine, worker), status, {}, [], False)
-        )
-    executors.review(2.0)
-    return executors
-
-
-def holder(executors):
-    (only,) = executors.placer.holders
-    return only.profile.machine, only.profile.worker
-
-
-@pytest.mark.parametrize(
-    ("first", "machine"),
-    [
-        (Status(), "n1"),
-        (replace(SOUND, denied_models=1), "n2"),
-        (replace(SOUND, lacks_models=1), "n2"),
-    ],
-    ids=["it looks for a live server", "it is denied", "it lacks a model"],
-)
-def test_shared_slots_go_to_the_first_worker_of_a_machine_that_can_use_them(first, machine):
-    assert holder(sharing(first)) == (machine, 0)
-
-
 def test_a_holder_that_joins_while_a_model_is_failing_can_test_its_servers():
     capacity = {"a": 4, "b": 4}
     shares = assign([capacity], [capacity, {}], down={"a", "b"})
@@ -194,40 +124,15 @@ def test_a_holder_that_joins_while_a_model_is_failing_can_test_its_servers():
     assert assign([capacity], shares, down={"a", "b"}) == shares
 
 
-def test_a_large_pools_servers_have_one_partition_each_and_few_move_as_it_grows():
-    (model,), grown = pool((601, 32)), pool((602, 32))
-    parts = [partition_slots([model], n, 8)[0] for n in range(8)]
-    assert sum(map(Counter, parts), Counter()) == dict.fromkeys(model.servers, 32)
-    assert {sum(part.values()) for part in parts} == {601 * 4}
-    assert sum(map(len, parts)) < 601 + 8
-    assert moved(parts, [partition_slots(grown, n, 8)[0] for n in range(8)]) <= 4 * 32
-
-
-@pytest.mark.parametrize(("workers", "partitions"), list(product((1, 2, 5, 9, 16), (1, 2, 4, 8))))
-def test_the_workers_that_keep_no_partition_can_run_every_partitions_jobs(workers, partitions):
-    for is_runner in True, False:
-        served = [
-            partitions_served(Profile("m", worker, is_runner), workers, partitions)
-            for worker in range(workers)
-        ]
-        free = served if is_runner else served[partitions:] or served
-        counts = Counter(itertools.chain(*free))
-        assert len(counts) == partitions
-        assert max(counts.values()) - min(counts.values()) <= 1
-
-
 def holders_when_full(profiles, unfit=()):
-    executors = Executors(0, 2, lambda executor: None)
-    executors.configure(QUILLMARK)
-    executors.lead(0.0, 1)
-    for number, profile in enumerate(profiles):
-        executors.connected(-number)
-        status = Status(reaches_servers=profile not in unfit, utilization=20.0)
-        executors.attach(0.0, -number, Attach(1, profile, status, {}, [], False))
+    def status(profile):
+        return Status(reaches_servers=profile not in unfit, utilization=20.0)
+
+    executors = dealing(QUILLMARK, profiles, status, partitions=2, first_connection=0)
     for now in 0.5, 1.0, 1.5:
         executors.tick(now)
         executors.review(now)
-    return {executor.profile for executor in executors.placer.holders}
+    return {executor.profile for executor in executors.dealer.holders}
 
 
 def test_no_process_that_keeps_a_partition_runs_jobs_beside_a_spare_worker():
@@ -241,10 +146,3 @@ def test_nodes_with_no_spare_worker_help_a_few_runners_but_not_many():
     runners = [Profile(f"r{n}", 0, is_runner=True) for n in range(6)]
     assert holders_when_full(nodes + runners) == set(runners)
     assert holders_when_full(nodes + runners[:2]) == {*nodes[1:], *runners[:2]}
-
-
-def test_doubling_the_partitions_leaves_a_large_pools_servers_with_a_parent_and_its_heir():
-    models = pool((300, 8))
-    for parent in range(4):
-        halves = (Counter(partition_slots(models, n, 8)[0]) for n in (parent, parent + 4))
-        assert sum(halves, Counter()) == partition_slots(models, parent, 4)[0]

@@ -21,7 +21,8 @@ async def told(terms):
     """The nodes that a's coordinator tries for its silent second partition, given their terms."""
     worker = Worker.__new__(Worker)
     worker.profile, worker.layout, worker.kept = Profile("a", 0), None, range(1)
-    worker.executors, worker.uplinks, worker._config = {}, {}, lambda: Config(NODES, ())
+    worker.executor, worker._reports_through = Mock(), 0
+    worker.uplinks, worker._config = {}, lambda: Config(NODES, ())
     for number in range(2):
         uplink = worker.uplinks[number] = worker._uplink(number)
         uplink.is_adrift = True

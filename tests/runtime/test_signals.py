@@ -115,9 +115,11 @@ def test_a_workers_schema_checker_does_not_hold_up_a_stop(tmp_path):
 
     schema = {"type": "json_schema", "json_schema": {"name": "a", "schema": {"type": "object"}}}
     body = {"input": "A question.", "steps": [{"response_format": schema}]}
-    with machines_in(tmp_path, 1, answer=answer, cluster=Cluster(workers=2, partitions=2)) as m:
+    with machines_in(tmp_path, 1, answer=answer, cluster=Cluster(workers=2, partitions=1)) as m:
         children = psutil.Process(m.children["n1"].pid).children()
+        # It is the spare one, so it runs the jobs.
         (worker,) = [child for child in children if "--worker" in child.cmdline()]
+        assert [f for f in worker.open_files() if f.path.endswith("lock")]
         while not worker.children():
             path = "/v1/jobs/" + m.call("n1", "/v1/jobs", body)[1]["id"]
             assert m.call("n1", f"{path}?wait=10")[1]["status"] == "completed"

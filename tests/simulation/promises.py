@@ -7,7 +7,7 @@ from itertools import count
 import msgspec
 
 from keelhaul.jobs.packing import unpack_request, unpack_result
-from keelhaul.jobs.records import Accepted, Deleted, Expired, Failed, RetrySpent, StepDone
+from keelhaul.jobs.records import Accepted, Deleted, Document, Expired, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import SKIPPED
 from simulation.checks import require
@@ -77,7 +77,7 @@ class Promises:
 
     def committed(self, shard, entry):
         record, stamped_at = entry.record, self._cluster.checks.real_time(shard, entry)
-        if record is None:
+        if record is None or isinstance(record, Document):
             return
         if isinstance(record, Expired):
             self._expired(shard, record.through_s, stamped_at)

@@ -124,8 +124,8 @@ class Worker:
                 self._follow(request.attempt)
             elif not isinstance(request, Close):
                 self.loop.call_later(0.01, self._probed, request)
-        while executor.drafts:
-            drafts = executor.drafts.pop()
+        while executor.attachments[0].drafts:
+            drafts = executor.attachments[0].drafts.pop()
             if drafts.to.node == self._name:
                 self.front.drafts.receive(drafts)
             elif end := self._outgoing.get(int(drafts.to.node)):
@@ -133,7 +133,7 @@ class Worker:
         if executor.ready and not self._will_start:
             self._will_start = True
             self.loop.call_later(self._random.choice((0, 0, 0.001, 0.05)), self._start_some)
-        if executor.attachment.outbox and not self._will_send:
+        if executor.attachments[0].outbox and not self._will_send:
             self._will_send = True
             self.loop.call_soon(self._send_notices)
         self.path.review()
@@ -144,6 +144,7 @@ class Worker:
         self.leader.tick(now, self.process.replica.retention_s)
         if self.process.replica.leaving:
             self.executor.drain(now)
+        self.executor.hear_roster(now, self.leader.executors.roster)
         self.executor.tick(now)
         self._redial()
         self.process.settle()
@@ -178,7 +179,7 @@ class Worker:
 
     def _send_notices(self):
         self._will_send = False
-        node, notices = self.executor.attachment.node, self.executor.take_notices()
+        node, notices = self.executor.attachments[0].node, self.executor.take_notices()
         if node == self._name:
             self.leader.receive(self.process.now, LOCAL, notices)
             self.process.settle()

@@ -102,12 +102,12 @@ class ScriptedPartition:
         self.leader.handle(self.now, Lost(0, ""))
         self.pump()
 
-    def elect(self):
+    def elect(self, cause=""):
         """Another leader, which knows only the log."""
         self._new_leader()
         for connection in self.executors:
             self.leader.executors.connected(connection)
-        self.leader.handle(self.now, Gained(0, ""))
+        self.leader.handle(self.now, Gained(0, cause))
         self.pump()
 
     def record(self, text="Why?", steps=1, tenant="tenant", step=None, **options):
@@ -147,6 +147,8 @@ class ScriptedPartition:
             self.pump()
             self.leader.tick(self.now, 1000.0)
             for executor in self._awake().values():
+                if self.connection(executor) not in self.late:
+                    executor.hear_roster(self.now, self.leader.executors.roster)
                 executor.tick(self.now)
                 if answering:
                     self.answer(executor)
@@ -174,7 +176,7 @@ class ScriptedPartition:
                 self.late[connection] += orders
             else:
                 self.executors[connection].receive(self.now, "node", orders)
-        return bool(events or sent)
+        return bool(events or sent or replica.wants_write)
 
     def _pump(self, connection, executor):
         while executor.start_next(self.now):

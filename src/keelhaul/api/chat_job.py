@@ -35,6 +35,8 @@ _REPEAT_S = 2.0
 _LAPSE_NOTICED_S = 1.0
 # Long enough for an election.
 _LET_GO_S = 3.0
+# The event loop holds a task only weakly.
+_letting_go = set[asyncio.Task[bool]]()
 
 
 class Submitted(NamedTuple):
@@ -135,14 +137,22 @@ async def cancel_abandoned(call: Call, job_id: str, attendant: int) -> None:
             await call.service.read(job_id, call.tenant, _REPEAT_S + _LAPSE_NOTICED_S)
 
 
-async def let_go(call: Call, job_id: str) -> bool:
+async def let_go(call: Call, job_id: str, *, waits: bool = True) -> bool:
     """Call before telling a caller to read the job later. True if the job is sure to go on."""
     if call.idempotency_key() is not None:
         return True
-    with contextlib.suppress(Problem, TimeoutError), call.delaying_a_stop():
-        async with asyncio.timeout(_LET_GO_S):
+
+    async def ask() -> bool:
+        with contextlib.suppress(Problem):
             return await call.service.let_go(job_id, call.tenant)
-    return False
+        return False
+
+    _letting_go.add(asking := asyncio.create_task(ask()))
+    asking.add_done_callback(_letting_go.remove)
+    if waits:
+        with call.delaying_a_stop():
+            await asyncio.wait([asking], timeout=_LET_GO_S)
+    return asking.done() and asking.result()
 
 
 def allowed_job(

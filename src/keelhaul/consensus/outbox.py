@@ -5,6 +5,9 @@ from dataclasses import dataclass, field
 from keelhaul.consensus.messages import Extend, Message, PackedExtend, Page, Transfer
 from keelhaul.jobs.records import Entry
 
+# The `cause` of a `Gained` that follows a planned hand-over.
+HANDED_OVER = "its leader handed it over"
+
 
 @dataclass(slots=True)
 class Applied:

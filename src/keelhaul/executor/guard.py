@@ -18,7 +18,6 @@ _WHILE_BROKEN: dict[str, object] = {
     "server_loads": (),
     "model_loads": (),
     "steps_by_model": {},
-    "optional_models": (),
     "save": b"",
 }
 # An error in one of these does not replace the router. A client can repeat these calls at will, and

@@ -11,7 +11,7 @@ from keelhaul.jobs.spans import Activity, Span, Unsettled
 from keelhaul.jobs.step_ids import index_of
 from keelhaul.routing.interface import Attempt, Close, FreeSlot, Probe, ReadGauges, Send
 
-Request = Send | Close | FreeSlot | Probe | ReadGauges | Follow
+Request = Send | Close | Probe | ReadGauges | Follow
 # A step's first request and its latest ones. The time of the others counts as a pause.
 _SPANS_KEPT = 32
 
@@ -45,7 +45,6 @@ class Requests:
         if free.attempt in self.attempts:
             self._off_slot.add(free.attempt)
             self._running[free.attempt.server] -= 1
-            self.waiting.append(free)
 
     def drafted(self, attempt: Attempt, offset: int, text: str) -> Audience | None:
         return self._drafting.send(cast(Branch, attempt.task), attempt, offset, text)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.executor.attachment import Attachment
 from keelhaul.executor.audience import Audience
 from keelhaul.jobs.facts import untimed_facts
 from keelhaul.jobs.history import JobState, unpacked_bytes, with_append
@@ -49,6 +50,8 @@ class Branch(Task):
     failed_on: set[str] = field(default_factory=set)
     # The requests that were made for it.
     sent: int = 0
+    # Whether a wide job's request was closed for its sake.
+    has_made_way: bool = False
     # The prompt tokens that its requests are known to have used, and those that its quota has
     # counted. The second is more while only requests with no text have ended.
     known_prompt_tokens: int = 0
@@ -79,6 +82,8 @@ class RunningJob:
     # From its acceptance until its deadline last began to count. See `lateness.due_from_s`.
     appended_after_s: float = 0.0
     item_turns: dict[int, float] = field(default_factory=dict)
+    # That of its partition, from when the executor takes it in.
+    leader: Attachment = field(init=False, repr=False)
     handout: int = 0
     # When it, or its latest append, reached this executor.
     arrived_at: float = -math.inf
@@ -288,6 +293,7 @@ class RunningJob:
         branch.result = branch.pending = branch.spent = None
         branch.crashes, branch.memo = (), b""
         branch.failed_on.clear()
+        branch.has_made_way = False
         branch.ready_s, branch.spans = now - self.accepted_at, ()
         branch.failures = branch.inherited_failures = branch.sent = 0
         branch.known_prompt_tokens = branch.metered_prompt_tokens = 0

@@ -1,8 +1,8 @@
-"""The server slots that an executor holds, and what it tells its leader about them."""
+"""The server slots that an executor holds, and what it tells the dealer about them."""
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from random import Random
 
 from keelhaul.config.schema import Model
@@ -33,10 +33,7 @@ class SlotAssignment:
         self.hold = Hold(0, {}, {})
         # Open requests by server.
         self.running = Counter[str]()
-        # The whole process's open requests, on slots that partitions take turns at.
-        self.sharing: Callable[[], Counter[str]] = Counter
-        # See `Status` for these four.
-        self.awaited: Callable[[], list[str]] = list
+        # See `Status` for these three.
         self.down: list[str] = []
         self.failing: list[str] = []
         self.stranded: dict[str, list[str]] = {}
@@ -50,6 +47,8 @@ class SlotAssignment:
         # See `Status.tried`.
         self.tried: list[str] = []
         self._usable: Slots = {}
+        # The held slots on servers that are not `down`.
+        self.working_slots = 0
         # Servers that have left or regained `up`, for the driver to log and clear.
         self.changes: list[ServerLoad] = []
         self._states: dict[str, str] = {}
@@ -101,6 +100,7 @@ class SlotAssignment:
             self.stranded, held = {}, self.hold.slots
             self._failed = {u: None for u in self._failed if held.get(u) or not hold.slots.get(u)}
         self.hold = hold
+        self._count_working_slots()
         if (usable := self._usable_slots()) != self._usable:
             self._usable = usable
             self._router.hold(now, self.models, usable)
@@ -134,11 +134,15 @@ class SlotAssignment:
         """Whether any server was, at the last survey."""
         return "throttled" in self._states.values()
 
+    def are_full(self, servers: Collection[str]) -> bool:
+        """Whether the slots that are held on them, and work, are all in use."""
+        slots, occupied = self.hold.slots, self.hold.occupied
+        working = slots.keys() & set(servers) - set(self.down)
+        return all(self.running[url] + occupied.get(url, 0) >= slots[url] for url in working)
+
     def overstays(self) -> Slots:
         in_use = self.running | Counter(self._router.kept_slots())
-        if not any((slots := self.hold.slots).values()):
-            # The holder is in another process, where it cannot take turns with these requests.
-            return dict(in_use | self.sharing())
+        slots = self.hold.slots
         return {url: extra for url, n in in_use.items() if (extra := n - slots.get(url, 0)) > 0}
 
     def reaches_servers(self, now: float) -> bool:
@@ -165,6 +169,7 @@ class SlotAssignment:
             if server.state not in ("down", "unknown"):
                 self.reach.cut_off.pop(server.url, None)
         self.down += sorted(self.reach.lasting(now) & slots.keys() - set(self.down))
+        self._count_working_slots()
         self.lacks_models = self.reach.lacked_models(now)
         loads = [server for server in loads if server.state != "unknown"]
         self.changes += [s for s in loads if s.state != self._states.get(s.url, "up")]
@@ -174,6 +179,10 @@ class SlotAssignment:
         lost = [url for url in self.reach.cut_off if url not in slots]
         lost = self._random.sample(lost, min(_PROBED_WHILE_CUT_OFF, len(lost)))
         return (self._probes(lost) if lost else []) + self._probes_for_life(now)
+
+    def _count_working_slots(self) -> None:
+        down = set(self.down)
+        self.working_slots = sum([n for url, n in self.hold.slots.items() if url not in down])
 
     def _find_stranded(self) -> dict[str, list[str]]:
         found = {}

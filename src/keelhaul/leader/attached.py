@@ -1,12 +1,15 @@
 """What a leader knows of one executor. Times are on the pause-aware clock."""
 
+import hashlib
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import chain
 
 from keelhaul.leader.job import LiveJob
 from keelhaul.leader.protocol import (
     Hold,
     Learned,
+    Load,
     Profile,
     Slots,
     Status,
@@ -27,41 +30,77 @@ _MOST_UNREAD_BYTES = 1 << 20
 class Attached:
     connection: int
     profile: Profile
+    process: int
     status: Status
     heard_at: float
+    load: Load = field(default_factory=Load)
+    # How long it took to echo the latest ping.
+    round_trip_s: float = 0.0
+    # The bytes of background jobs and labels that it may not have read yet, by when they were sent.
+    unread: Counter[float] = field(default_factory=Counter)
+    # This partition's jobs. Background jobs are no part of its load, since they give way.
+    jobs: dict[bytes, LiveJob] = field(default_factory=dict)
+    background_jobs: dict[bytes, LiveJob] = field(default_factory=dict)
+
+    # These are the placer's.
+    # Every leader ranks the executor by this, and it outlasts a restart.
+    name: int = field(init=False)
+    # How many of `jobs` have each affinity.
+    affinities: dict[int, int] = field(default_factory=dict)
+    # A guess at the jobs that other leaders have given it since its last `Load`.
+    unreported_jobs: int = 0
+    # It has let an offer wait too long, and gets no other until it is heard again.
+    is_suspect: bool = False
+    # For stride scheduling: the executor with the least `turn` gets the next new job.
+    turn: float = 0.0
+    stride: float = 1.0
+
+    # These are the dealer's.
     slots: Slots = field(default_factory=dict)
     # The last `Hold` that it was sent.
     hold: Hold | None = None
     # Counts the changes to `slots`. `overstays` is a guess until a status echoes this.
     version: int = 0
     overstays: Slots = field(default_factory=dict)
-    # Its slots that others' requests filled under the last leader.
+    # Its slots that others' requests filled under the last dealer.
     was_occupied: Slots = field(default_factory=dict)
-    working_slots: int = 0
     # Holders get slots in proportion to this.
     weight: float = 1.0
-    jobs: dict[bytes, LiveJob] = field(default_factory=dict)
-    # These are no part of its load, since they give way.
-    background_jobs: dict[bytes, LiveJob] = field(default_factory=dict)
-    # It has let an offer wait too long, and gets no other until it is heard again.
-    is_suspect: bool = False
-    # How long it took to echo the latest ping.
-    round_trip_s: float = 0.0
-    # For stride scheduling: the executor with the least `turn` gets the next new job.
-    turn: float = 0.0
-    stride: float = 1.0
-    # The bytes of background jobs and labels that it may not have read yet, by when they were sent.
-    unread: Counter[float] = field(default_factory=Counter)
     # Its router's last news, and when that came.
     news: tuple[float, Learned] | None = None
+
+    def __post_init__(self) -> None:
+        name = f"{self.profile.machine} {self.profile.worker}".encode()
+        self.name = int.from_bytes(hashlib.sha256(name).digest()[:8]) | 1
 
     @property
     def is_behind(self) -> bool:
         """Whether its link has no room for what can wait."""
         return self.unread.total() >= _MOST_UNREAD_BYTES
 
-    def jobs_like(self, job: LiveJob) -> dict[bytes, LiveJob]:
-        return self.background_jobs if job.record.is_background else self.jobs
+    @property
+    def known_jobs(self) -> int:
+        """Its normal jobs of all partitions."""
+        return len(self.jobs) + self.load.jobs
+
+    @property
+    def likely_jobs(self) -> int:
+        return len(self.jobs) + self.load.jobs + self.unreported_jobs
+
+    def add(self, job: LiveJob) -> None:
+        if job.record.is_background:
+            self.background_jobs[job.record.key_hash] = job
+        else:
+            self.jobs[job.record.key_hash] = job
+            self.affinities[job.affinity] = self.affinities.get(job.affinity, 0) + 1
+
+    def remove(self, job: LiveJob) -> None:
+        if job.record.is_background:
+            del self.background_jobs[job.record.key_hash]
+        else:
+            del self.jobs[job.record.key_hash]
+            if others := self.affinities.pop(job.affinity) - 1:
+                self.affinities[job.affinity] = others
 
     def take_slots(self, slots: Slots) -> None:
         if slots != self.slots:
@@ -72,18 +111,12 @@ class Attached:
 
     def has_graph(self) -> bool:
         """Such a job may never be without a request, and can move only then."""
-        return self.status.width > 0 or any(
-            job.record.may_be_wide
-            for jobs in (self.jobs, self.background_jobs)
-            for job in jobs.values()
-        )
+        own = chain(self.jobs.values(), self.background_jobs.values())
+        is_reported = self.status.width > 0 or self.load.has_graph
+        return is_reported or any(job.record.may_be_wide for job in own)
 
     def count_steps(self) -> int:
-        return len(self.jobs) + self.status.width
-
-    def count_working_slots(self) -> None:
-        down = set(self.status.down)
-        self.working_slots = sum([n for url, n in self.slots.items() if url not in down])
+        return self.known_jobs + self.status.width
 
     def is_silent(self, now: float) -> bool:
         return now - self.heard_at > SILENCE_S
@@ -93,4 +126,4 @@ class Attached:
 
     def has_room(self, now: float) -> bool:
         is_current = now - self.heard_at < _CURRENT_S
-        return is_current and self.status.has_room and len(self.jobs) < self.working_slots
+        return is_current and self.status.has_room and self.likely_jobs < self.load.working_slots

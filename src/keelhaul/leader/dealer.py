@@ -1,4 +1,4 @@
-"""The dealer, which decides what slots each executor holds.
+"""The dealer: the first partition's leader, which decides what slots each executor holds.
 
 Times here are on the pause-aware clock, so that a stall of the leader condemns no executor.
 """
@@ -7,37 +7,27 @@ import math
 import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from itertools import chain
 from random import Random
-
-from msgspec.structs import replace
 
 from keelhaul.config.schema import Model
 from keelhaul.leader.attached import PING_S, SILENCE_S, Attached
 from keelhaul.leader.fitness import fittest, key_to_try, preferred, sparing_the_logs, standing
-from keelhaul.leader.lending import Grant, Growth, Lending, Need, Plea, Situation
+from keelhaul.leader.isolation import Isolation
 from keelhaul.leader.protocol import (
     Attach,
     Check,
     Hold,
     Learned,
     Order,
-    Ping,
     Pool,
     Reachable,
     Slots,
     Status,
     Steps,
 )
+from keelhaul.leader.roster import GRACE_S, Roster, RosterKeeper
 from keelhaul.leader.sizing import Demand, executors_wanted, reweighed
-from keelhaul.leader.slots import (
-    assign,
-    layout,
-    partition_slots,
-    shares_slots,
-    trade,
-    with_borrowed,
-)
+from keelhaul.leader.slots import assign, pool_slots, trade
 
 _CHECKED_SERVERS = 32
 # A review takes time for each server, and news comes more often the more there are. So in a large
@@ -53,10 +43,10 @@ _TEACHERS = 12
 class Dealer:
     def __init__(
         self,
-        partition: int,
         partitions: int,
         attached: dict[int, Attached],
         outbox: dict[int, list[Order]],
+        isolation: Isolation,
     ) -> None:
         self.attached, self.outbox = attached, outbox
         # Those that have slots, and so take jobs.
@@ -64,100 +54,88 @@ class Dealer:
         # Those that take no more jobs, but keep slots for the graphs that they cannot give back.
         self._leaving: list[Attached] = []
         self.demand = Demand(0.0)
-        # Whether this process leads, and whether it may deal what nobody has claimed.
-        self._leads = self.is_settled = False
-        self._partition, self.partitions = partition, partitions
-        self.growth = Growth()
-        # Until then, pleas hold only what 0.6.0 knows.
-        self.is_past_0_6 = True
+        self.roster, self.isolation = RosterKeeper(), isolation
+        # Whether what nobody has claimed may be dealt.
+        self.is_settled = False
         self._listing = Pool({})
-        self._models: Sequence[Model] = ()
-        self._lending = Lending(partition, partitions)
-        # By model: the partition's own slots, and what it has after lending and borrowing.
-        self._own: dict[str, Slots] = {}
-        self._pool: list[Slots] = []
-        # By model: the servers that other partitions' executors in the same process can spare.
-        self._borrowable: list[list[str]] = []
-        # All the slots of each server that partitions take turns at.
-        self._turns: Slots = {}
+        # By model.
+        self._pool: dict[str, Slots] = {}
         self._key_in_turn: bytes | None = None
         self._now = self._reweigh_at = 0.0
         self._lessons = 0
         self._gathered_until = math.inf
-        self._random = Random(partition)
-        self._is_stale = self._economizes = self._is_awaited = self._shares_slots = False
+        self._random = Random(0)
+        self._is_stale = self._is_awaited = self._may_revise = False
         # Whether a holder with a graph keeps out a better one, for lack of slots for both.
         self._has_stayer = False
+        self.recount(partitions)
 
     @property
     def is_all_claimed(self) -> bool:
         claimed = sum(sum(executor.slots.values()) for executor in self.attached.values())
-        return claimed >= sum(sum(part.values()) for part in self._pool)
+        return claimed >= sum(sum(part.values()) for part in self._pool.values())
+
+    @property
+    def wants_steps(self) -> bool:
+        """Whether executors must say which models their steps need."""
+        return bool(self._leaving) or any(e.status.stranded for e in self.attached.values())
 
     def configure(self, models: Sequence[Model]) -> None:
-        parts = partition_slots(models, self._partition, self.partitions)
-        # Any partition may be filling a slot at which all took turns.
-        before = Counter({url: n for url, n in self._own_slots().items() if url not in self._turns})
-        known = {url for model in self._models for url in model.servers}
-        self._models = models
-        self._own = {model.name: part for model, part in zip(models, parts, strict=True)}
-        self._shares_slots = shares_slots(models, self.partitions)
-        self._turns = {
-            url: model.slots
-            for model in models
-            if self._shares_slots and model.slots < self.partitions
-            for url in model.servers
-        }
-        self._borrowable = [
-            [url for url in model.servers if self._shares_slots and url not in model.draining]
-            for model in models
-        ]
-        last, self._lending.layout = self._lending.layout, layout(models)
-        # A leader that comes later has its own doubts, and one process needs none.
-        may_clash = self._leads and self.is_past_0_6 and not self._shares_slots
-        if may_clash and last != self._lending.layout:
-            gained = Counter({u: n for u, n in (self._own_slots() - before).items() if u in known})
-            self._lending.recount(self.partitions)
-            self._lending.inherit(gained, self.partitions)
-            self._lending.limit_the_wait(self._now)
-        self._deal()
+        self._pool, self._is_stale = {model.name: pool_slots(model) for model in models}, True
+        listing = Pool({name: list(part) for name, part in self._pool.items()})
+        if listing != self._listing:
+            self._listing = listing
+            for connection in self.attached:
+                self.outbox[connection].append(listing)
 
-    def economize(self, on: bool) -> None:
-        if on != self._economizes:
-            self._economizes = on
-            self._send_holds()
+    def recount(self, partitions: int) -> None:
+        self._partitions, self._is_stale = partitions, True
+        # With one partition, a process that has lost the dealer has lost its only leader, and stops
+        # without hearing of the roster.
+        self.roster.grace_s = GRACE_S if partitions > 1 else 0.0
 
     def lead(self, now: float) -> None:
-        self._leads, self.is_settled, self._now = True, False, now
-        self._lending = self._lending.for_next_term()
-
-    def settle(self, now: float) -> None:
-        """Every executor has claimed its slots, or has had time to."""
-        self.is_settled = self._is_stale = True
-        self._lending.doubt(now, self._unclaimed())
-        nodes = [e for e in self.attached.values() if e.slots and not e.profile.is_runner]
-        self.demand = Demand(now, max(1, len(nodes)))
-
-    def resign(self) -> None:
-        self._leads = self.is_settled = False
-        self._lending = self._lending.for_next_term()
-        self._deal()
+        self.is_settled, self._may_revise, self._now = False, True, now
+        self.roster.begin_term(now)
 
     def attach(self, now: float, executor: Attached, attach: Attach) -> None:
-        # A latecomer's slots have gone to others.
-        executor.slots = {} if self.is_settled else attach.slots
-        executor.was_occupied, outbox = attach.occupied, self.outbox[executor.connection]
-        outbox.append(self._listing)
+        self.roster.note_return(executor.process)
+        executor.overstays, executor.was_occupied = dict(attach.status.overstays), attach.occupied
+        if attach.stint and attach.stint == self.roster.stint_of(executor.process):
+            executor.slots = attach.slots
+        if self.is_settled:
+            # A latecomer's slots have gone to others.
+            executor.take_slots({})
+        self.outbox[executor.connection].append(self._listing)
         if not executor.slots:
             # It must know which servers are being left alone before it gets slots on them.
             news = [other.news for other in self.attached.values() if other.news]
-            outbox += [each for at, each in news if now - at < SILENCE_S]
-        self._is_stale = True
+            self.outbox[executor.connection] += [each for at, each in news if now - at < SILENCE_S]
+        self._is_stale = self._may_revise = True
 
     def detach(self, executor: Attached) -> None:
+        """Its slots are dealt at once, but count as filled until the roster lets them be used."""
+        self.roster.note_lost(
+            executor.process, Counter(executor.slots) + Counter(executor.overstays)
+        )
         self.holders = [other for other in self.holders if other is not executor]
         self._leaving = [other for other in self._leaving if other is not executor]
-        self._is_stale = True
+        self._is_stale = self._may_revise = True
+
+    def hear_roster(self, now: float, roster: Roster) -> None:
+        self.roster.note_committed(now, roster)
+        self._is_stale = self._may_revise = True
+
+    def revise_roster(self, now: float, *, has_claims: bool) -> Roster | None:
+        """What to propose. `has_claims` says that executors have had their time to attach."""
+        if not self._may_revise:
+            return None
+        may_remove = has_claims and not self.isolation.awaits_hand_over(now)
+        self._may_revise = not may_remove
+        holders = self.roster.committed.holders
+        if self.is_settled and self._partitions > 1:
+            holders = tuple(sorted({holder.profile.machine for holder in self.holders}))
+        return self.roster.propose(self._processes(), holders, may_remove=may_remove)
 
     def hear(self, executor: Attached, last: Status) -> None:
         """The executor has a new status in place of `last`."""
@@ -171,21 +149,16 @@ class Dealer:
         if status.version == executor.version and status.overstays != executor.overstays:
             executor.overstays = dict(status.overstays)
             self._review_soon()
-        elif self._turns and executor.overstays and status.version != last.version:
-            self._review_soon()
-        if status.version == executor.version and self.is_settled and self.is_past_0_6:
+        if status.version == executor.version and self.is_settled:
             if status.tried:
                 self._trade_for(executor, status.tried)
             for model, failed in status.stranded.items():
                 self._trade_for_stranded(executor, model, failed)
-        if status.awaited != last.awaited:
-            self._review_soon()
         if standing(status) != standing(last):
             self._is_stale = True
-        elif status.down != last.down:
-            executor.count_working_slots()
-            self._review_soon()
-        elif (width := max(status.width, last.width)) and self._may_move_for(width):
+        elif status.down != last.down or (
+            (width := max(status.width, last.width)) and self._may_move_for(width)
+        ):
             self._review_soon()
 
     def note_time(self, now: float) -> None:
@@ -194,8 +167,8 @@ class Dealer:
 
     def tick(self, now: float) -> None:
         """Call a few times a second while this process leads."""
-        if self._lending.expire(now):
-            self._deal()
+        if self._partitions > 1:
+            self.isolation.observe_as_dealer(now, self.holders)
         if self.is_settled:
             self._is_stale |= self._key_in_turn != key_to_try(now, self._fittest(), len(self._pool))
             if self._leaving or self._has_stayer:
@@ -204,26 +177,23 @@ class Dealer:
             if self._is_awaited != self._are_slots_awaited():
                 self._send_holds()
 
-    def review(self, now: float) -> bool:
-        """Deals again if anything that the deal depends on has changed, and then returns True."""
+    def review(self, now: float, *, has_claims: bool) -> None:
+        """Deals again if anything that the deal depends on has changed."""
+        self._is_stale |= self.roster.free_slots(now)
+        if has_claims and not self.is_settled and self.roster.is_complete(now, self._processes()):
+            self.is_settled = self._is_stale = self._may_revise = True
+            nodes = [e for e in self.attached.values() if e.slots and not e.profile.is_runner]
+            self.demand = Demand(now, max(1, len(nodes)))
         if not self._is_stale:
-            return False
+            return
         self._is_stale, self._gathered_until = False, math.inf
         if self.is_settled:
             self._assign_slots()
         holders = [e for e in self.attached.values() if e.slots and e not in self._leaving]
         if holders != self.holders:
             self.holders, self._reweigh_at = holders, now + _REWEIGH_S
-        for executor in self.holders:
-            executor.count_working_slots()
+            self._may_revise = True
         self._send_holds()
-        return True
-
-    def ping(self, now: float) -> Ping:
-        has_grown = self.growth.share > 0
-        is_stranded = any(executor.status.stranded for executor in self.attached.values())
-        wants_steps = has_grown or is_stranded or bool(self._leaving) or self._lending.has_loans
-        return Ping(now, wants_steps, self.growth.generation if has_grown else None)
 
     def check_down_servers(self) -> None:
         """Only another executor can tell a dead server from a holder that is cut off from it."""
@@ -236,111 +206,27 @@ class Dealer:
         check = Check(self._random.sample(down, min(len(down), _CHECKED_SERVERS)))
         self.outbox[self._random.choice(others).connection].append(check)
 
-    def recount(self, partitions: int, *, parents: int = 0, is_founding: bool = False) -> None:
-        """`parents` had all the slots until now, if this is a growth and not a start."""
-        if partitions != self.partitions:
-            before = self._own_slots() if self._partition < parents else Counter[str]()
-            self.partitions = partitions
-            self._lending.recount(partitions)
-            self.configure(self._models)
-            if self.is_past_0_6:
-                self._lending.inherit(self._own_slots() - before, parents)
-        if not is_founding:
-            self._lending.limit_the_wait(self._now)
-
-    def _own_slots(self) -> Counter[str]:
-        return sum(map(Counter, self._own.values()), Counter[str]())
-
-    def pleas(self) -> dict[int, Plea]:
-        """What to ask of other partitions' leaders."""
-        if not self.is_settled or self._is_stale or self.partitions == 1:
-            return {}
-        lending, need = self._lending, Need.of(own := self._situation())
-        if not self.is_past_0_6:
-            need = replace(need, normal=None, background=[])
-        lenders = set(range(self.partitions)) - {self._partition} if need else lending.creditors
-        needs = dict.fromkeys(lenders, need)
-        if self.growth.share and (wanted := self.growth.wanted(own)):
-            needs |= dict.fromkeys(self.growth.heirs, replace(need, for_earlier_jobs=wanted))
-        overstays = dict(self._overstays()) if needs else {}
-        return {each: lending.plea(each, needs[each], own.down, overstays) for each in needs}
-
-    def borrow(self, lender: int, grant: Grant) -> None:
-        if self._lending.take(self._now, lender, grant):
-            self._deal()
-
-    def hear_plea(self, plea: Plea) -> bool:
-        """True if slots will move."""
-        if has_changed := self._lending.hear(self._now, plea, self._situation()):
-            self._deal()
-        return has_changed
-
-    def grant(self, borrower: int) -> Grant:
-        is_known = self.is_settled and not self._is_stale
-        grant = self._lending.grant(
-            borrower, self._overstays() if is_known else None, self._situation()
-        )
-        owes_nothing = self.is_past_0_6 and borrower not in self._lending.creditors
-        return replace(grant, owes_nothing=owes_nothing)
+    def _processes(self) -> list[int]:
+        return [executor.process for executor in self.attached.values()]
 
     def _steps(self, executors: Iterable[Attached]) -> Steps:
         """Until an executor has said, each of its jobs may need any model."""
-        normal, background, earlier = Counter[str](), Counter[str](), Counter[str]()
-        optional = set[str]()
+        normal, background = Counter[str](), Counter[str]()
         for e in executors:
             if (steps := e.status.steps) is None:
-                each = dict.fromkeys(self._own, e.count_steps())
-                steps = Steps(each, dict.fromkeys(self._own, len(e.background_jobs)), each)
+                counts = e.count_steps(), len(e.background_jobs) + e.load.background_jobs
+                steps = Steps(*[dict.fromkeys(self._pool, count) for count in counts])
             normal += Counter(steps.normal)
             background += Counter(steps.background)
-            earlier += Counter(steps.earlier)
-            optional.update(steps.optional)
-        return Steps(normal, background, earlier, sorted(optional))
-
-    def _situation(self) -> Situation:
-        # Partitions that take turns in one process need no loans.
-        slots = {} if self._shares_slots else self._own
-        holders = self.holders + self._leaving
-        down = {url for executor in holders for url in executor.status.down}
-        jobs = sum([len(executor.jobs) for executor in holders])
-        width = sum([executor.status.width for executor in holders])
-        steps = self._steps(self.attached.values())
-        failing = {url for executor in holders for url in executor.status.failing}
-        return Situation(slots, down, failing, jobs, width, self.partitions, steps)
-
-    def _unclaimed(self) -> Counter[str]:
-        """The slots that could be lent, and that no executor was free to use at its attaching."""
-        slots = Counter(dict(chain(*(part.items() for part in self._situation().slots.values()))))
-        for executor in self.attached.values():
-            slots -= Counter(executor.slots) - Counter(executor.was_occupied)
-        return +slots
-
-    def _deal(self) -> None:
-        borrowed, lent = self._lending.borrowed, self._lending.lent
-        self._pool, self._is_stale = [], True
-        for model in self._models:
-            # A server that is lent whole stays listed, so that it is still watched.
-            part = {url: max(count - lent[url], 0) for url, count in self._own[model.name].items()}
-            for url in filter(borrowed.__contains__, model.servers if borrowed else ()):
-                part[url] = part.get(url, 0) + borrowed[url] * (url not in model.draining)
-            self._pool.append(part)
-        servers = {
-            model.name: list(dict.fromkeys([*part, *more]))
-            for model, part, more in zip(self._models, self._pool, self._borrowable, strict=True)
-        }
-        listing = Pool(servers)
-        if listing != self._listing:
-            self._listing = listing
-            for connection in self.attached:
-                self.outbox[connection].append(listing)
+        return Steps(normal, background)
 
     def _may_move_for(self, width: int) -> bool:
         """In a large pool, every holder has room for wide jobs."""
-        counts = (sum(part.values()) for part in self._pool)
+        counts = (sum(part.values()) for part in self._pool.values())
         return len(self.holders) > 1 and any(0 < n < 2 * len(self.holders) * width for n in counts)
 
     def _review_soon(self) -> None:
-        if (servers := sum(map(len, self._pool))) < _LARGE_POOL:
+        if (servers := sum(map(len, self._pool.values()))) < _LARGE_POOL:
             self._is_stale = True
         elif self._gathered_until == math.inf:
             self._gathered_until = self._now + min(servers * _GATHER_S_A_SERVER, PING_S)
@@ -372,13 +258,10 @@ class Dealer:
         chosen += self._leaving
         down = {url for e in chosen for url in e.status.down if url in e.slots}
         held = [e.slots for e in chosen]
-        pool = [
-            with_borrowed(*parts, down) for parts in zip(self._pool, self._borrowable, strict=True)
-        ]
-        jobs, widths = sum([len(e.jobs) for e in chosen]), [e.status.width for e in chosen]
+        jobs, widths = sum([e.known_jobs for e in chosen]), [e.status.width for e in chosen]
         widths = widths if any(widths) and self._may_move_for(max(widths)) else []
         shares: dict[Attached, Slots] = {e: {} for e in chosen}
-        for name, part in zip(self._own, pool, strict=True):
+        for name, part in self._pool.items():
             wide = [
                 min(width, self._steps([e]).normal.get(name, 0)) if e in self._leaving else width
                 for e, width in zip(chosen, widths, strict=False)
@@ -392,7 +275,7 @@ class Dealer:
     def _trade_for(self, executor: Attached, tried: list[str]) -> None:
         """A step gives up only after the servers that others hold have had their chance."""
         down = {url for each in self.attached.values() for url in each.status.down}
-        parts = [part for part in self._pool if not part.keys().isdisjoint(tried)]
+        parts = [part for part in self._pool.values() if not part.keys().isdisjoint(tried)]
         usable = {url for part in parts for url in part} - down
         self._trade(executor, self.holders + self._leaving, tried, usable)
 
@@ -425,7 +308,7 @@ class Dealer:
         """The holders, and those that keep slots only until their graphs end."""
         self._has_stayer = False
         busy = [e for e in self._fittest() if e.slots and e not in chosen and e.has_graph()]
-        if not busy or self._shares_slots or self._key_in_turn is not None:
+        if not busy or self._key_in_turn is not None:
             return chosen, []
         # Each needs a working slot of each model.
         most = max(min(self._working_slots(chosen + busy).values(), default=0), len(chosen))
@@ -454,11 +337,11 @@ class Dealer:
         A holder admits only what its slots can take, so it must be left room to grow.
         """
         if not self._leaving:
-            return {model: [] for model in self._own}
+            return {model: [] for model in self._pool}
         usual = statistics.fmean([e.count_steps() + 1 for e in holders])
         weights = [max(e.count_steps(), 1) / usual for e in self._leaving]
         steps, slots = self._steps(holders).normal, self._working_slots(holders + self._leaving)
-        by_model, old = dict.fromkeys(self._own, weights), self._steps(self._leaving)
+        by_model, old = dict.fromkeys(self._pool, weights), self._steps(self._leaving)
         fill = max([steps.get(model, 0) / n for model, n in slots.items()], default=0)
         for model, n in slots.items() if fill else ():
             # The holders get more than half only of what the graphs leave idle.
@@ -470,70 +353,49 @@ class Dealer:
     def _working_slots(self, executors: list[Attached]) -> dict[str, int]:
         """By model, for those that have any."""
         down = {url for executor in executors for url in executor.status.down}
-        counts = [sum(n for url, n in part.items() if url not in down) for part in self._pool]
-        return {model.name: n for model, n in zip(self._models, counts, strict=True) if n}
+        return {
+            model: count
+            for model, part in self._pool.items()
+            if (count := sum(n for url, n in part.items() if url not in down))
+        }
 
     def _fittest(self) -> list[Attached]:
-        return fittest(self.attached.values(), one_a_machine=self._shares_slots)
+        return fittest([e for e in self.attached.values() if self.roster.stint_of(e.process)])
 
     def _choose_holders(self) -> list[Attached]:
         fit = self._fittest()
         self._key_in_turn = key = key_to_try(self._now, fit, len(self._pool))
         if key is None:
-            fit = sparing_the_logs(fit, self.partitions)
-        if self._shares_slots:
-            # Every partition's leader chooses the same process, where they take turns.
-            fit.sort(key=lambda e: (not e.profile.is_runner, e.profile.machine))
-            return sorted(fit, key=lambda executor: executor.status.access != key)[:1]
+            fit = sparing_the_logs(fit, self._partitions)
         runners = sum(executor.profile.is_runner for executor in fit)
-        count = executors_wanted(list(self._own.values()), self.demand.executors, runners)
-        # Each holder needs a slot of each model, also while most are lent.
-        count = min([count, *filter(None, [sum(part.values()) for part in self._pool])])
-        return preferred(fit, count, key, self._partition, self.partitions)
-
-    def _overstays(self) -> Counter[str]:
-        overstays = Counter[str]()
-        for executor in self.attached.values():
-            overstays.update(executor.overstays)
-        return overstays
+        count = executors_wanted(list(self._pool.values()), self.demand.executors, runners)
+        return preferred(fit, count, key, self._partitions)
 
     def _send_holds(self) -> None:
-        inherited = self._lending.overstays
-        overstays = self._overstays() + inherited
-        self._is_awaited = self._are_slots_awaited()
-        awaited = {url for holder in self.holders for url in holder.status.awaited}
-        is_guess = any(
-            e.overstays and e.status.version != e.version for e in self.attached.values()
-        )
+        overstays, self._is_awaited = self.roster.filled(), self._are_slots_awaited()
+        for executor in self.attached.values():
+            overstays.update(executor.overstays)
         for executor in self.attached.values():
             slots, own = executor.slots, executor.overstays
-            filled = {
-                url: count
+            occupied = {
+                url: min(count, slots[url])
                 for url in filter(overstays.__contains__, slots if overstays else ())
                 if (count := overstays[url] - own.get(url, 0)) > 0
             }
-            elsewhere = {url: count for url, count in filled.items() if url in self._turns}
-            for url in () if is_guess else elsewhere.keys() - (+inherited).keys():
-                # The count is of all partitions' requests, and its process shares out what is left.
-                filled[url] -= self._turns[url] - slots[url]
-            occupied = {url: min(count, slots[url]) for url, count in filled.items() if count > 0}
             if not self.is_settled:
                 # Whoever fills them may have yet to attach.
                 occupied = dict(Counter(occupied) | Counter(executor.was_occupied))
-            give_way = self._is_awaited and bool(own)
-            known = None if self._turns and not self.is_settled else elsewhere
-            wanted = sorted(awaited & own.keys())
-            hold = Hold(
-                executor.version, slots, occupied, self._economizes, give_way, known, wanted
-            )
+            give_way, is_leaving = self._is_awaited and bool(own), executor in self._leaving
+            stint = self.roster.stint_of(executor.process)
+            hold = Hold(executor.version, slots, occupied, give_way, stint, is_leaving)
             if hold != executor.hold:
                 executor.hold = hold
                 self.outbox[executor.connection].append(hold)
 
     def _are_slots_awaited(self) -> bool:
-        return self._lending.is_awaited or any(
-            not filled.keys().isdisjoint(self._listing.servers.get(model, ()))
+        return any(
+            not filled.keys().isdisjoint(self._pool.get(model, ()))
             for e in self.attached.values()
-            if e.hold and e.jobs and (filled := e.hold.occupied | (e.hold.elsewhere or {}))
+            if e.hold and e.known_jobs and (filled := e.hold.occupied)
             for model in self._steps([e]).normal
         )

@@ -15,17 +15,10 @@ _KEY_TURN_S, _LONG_KEY_TURN_S = 3.0, 60.0
 _EXECUTORS_THAT_FILL_A_LEADER = 5
 
 
-def fittest(executors: Collection[Attached], *, one_a_machine: bool = False) -> list[Attached]:
+def fittest(executors: Collection[Attached]) -> list[Attached]:
     # Servers that deny the key which all executors have are no better for another.
     keys_differ = len({executor.status.access for executor in executors}) > 1
     fitness = {e: _fitness(e.status, keys_differ=keys_differ) for e in executors}
-    if one_a_machine:
-        # Only a machine's first worker gets slots. It reaches the same servers as the others,
-        # though it may find that out later.
-        last_first = sorted(fitness, key=lambda executor: -executor.profile.worker)
-        firsts = {executor.profile.machine: executor for executor in last_first}
-        reaching = {e.profile.machine for e in fitness if e.status.reaches_servers}
-        fitness = {e: (name in reaching, *fitness[e][1:]) for name, e in firsts.items()}
     best = max(fitness.values(), default=None)
     return [executor for executor in fitness if fitness[executor] == best]
 
@@ -53,7 +46,7 @@ def sparing_the_logs(fit: list[Attached], partitions: int) -> list[Attached]:
 
 
 def preferred(
-    fit: list[Attached], count: int, key: bytes | None, partition: int, partitions: int
+    fit: list[Attached], count: int, key: bytes | None, partitions: int
 ) -> list[Attached]:
     """At most `count` of them. `key` is the one whose turn it is."""
     if len(fit) > _EXECUTORS_THAT_FILL_A_LEADER:
@@ -70,7 +63,7 @@ def preferred(
             not executor.slots,
             not is_local,
             -profile.worker,
-            zlib.crc32(f"{partition} {profile.machine}".encode()),
+            zlib.crc32(profile.machine.encode()),
         )
 
     return sorted(fit, key=rank)[:count]

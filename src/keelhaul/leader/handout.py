@@ -145,7 +145,7 @@ class Handout:
 
     def take_back(self, job: LiveJob, *, tell: bool) -> None:
         if job.executor is not None:
-            del self.executors.attached[job.executor].jobs_like(job)[job.record.key_hash]
+            self.executors.attached[job.executor].remove(job)
             if tell:
                 self.executors.outbox[job.executor].append(Drop(job.record.key_hash, job.nonce))
             job.executor, job.is_unasked = None, False
@@ -195,6 +195,8 @@ class Handout:
     def hand_out(self, now: float) -> None:
         if now - self._ran_at > _PAUSE_S and self.executors.term is not None:
             self._doubt_lead()
+        while self.executors.removed:
+            self._take_back_from_removed(self.executors.removed.pop())
         waiting, self._ran_at = self._waiting, now
         while waiting and self._may_hand_out():
             if _needs_executor(job := waiting[0][2]):
@@ -208,9 +210,7 @@ class Handout:
             self._hand_out_background(now)
 
     def _hand_out_background(self, now: float) -> None:
-        wanting = [
-            executor for executor in self.executors.placer.holders if _wants_background(executor)
-        ]
+        wanting = list(filter(_wants_background, self.executors.placer.holders.values()))
         while wanting and self.background.tenants and self._may_hand_out():
             executor = min(wanting, key=_background_fill)
             if (job := self._find(self.background.pop())) is not None and _needs_executor(job):
@@ -253,7 +253,9 @@ class Handout:
     def _give(self, job: LiveJob, executor: Attached) -> None:
         self.unpark(job)
         job.executor = job.last_executor = executor.connection
-        executor.jobs_like(job)[job.record.key_hash] = job
+        executor.add(job)
+        if not job.record.is_background:
+            self.executors.placer.note_placed(executor)
 
     def _take_back_all(self, executor: Attached) -> None:
         if self.executors.term is not None and (executor.jobs or executor.background_jobs):
@@ -262,6 +264,12 @@ class Handout:
         for job in (*executor.jobs.values(), *reversed(executor.background_jobs.values())):
             job.executor, job.is_unasked = None, False
             self.queue(job, first=True)
+
+    def _take_back_from_removed(self, executor: Attached) -> None:
+        if self.executors.attached.get(executor.connection) is executor:
+            for job in (*executor.jobs.values(), *reversed(executor.background_jobs.values())):
+                self.take_back(job, tell=True)
+                self.queue(job, first=True)
 
     def _history(self, job: LiveJob) -> History:
         return self._replica.shards[job.shard].ledger.live[job.record.key_hash]
@@ -317,4 +325,5 @@ def _background_fill(executor: Attached) -> float:
 def _needs_executor(job: LiveJob) -> bool:
     """A job is queued again once an output or an append that is on its way is committed."""
     is_idle = job.executor is None and not job.outputs and not job.appending
-    return is_idle and not job.is_waiting and job.stage is ACCEPTED and not job.ending
+    is_wanted = not (job.is_waiting or job.is_suspended or job.ending)
+    return is_idle and is_wanted and job.stage is ACCEPTED

@@ -73,6 +73,8 @@ class LiveJob(msgspec.Struct, eq=False):
     setbacks: dict[StepId, RetrySpent] | None = None
     # The record that ends the job is on its way, so no other may follow.
     ending: bool = False
+    # It gets no executor unless its attendant returns. See `attendance.py`.
+    is_suspended: bool = False
     # What its executor last said of it.
     unsettled: Unsettled = _NOTHING_HEARD
     # For a job that was submitted open: how many steps it has, and whether it is open still.

@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from statistics import fmean
 
 from keelhaul.config.schema import Model
-from keelhaul.leader.protocol import Profile, Slots
+from keelhaul.leader.protocol import Slots
 
-# With fewer slots of a model than this, a router queues steps while its neighbours stand idle.
-_POOLING_SLOTS = 16
+# Of the scarcest model.
+_LEAST_SLOTS_A_PARTITION = 16
 # A runner was started to be used, so it gets a share that is smaller than pooling would like.
 _LEAST_SLOTS_A_RUNNER = 4
 # Well within what one process can keep busy. A pool gets its executors before its load comes.
@@ -29,10 +29,10 @@ _KEPT_S = 30.0
 
 
 def default_partitions(models: Sequence[Model], workers: int | None, ports: int) -> int:
-    """For a new cluster. The pool is split among partitions, so a small pool gets one."""
+    """For a new cluster. A small pool finishes too few jobs to keep several leaders busy."""
     wanted = workers or math.ceil(_servers(models) / _SERVERS_A_PARTITION)
     scarcest = min((m.slots * len(m.servers) for m in models if m.servers), default=1)
-    return max(1, min(wanted, scarcest // _POOLING_SLOTS, ports))
+    return max(1, min(wanted, scarcest // _LEAST_SLOTS_A_PARTITION, ports))
 
 
 def default_workers(models: Sequence[Model], machines: int, cores: int) -> int:
@@ -44,17 +44,6 @@ def default_workers(models: Sequence[Model], machines: int, cores: int) -> int:
     if needed and machines > 1:
         needed += default_partitions(models, None, _MOST_DEFAULT_WORKERS)
     return max(1, min(needed, cores, _MOST_DEFAULT_WORKERS))
-
-
-def partitions_served(profile: Profile, workers: int, partitions: int) -> range:
-    """Those for which a worker runs an executor.
-
-    The workers that keep no partition cover all of them, so that the others need run no job.
-    """
-    worker = profile.worker
-    if not profile.is_runner and worker >= partitions:
-        worker, workers = worker - partitions, workers - partitions
-    return range(worker % partitions, partitions, workers)
 
 
 def executors_wanted(pool: Sequence[Slots], demand: int, runners: int) -> int:

@@ -1,4 +1,4 @@
-"""Slot assignment: which partition, and then which executor, may use each server's slots.
+"""Slot assignment: which executor may use each server's slots.
 
 Each slot has one holder, so a router's count of the work on its slots is exact. A move loses the
 server's cached prefixes and idles the slot for a while, so as few as possible are moved.
@@ -16,76 +16,13 @@ from keelhaul.leader.protocol import Slots
 _SLACK = 0.1
 # A holder's slots of a model are spread over this many servers, so that it depends on no one.
 _LEAST_SERVERS = 3
-# With this many of a model's servers for each partition, one seldom loses all of its own.
-_SERVERS_TO_OWN = 32
 
 
-def partition_slots(models: Sequence[Model], partition: int, partitions: int) -> list[Slots]:
-    """For each model, the partition's slots. With too few to go round, partitions share some.
-
-    A job never leaves its partition, so in a small pool each has slots on as many of the servers as
-    it can. A large pool's are dealt whole, since every holder of a server probes it and keeps
-    connections to it.
-    """
-    parts = []
-    for model in models:
-        # In hash order, so that neighbours in the file, which often fail together, land apart.
-        serving = set(model.servers) - set(model.draining)
-        urls = sorted(serving, key=lambda url: (zlib.crc32(url.encode()), url))
-        # A draining server has no slots, but somebody must still report on it.
-        part = dict.fromkeys(model.draining[partition::partitions], 0)
-        deal = _run_of_servers if len(urls) >= _SERVERS_TO_OWN * partitions else _part_of_each
-        parts.append(part | deal(urls, model.slots, partition, partitions))
-    return parts
-
-
-def layout(models: Sequence[Model]) -> int:
-    """A digest of what `partition_slots` goes by."""
-    facts = sorted(
-        (sorted(set(model.servers) - set(model.draining)), model.slots) for model in models
-    )
-    return zlib.crc32(repr(facts).encode())
-
-
-def _run_of_servers(urls: list[str], slots: int, partition: int, partitions: int) -> Slots:
-    # In this order, doubling 2, 4 or 8 partitions splits each run between a parent and its heir.
-    order = sorted(range(partitions), key=lambda number: f"{number:016b}"[::-1])
-    start, end = _run(len(urls) * slots, order.index(partition), partitions)
-    return {
-        urls[place]: min(end, (place + 1) * slots) - max(start, place * slots)
-        for place in range(start // slots, (end - 1) // slots + 1)
-    }
-
-
-def _part_of_each(urls: list[str], slots: int, partition: int, partitions: int) -> Slots:
-    each, rest = divmod(slots, partitions)
-    part = dict.fromkeys(urls if each else (), each)
-    start, end = _run(len(urls) * rest, partition, partitions)
-    for place in range(start, max(end, start + 1) if urls and not each else end):
-        url = urls[place % len(urls)]
-        part[url] = part.get(url, 0) + 1
-    return part
-
-
-def _run(total: int, partition: int, partitions: int) -> tuple[int, int]:
-    """Slots are dealt in runs, which a new server shifts only a little."""
-    return total * partition // partitions, total * (partition + 1) // partitions
-
-
-def is_scarce(model: Model, partitions: int) -> bool:
-    """Whether it has slots, but not one for each partition."""
-    return 0 < model.slots * (len(model.servers) - len(model.draining)) < partitions
-
-
-def shares_slots(models: Sequence[Model], partitions: int) -> bool:
-    """Whether one process must run every partition's jobs, so that they can take turns."""
-    return any(is_scarce(model, partitions) for model in models)
-
-
-def with_borrowed(own: Slots, serving: Sequence[str], down: Collection[str]) -> Slots:
-    """A slot on every other server too, while none of a partition's own takes work."""
-    is_starved = all(url in down for url, count in own.items() if count)
-    return dict.fromkeys(serving, 1) | own if is_starved else own
+def pool_slots(model: Model) -> Slots:
+    """A draining server has none, but stays listed, since somebody must still report on it."""
+    # In hash order, so that neighbours in the file, which often fail together, land apart.
+    urls = sorted(model.servers, key=lambda url: (zlib.crc32(url.encode()), url))
+    return dict.fromkeys(urls, model.slots) | dict.fromkeys(model.draining, 0)
 
 
 def assign(

@@ -525,9 +525,6 @@ class Router(Protocol):
     def steps_by_model(self, counts: Callable[[Task], bool]) -> dict[str, int]:
         """Of the tasks that `counts` accepts: the steps that run on each model or may take it."""
 
-    def optional_models(self, now: float) -> list[str]:
-        """Those that recent normal steps could choose among others, or be graded by."""
-
     def share(self, now: float) -> bytes | None:
         """What was learned since the last call, for other routers. Called about once a second."""
 

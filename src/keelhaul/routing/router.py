@@ -48,7 +48,6 @@ from keelhaul.routing.prediction.corrections import Observation
 from keelhaul.routing.prediction.outlook import Ahead, Outlook
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
-from keelhaul.routing.queueing.optional_models import OptionalModels
 from keelhaul.routing.queueing.prices import Levels
 from keelhaul.routing.queueing.waiting import count_steps, count_waiting, forget_allowed_models
 from keelhaul.routing.server_choice import fitting
@@ -91,7 +90,6 @@ class PolicyRouter:
         self._retries = Retries(state, self._dispatcher)
         self._watch = Watchdog(state, self._dispatcher, self._retries)
         self._obstacles = Obstacles(state)
-        self._optional = OptionalModels(state)
         # This is true until the router first hears from another that has slots.
         self._is_new = True
         self._seed = seed
@@ -247,8 +245,6 @@ class PolicyRouter:
             blame.suspect(now, job.step, Loss(now, age_s, streamed_chars, alone))
         if self.state.paid:
             self._dispatcher.paid.note_step(job.step)
-        if not task.is_background:
-            self._optional.note(now, job.step)
         self._dispatcher.start(now, job.step)
 
     def drop(self, now: float, task: Task) -> None:
@@ -428,9 +424,6 @@ class PolicyRouter:
     def steps_by_model(self, counts: Callable[[Task], bool]) -> dict[str, int]:
         jobs = self.state.backlog.jobs | self.state.background.jobs
         return count_steps(self.state, [job for job in jobs.values() if counts(job.task)])
-
-    def optional_models(self, now: float) -> list[str]:
-        return self._optional.recent(now)
 
     def share(self, now: float) -> bytes | None:
         learned, resting = (

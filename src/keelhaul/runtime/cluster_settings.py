@@ -72,6 +72,8 @@ class ClusterSettings:
         self.pending = ""
         # What the process waits for while it has nobody to ask.
         self.starting: Callable[[], str] = str
+        # Called when any document has changed.
+        self.on_documents: Callable[[], None] = lambda: None
         # Called after `apply` and a node's reload, even if those change nothing.
         self.on_operators_word: Callable[[], None] = lambda: None
         self._profile, self._is_exposed, self._on_change = profile, is_exposed, on_change
@@ -297,6 +299,8 @@ class ClusterSettings:
             self._adopt(document)
         if is_news or was_confirmed != (copy.current_at > -math.inf):
             self._on_change()
+        if has_changed:
+            self.on_documents()
         if has_changed or was_current != copy.is_current(now):
             self._wake()
 

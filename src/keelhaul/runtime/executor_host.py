@@ -1,10 +1,9 @@
-"""Drives an executor: gives it time, model servers and a way to its leader."""
+"""Drives a process's executor: gives it time, model servers and ways to its leaders."""
 
 import asyncio
 import logging
 import math
 import time
-from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from random import Random
@@ -23,11 +22,10 @@ from keelhaul.executor.audience import Audience
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
 from keelhaul.executor.requests import Request, will_be_watched
-from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.executor.usage import Usage
 from keelhaul.leader.drafts import Drafts
 from keelhaul.leader.protocol import Notice, Order, Profile
-from keelhaul.leader.slots import shares_slots
+from keelhaul.leader.roster import Roster
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import (
     TICK_S,
@@ -35,7 +33,6 @@ from keelhaul.routing.interface import (
     Close,
     Completion,
     Failure,
-    FreeSlot,
     Probe,
     ReadGauges,
     Send,
@@ -50,12 +47,6 @@ from keelhaul.settings.secrets import usable
 from keelhaul.telemetry.counters import Counters, add
 
 _log = logging.getLogger(__name__)
-# Leaders move shared slots within this long of each other, unless a cut link makes them disagree.
-_MOVE_S = 3.0
-# A leader's count of other processes' requests is believed for this long after its last order.
-_ELSEWHERE_S = 5.0
-# A server gets this long to notice that a request is over, before its shared slot is used again.
-_TURN_S = 0.05
 _FIRST_PROBE_S = 0.3
 # No scorer is waited for past this part of a job's `timeout_s`.
 _SCORED_PART = 0.8
@@ -70,7 +61,6 @@ class ExecutorHost:
         load: LoadSignal,
         on_busy: Callable[[float], None],
         model_ids: ModelIds,
-        shared_slots: SharedSlots,
         spending: Spending,
     ) -> None:
         """`on_busy` is called with the time whenever there was work to do."""
@@ -84,9 +74,8 @@ class ExecutorHost:
             on_bug=log_job_bug,
             model_ids=model_ids,
         )
-        # By node: how to send to it.
-        self.senders: dict[str, Callable[[list[Notice]], None]] = {}
-        self.send_drafts: Callable[[Drafts], None] = lambda drafts: None
+        # By partition.
+        self._channels: dict[int, Channel] = {}
         # Set for a stop. That time may move, so it is asked at each tick.
         self.grades_end_at: Callable[[], float] | None = None
         self.load = load
@@ -101,15 +90,10 @@ class ExecutorHost:
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self.hear_cycle = self._outputs.hear_cycle
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
-        self._shared_slots = shared_slots
-        # When it last had slots, and when it last heard what other processes fill.
-        self._held_at = self._told_at = -math.inf
-        self.core.assignment.sharing = self._sharing
-        self.core.assignment.awaited = partial(shared_slots.awaited, self)
         self._spending = spending
         self.funds = spending.funds
         self.core.use_funds(spending.funds)
-        # Requests that wait for money or for another executor's slot, and whether each is followed.
+        # Requests that wait for money, and whether each is followed.
         self._held_back: dict[Attempt, bool] = {}
         self._counters = counters
         self._on_busy = on_busy
@@ -117,7 +101,7 @@ class ExecutorHost:
         self._tasks = asyncio.TaskGroup()
         self._is_running = self._will_send = False
         # Each node's latest invitation or its end, until this process has the cluster's settings.
-        self._early: dict[str, Iterable[Order]] | None = {}
+        self._early: dict[tuple[int, str], Iterable[Order]] | None = {}
         self._follows_at = math.inf
         self.configure(config, is_committed=False)
 
@@ -129,7 +113,6 @@ class ExecutorHost:
         elif self._early is not None:
             models = tuple(replace(model, servers=()) for model in models)
         self._model_of_server = {url: model for model in models for url in model.servers}
-        self._shared_slots.configure(self._model_of_server)
         self.core.confine(self._now(), config.tenant_models)
         self.core.configure(self._now(), models)
         self.core.weigh(config.weights)
@@ -139,31 +122,30 @@ class ExecutorHost:
             self.core.tick(self._now())
             self._pump()
 
-    def receive(self, node: str, orders: Iterable[Order]) -> None:
+    def channel(self, partition: int) -> "Channel":
+        if partition not in self._channels:
+            self._channels[partition] = Channel(self, partition)
+        return self._channels[partition]
+
+    def receive(self, partition: int, node: str, orders: Iterable[Order]) -> None:
         if self._early is not None:
-            self._early[node] = orders
+            self._early[partition, node] = orders
             return
-        if any(self.core.assignment.hold.slots.values()):
-            self._held_at = self._now()
-        self.core.receive(self._now(), node, orders)
-        hold = self.core.assignment.hold
-        if hold.elsewhere is not None:
-            self._told_at = self._now()
-            self._shared_slots.note_elsewhere(self, hold.elsewhere)
-        if hold.give_way and not any(hold.slots.values()) and self._sharing():
-            self._shared_slots.vacate()
-        if hold.awaited:
-            self._shared_slots.vacate(hold.awaited)
+        self.core.receive(self._now(), node, orders, partition)
         self._pump()
 
-    def disconnected(self, node: str) -> None:
+    def disconnected(self, partition: int, node: str) -> None:
         if self._early is not None:
-            self._early.pop(node, None)
-        self.core.disconnected(self._now(), node)
+            self._early.pop((partition, node), None)
+        self.core.disconnected(self._now(), node, partition)
+        self._pump()
+
+    def hear_roster(self, roster: Roster) -> None:
+        self.core.hear_roster(self._now(), roster)
         self._pump()
 
     def server_loads(self, now: float) -> list[ServerLoad]:
-        """A request that waits for money or for a shared slot is not on its server yet."""
+        """A request that waits for money is not on its server yet."""
         return self.core.router.server_loads(now, self._held_back)
 
     def drain(self) -> None:
@@ -179,12 +161,10 @@ class ExecutorHost:
                 while True:
                     then, now, cpu_before_s, cpu_s = now, self._now(), cpu_s, time.process_time()
                     self.core.note_load(self.load, (cpu_s - cpu_before_s) / max(now - then, TICK_S))
-                    self._outputs.is_refusing = self.core.assignment.hold.economize
+                    self._outputs.is_refusing = self.core.economizes
                     if self.grades_end_at is not None:
                         self.core.router.end_grades_by(self.grades_end_at())
                     self.core.tick(now)
-                    if now - self._told_at > _ELSEWHERE_S:
-                        self._shared_slots.note_elsewhere(self, {})
                     self._pump()
                     self._log_changes()
                     self._follow_if_ready(now)
@@ -193,19 +173,14 @@ class ExecutorHost:
             self._is_running = False
             await self._client.aclose()
 
-    def _sharing(self) -> Counter[str]:
-        """Unless one process must run every job, each partition has slots of its own."""
-        is_shared = shares_slots(self.core.assignment.models, self._shared_slots.partitions)
-        return self._shared_slots.filled(self._held_at + _MOVE_S) if is_shared else Counter()
-
     def _follow_if_ready(self, now: float) -> None:
-        """A leader gives its slots to the executors that say they reach a server."""
+        """The dealer gives its slots to the executors that say they reach a server."""
         if self._early is None:
             return
         if now >= self._follows_at or self.core.assignment.reaches_servers(now):
             early, self._early = self._early, None
-            for node, orders in early.items():
-                self.receive(node, orders)
+            for (partition, node), orders in early.items():
+                self.receive(partition, node, orders)
 
     def _pump(self) -> None:
         """Carry out whatever the executor now wants."""
@@ -220,7 +195,7 @@ class ExecutorHost:
             stop_process(error)
         if core.ready:
             self._starts.wake()
-        if core.attachment.outbox or core.drafts:
+        if any(leader.outbox or leader.drafts for leader in core.attachments.values()):
             self._send_soon()
         self._on_busy(now)
 
@@ -240,27 +215,20 @@ class ExecutorHost:
 
     def _send(self) -> None:
         self._will_send = False
-        while self.core.drafts:
-            self.send_drafts(self.core.drafts.pop())
-        node, notices = self.core.attachment.node, self.core.take_notices()
-        if notices and node in self.senders:
-            self.senders[node](notices)
+        for partition, channel in self._channels.items():
+            leader = channel.attachment
+            while leader.drafts:
+                channel.send_drafts(leader.drafts.pop())
+            if (notices := self.core.take_notices(partition)) and leader.node in channel.senders:
+                channel.senders[leader.node](notices)
 
     def _perform(self, now: float, request: Request) -> None:
         if isinstance(request, Send):
-            attempt = request.attempt
-            start = partial(self._loop.call_later, _TURN_S, self._start_held_back, attempt)
-            preempt = partial(self._loop.call_soon, self._preempt, attempt)
-            if self._shared_slots.enter(attempt, _model_of(attempt), start, preempt):
-                self._start(now, attempt)
-            else:
-                self._held_back[attempt] = False
+            self._start(now, request.attempt)
         elif isinstance(request, Close):
             # One whose output waits for delivery has ended already.
             if not self._outputs.discard(request.attempt):
                 self._end(request.attempt)
-        elif isinstance(request, FreeSlot):
-            self._shared_slots.leave(request.attempt)
         elif isinstance(request, Follow) and request.attempt in self._held_back:
             self._held_back[request.attempt] = True
         elif isinstance(request, Follow):
@@ -283,7 +251,7 @@ class ExecutorHost:
             self.core.raised(now, attempt, error)
 
     def _may_send(self, attempt: Attempt) -> bool:
-        """The settings may have changed while it waited for a slot, money or a connection."""
+        """The settings may have changed while it waited for money or a connection."""
         if self.core.router.confirm(self._now(), attempt):
             return True
         if attempt in self._client.bills:
@@ -295,7 +263,6 @@ class ExecutorHost:
         """Frees all that it holds. Its server has answered or failed, or its router closed it."""
         self._client.close(attempt)
         self._held_back.pop(attempt, None)
-        self._shared_slots.leave(attempt)
         if attempt in self._client.bills:
             self._spending.end(attempt, self._client.bills.pop(attempt))
         self.usage.count(attempt, completion)
@@ -363,6 +330,19 @@ class ExecutorHost:
         add(self._counters.attempts_failed, failure.fault.value)
         self.core.failed(self._now(), attempt, failure)
         self._pump()
+
+
+class Channel:
+    """The process's executor, as one partition's links and leader see it."""
+
+    def __init__(self, host: ExecutorHost, partition: int) -> None:
+        self.core, self.load, self.hear_cycle = host.core, host.load, host.hear_cycle
+        self.attachment = host.core.attachments[partition]
+        # By node: how to send to it.
+        self.senders: dict[str, Callable[[list[Notice]], None]] = {}
+        self.send_drafts: Callable[[Drafts], None] = lambda drafts: None
+        self.receive = partial(host.receive, partition)
+        self.disconnected = partial(host.disconnected, partition)
 
 
 def _model_of(attempt: Attempt) -> Model:

@@ -29,6 +29,8 @@ class Guest(msgspec.Struct, frozen=True):
     has_executor: bool
     # This is None from a runner that no node has greeted yet.
     layout: ClusterLayout | None
+    # A process gives its report through only one of the partitions.
+    reports: bool = False
 
 
 class Members(msgspec.Struct, array_like=True, tag=33):
@@ -135,16 +137,19 @@ class Guests:
             for link in self.links:
                 link.write(_encode(news))
 
-    def executors(self, machine: str | None) -> list[Link]:
+    def reporters(self, machine: str | None) -> list[Link]:
         """Those of one machine, or of all."""
         return [
             link
             for link, guest in self.links.items()
-            if guest.has_executor and machine in (None, guest.profile.machine)
+            if guest.reports and machine in (None, guest.profile.machine)
         ]
 
     def machines(self) -> list[tuple[str, Link]]:
         return [(guest.profile.machine, link) for link, guest in self.links.items()]
+
+    def machines_heard(self, within_s: float) -> set[str]:
+        return {name for name, link in self.machines() if link.silent_s < within_s}
 
     def runners(self) -> list[str]:
         # A link on standby outlasts a lost runner, and its links to the first partition do not.

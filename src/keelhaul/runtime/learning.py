@@ -1,8 +1,8 @@
-"""Keeps what a router has learned on disk, and tells every partition what labels taught it."""
+"""Keeps what a router has learned on disk, and tells the other routers what labels taught it."""
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import msgspec
@@ -17,20 +17,14 @@ _SAVED_S = 30.0
 _TAUGHT_S = 3.0
 
 
-async def share_labels(
-    executor: Executor,
-    partitions: Collection[int],
-    ask: Callable[[int, Teach, type[None]], Awaitable[None]],
-) -> None:
-    async def teach(partition: int, learned: bytes) -> None:
-        with suppress(Problem, TimeoutError):
-            async with asyncio.timeout(_TAUGHT_S):
-                await ask(partition, Teach(learned), type(None))
-
+async def share_labels(executor: Executor, ask: Callable[[Teach], Awaitable[object]]) -> None:
+    """`ask` reaches the dealer."""
     while True:
         await asyncio.sleep(_TAUGHT_S)
         if learned := executor.router.share_labels():
-            await asyncio.gather(*(teach(partition, learned) for partition in partitions))
+            with suppress(Problem, TimeoutError):
+                async with asyncio.timeout(_TAUGHT_S):
+                    await ask(Teach(learned))
 
 
 class _Saved(msgspec.Struct):

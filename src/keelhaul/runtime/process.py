@@ -218,8 +218,8 @@ class Process(ABC):
             await listen()
 
     def _items_in_hand(self, api: ApiServer) -> int:
-        executors = self.service.worker.executors.values() if self.service.worker else ()
-        steps = sum(len(each.core.runs) + each.core.branching.count for each in executors)
+        core = self.service.worker.executor.core if self.service.worker else None
+        steps = len(core.runs) + core.branching.count if core else 0
         return len(api.shared.waiting) + steps
 
     def _bytes_in_hand(self, api: ApiServer) -> int:

@@ -24,7 +24,7 @@ from keelhaul.peers.calls import CallMessage, Calls, Interrupted
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Addresses, Mesh, Unwelcome
 from keelhaul.peers.requests import Health
-from keelhaul.runtime.executor_host import ExecutorHost
+from keelhaul.runtime.executor_host import Channel
 from keelhaul.runtime.guests import Guest, Members
 from keelhaul.telemetry.alerts import Alert
 
@@ -39,7 +39,7 @@ class Uplink:
         self,
         guest: Guest,
         config: Callable[[], Config],
-        executor: ExecutorHost | None,
+        executor: Channel | None,
         report: Callable[[], Awaitable[Any]],
         *,
         is_kept_here: bool = False,
@@ -130,14 +130,6 @@ class Uplink:
         links = filter(None, map(self._link_to, self._trusted))
         return {link.address for link in links if link.address is not None}
 
-    def add_executor(self, executor: ExecutorHost) -> None:
-        """A node learns of an executor only from a greeting, so each is dialled again."""
-        self._executor = executor
-        self._guest = msgspec.structs.replace(self._guest, has_executor=True)
-        executor.send_drafts = partial(self._send_drafts, executor)
-        for link in list(self.mesh.outgoing.values()):
-            link.close()
-
     @property
     def reaches_majority(self) -> bool:
         """Whether it has links to enough nodes to elect a leader, its own node included."""
@@ -225,12 +217,12 @@ class Uplink:
         if self.feed is not None:
             self.feed.receive(drafts)
 
-    def _send_drafts(self, executor: ExecutorHost, drafts: Drafts) -> None:
+    def _send_drafts(self, executor: Channel, drafts: Drafts) -> None:
         if (drafts.to.machine, drafts.to.worker) == (self._machine, self._guest.profile.worker):
             self.take_drafts(drafts)
             return
         # Every process is connected to the leader, so that is a way if the named node is none.
-        for node in drafts.to.node, executor.core.attachment.node or "":
+        for node in drafts.to.node, executor.attachment.node or "":
             if node == self._machine and self.to_own_guest is not None:
                 self.to_own_guest(drafts)
                 return

@@ -1,7 +1,7 @@
-"""What one worker process does: the partitions that it keeps, and the executors that it runs.
+"""What one worker process does: the partitions that it keeps, and the executor that it runs.
 
-Every machine runs an executor for every partition, and a node also keeps a copy of each. Its
-workers take the partitions in turn, so their number is free. Workers beyond that add executors.
+A node keeps a copy of every partition. Its workers take the partitions in turn, so their number is
+free. Every worker runs one executor, which takes jobs from every partition's leader.
 """
 
 import asyncio
@@ -27,15 +27,13 @@ from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.executor.settings_gate import KnownSettings
-from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.gateway.budget_check import BudgetObstacles
 from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.paced_calls import serve_own
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
-from keelhaul.leader.sizing import partitions_served
-from keelhaul.leader.slots import shares_slots
+from keelhaul.leader.roster import ROSTER, Roster
 from keelhaul.membership.address_book import AddressBook
 from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout, worker_folder
@@ -117,8 +115,15 @@ class Worker:
         self.funds = self._spending.funds
         self._usage = UsageReporter(self._spending.tally)
         self._obstacles = BudgetObstacles(self.funds)
-        self._shared_slots = SharedSlots(generations.partitions)
-        self.executors: dict[int, ExecutorHost] = {}
+        self.executor = ExecutorHost(
+            profile, config(), counters, load, self.stir, self.model_ids, self._spending
+        )
+        self.executor.core.demand = vitals.demand
+        self.executor.core.settings_gate.known = self._known_settings
+        if settings.are_usable:
+            self.executor.configure(config(), is_committed=True)
+        settings.on_documents = self._read_roster
+        self._reports_through = profile.worker % generations.partitions
         self.uplinks: dict[int, Uplink] = {}
         # The partitions whose tasks have yet to be started.
         self._added = asyncio.Queue[int]()
@@ -131,9 +136,7 @@ class Worker:
         self._server_ids.take_committed()
         self._metering.configure(self._config())
         self._spending.configure(self._config())
-        self._add_partitions()
-        for executor in self.executors.values():
-            executor.configure(self._config(), is_committed=self._settings.are_usable)
+        self.executor.configure(self._config(), is_committed=self._settings.are_usable)
         for partition in self.partitions.values():
             partition.configure()
 
@@ -150,7 +153,7 @@ class Worker:
         keep: Callable[[int], Coroutine[Any, Any, None]] | None = None,
         tokens_file: Path | None = None,
     ) -> None:
-        """Run the executors until cancelled, and `keep` for each partition that is kept here."""
+        """Run the executor until cancelled, and `keep` for each partition that is kept here."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._measure_load())
             tasks.create_task(self._settings.follow(self.layout.id, self))
@@ -166,27 +169,19 @@ class Worker:
             tasks.create_task(self._usage.run(partial(self.ask_any_node, 0, result=object)))
             if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
-            dialled, hosted = set[int](), set[int]()
+            tasks.create_task(self.executor.run())
+            tasks.create_task(share_labels(self.executor.core, partial(self.ask, 0, result=object)))
             while True:
                 uplink = self.uplinks[number := await self._added.get()]
-                if keep is not None and number in self.kept and number not in dialled:
+                if keep is not None and number in self.kept:
                     tasks.create_task(keep(number))
-                if number in self.executors.keys() - hosted:
-                    hosted.add(number)
-                    tasks.create_task(self.executors[number].run())
-                    tasks.create_task(
-                        share_labels(self.executors[number].core, self.uplinks, self.ask)
-                    )
-                if number in dialled:
-                    continue
-                dialled.add(number)
                 tasks.create_task(uplink.mesh.dial())
                 if self.profile.is_runner:
                     tasks.create_task(uplink.to_others.keep_probing())
 
     async def keep(self, data: Path, own: OwnIdentity, vouched_for: range, number: int) -> None:
         """Keep this node's copy of a partition until cancelled."""
-        folder, executor = worker_folder(data, number), self.executors[number]
+        folder, executor = worker_folder(data, number), self.executor.channel(number)
         caller = self.uplinks[number].to_own_node
         vouched = number in vouched_for
         await own.wait_for_partition(number)
@@ -306,23 +301,21 @@ class Worker:
     async def hand_over(self, grades_end_at: Callable[[], float]) -> None:
         """Give up leadership, slots and waiting jobs, as far as others can take them."""
         self._is_stopping = True
-        for executor in self.executors.values():
-            executor.grades_end_at = grades_end_at
-            executor.drain()
+        self.executor.grades_end_at = grades_end_at
+        self.executor.drain()
         self._usage.hurry()
         await asyncio.gather(*(partition.hand_over() for partition in self.partitions.values()))
 
     async def finish_steps(self, until: float) -> None:
         """Start no more steps, and wait for the running ones to be committed."""
-        cores = {number: executor.core for number, executor in self.executors.items()}
-        for core in cores.values():
-            core.stop_starting()
+        (core := self.executor.core).stop_starting()
         in_touch_at = self._now()
-        while (busy := [n for n in cores if not cores[n].is_idle]) and self._now() < until:
+        while not core.is_idle and self._now() < until:
             # If an election never ends, the executor drops its jobs and so becomes idle.
             if any(
-                cores[n].attachment.node is not None or self.uplinks[n].reaches_majority
-                for n in busy
+                leader.node is not None or self.uplinks[number].reaches_majority
+                for number, leader in core.attachments.items()
+                if leader.counts.normal or leader.counts.background or leader.failures
             ):
                 in_touch_at = self._now()
             elif self._now() - in_touch_at > _STRANDED_S:
@@ -332,12 +325,11 @@ class Worker:
         await asyncio.gather(self._spending.catch_up(_CATCH_UP_S), self._usage.catch_up(usage_s))
 
     async def report(self, partition: int) -> list[WorkerReport]:
-        """Every partition's executors are asked, so a process answers for its first only."""
-        if partition != min(self.executors):
+        """Every partition is asked, so a process answers through only one."""
+        if partition != self._reports_through:
             return []
         await self._spending.catch_up(_CATCH_UP_S)
         now, kept = self._now(), self.partitions.values()
-        routers = [executor.core.router for executor in self.executors.values()]
         full_in = [p.space.full_in_s for p in kept if p.space.full_in_s is not None]
         vitals = self._vitals.report(now)
         unplaced = [job for each in kept for job in each.leader.unplaced_jobs()]
@@ -345,9 +337,9 @@ class Worker:
             node=self.profile.machine,
             worker=self.profile.worker,
             shards_led=sum(len(p.leader.shards) for p in kept),
-            jobs_in_flight=sum(len(executor.core.runs) for executor in self.executors.values()),
-            servers=[load for each in self.executors.values() for load in each.server_loads(now)],
-            models=[load for router in routers for load in router.model_loads(now)],
+            jobs_in_flight=len(self.executor.core.runs),
+            servers=self.executor.server_loads(now),
+            models=list(self.executor.core.router.model_loads(now)),
             counters=self._counters,
             cpu_s=time.process_time(),
             disk_free_bytes=min((p.space.free_bytes for p in kept), default=0),
@@ -380,54 +372,38 @@ class Worker:
 
     def _recount(self, known: Generations) -> None:
         if known > self.generations:
-            self.generations, self._shared_slots.partitions = known, known.partitions
+            self.generations = known
             self._add_partitions()
             for partition in self.partitions.values():
                 partition.recount(known)
 
     def _add_partitions(self) -> None:
-        profile, config, count = self.profile, self._config(), self.generations.opened
-        own = partitions_served(profile, self._workers, count)
+        profile, count = self.profile, self.generations.opened
         self.kept = range(profile.worker, 0 if profile.is_runner else count, self._workers)
-        lacking = set[int]()
-        if profile.worker == 0 and shares_slots(config.models, count):
-            # Requests can take turns at a slot only within one process.
-            own = range(count)
-            lacking = set(own) - self.executors.keys()
-        shared = self._counters, self.load, self.stir, self.model_ids, self._shared_slots
-        for number in sorted({*range(len(self.uplinks), count), *lacking}):
-            if number in (own or [profile.worker % count]):
-                self.executors[number] = executor = ExecutorHost(
-                    profile, config, *shared, self._spending
-                )
-                executor.core.demand = self._vitals.demand
-                executor.core.settings_gate.known = self._known_settings
-                if self._settings.are_usable:
-                    executor.configure(config, is_committed=True)
-            if number in self.uplinks:
-                self.uplinks[number].add_executor(self.executors[number])
-            else:
-                self.uplinks[number] = self._uplink(number)
+        for number in range(len(self.uplinks), count):
+            self.uplinks[number] = self._uplink(number)
             self._added.put_nowait(number)
 
     def quota_refusal(self, tenant: str) -> Problem | None:
         return self._metering.refusal(tenant)
 
     def count_forwarded(self, tenant: str, model: str, tokens: int) -> None:
-        next(iter(self.executors.values())).usage.count_forwarded(tenant, model, tokens)
+        self.executor.usage.count_forwarded(tenant, model, tokens)
+
+    def _read_roster(self) -> None:
+        self.executor.hear_roster(Roster.of(self._settings.documents.get(ROSTER)))
 
     def _known_settings(self) -> KnownSettings:
         return KnownSettings(self._settings.version, self._settings.current_at)
 
     async def _record_vitals(self) -> None:
         while True:
-            steps_left = [host.core.router.steps_left() for host in self.executors.values()]
+            steps_left = [self.executor.core.router.steps_left()]
             self._vitals.observe(self._now(), self._config(), steps_left)
             await next_tick(1.0)
 
     def _tokens_used(self, tenants: Collection[str]) -> Counter[str]:
-        hosts = self.executors.values()
-        return sum((host.usage.of(tenants, host.core.attempts) for host in hosts), Counter())
+        return +self.executor.usage.of(tenants, self.executor.core.attempts)
 
     async def _measure_load(self) -> None:
         cpu_s = 0.0
@@ -438,13 +414,12 @@ class Worker:
             due_at = self._now() + (wait_s := until_tick_s(_LOAD_TICK_S * (1 + is_idle)))
             await asyncio.sleep(wait_s)
             now = self._now()
-            lag = max([executor.core.ready.lag(now) for executor in self.executors.values()])
-            self.load.observe(now - due_at, lag)
+            self.load.observe(now - due_at, self.executor.core.ready.lag(now))
             self.cpu.pauses.tick()
 
     def _uplink(self, number: int) -> Uplink:
-        profile, executor = self.profile, self.executors.get(number)
-        guest = Guest(profile, number, executor is not None, self.layout)
+        profile, executor = self.profile, self.executor.channel(number)
+        guest = Guest(profile, number, True, self.layout, number == self._reports_through)
         report: Callable[[], Awaitable[object]] = partial(self.report, number)
         uplink = Uplink(guest, self._config, executor, report, is_kept_here=number in self.kept)
         uplink.best_book, uplink.needs_others = self._best_book, lambda: uplink.is_adrift

@@ -442,8 +442,13 @@ class Dispatcher:
         requests.abandon(self._state, now, run)
         self.room.note_preemption(now, run)
         step.attempts -= 1
-        if step.ticket is None and all(other.stalled for other in step.runs):
+        if step.ticket is not None or not all(other.stalled for other in step.runs):
+            return
+        if step.runs or run.is_unsent or run.task.is_background or not self._is_full():
             self.postpone(step, now)
+        else:
+            # A postponed step passes the queue, and would take back the slot that it gave up.
+            self.start(now, step)
 
     def _is_full(self) -> bool:
         slots = 0
