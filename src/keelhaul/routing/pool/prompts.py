@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from bisect import bisect_right
 from itertools import islice
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -30,7 +30,7 @@ LATEST_HOLDERS = 2
 HOT_REQUESTS = 3.0
 
 
-class Match(NamedTuple):
+class Match(msgspec.Struct, frozen=True, gc=False):
     """What one server has of a prompt, in characters."""
 
     # What it has read and not been seen to evict, and what it is expected to have of that.

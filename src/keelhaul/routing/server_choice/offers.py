@@ -35,6 +35,9 @@ LIVE_FACTOR = 4.0
 # In a model of at least this many servers, one is kept free of prompts that take this long to read,
 # for this long after a live step with a quick prompt.
 FEWEST_TO_KEEP_ONE, LONG_READING_S, HURRIED_FOR_S = 4, 1.5, 2.0
+# The number of a server's requests sets its pace, and their tokens say how long that will last. Its
+# load is a geometric mean in which the number has this weight.
+COUNT_WEIGHT = 0.45
 
 
 class Offer(msgspec.Struct, gc=False):
@@ -61,7 +64,8 @@ def compare(now: float, step: Step, choice: Choice, path: Path, servers: list[Se
         if server in offers:
             continue
         # Even an empty server takes the step's own time, which load can about double.
-        load = (server.reserved_tokens + server.silent_tokens) / (server.slots or 1)
+        if (load := server.reserved_tokens + server.silent_tokens) > 0:
+            load *= math.pow(len(server.runs) * tokens / load, COUNT_WEIGHT) / (server.slots or 1)
         # A slow one counts as full, so that it is a last resort even for a short step.
         load = 1.0 if server.slowness > TOO_SLOW_FOR_HASTE else load / (load + tokens)
         cost_s = own_s * (1 + load)
@@ -71,7 +75,9 @@ def compare(now: float, step: Step, choice: Choice, path: Path, servers: list[Se
             cost_s += (server.reading_until - now) * (LIVE_FACTOR if job.task.is_live else 1)
         if adapter is not None:
             cost_s += model.adapters.load_s(adapter, server)
-        match = NO_MATCH if prefix is None else prefix.match(path, server)
+        match = NO_MATCH
+        if prefix is not None and server in path[0][0].holders:
+            match = prefix.match(path, server)
         silent_s = _silent_s(now, step, server) if server.awaited_at < now - SILENCE_S / 2 else 0.0
         is_failing = server.breaker.strikes and server.breaker.is_failing_for(now, job.tenant)
         if is_failing or silent_s > SILENCE_S / 2:
