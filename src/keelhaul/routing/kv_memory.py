@@ -51,6 +51,8 @@ def note_start(state: RouterState, now: float, run: Run) -> None:
     if memory.tokens < math.inf:
         run.own_tokens = memory_fit.need_tokens(step, run.choice, pinned_chars)
         memory.own_tokens += run.own_tokens
+        if run.task.is_background:
+            memory.background_tokens += _held_tokens(run)
         if memory_fit.needs_ahead(step, server):
             run.passing_tokens = memory_fit.need_tokens(step, run.choice, run.shared_chars)
             memory.passing_tokens += run.passing_tokens
@@ -82,7 +84,8 @@ def _pin(state: RouterState, run: Run, prefix: Prefix) -> int:
     known_blocks = bisect_left(EDGES, sum([chars for _, chars in path]))
     run.segment = server.memory.pin(model.prefixes, prefix.keys_on(model))
     if not run.is_side:
-        state.claims.settle(prefix, server, run.segment, known_blocks)
+        may_claim = model.has_known_memory and not run.task.is_background
+        state.claims.settle(prefix, server, known_blocks, run.segment if may_claim else None)
     return EDGES[len(prefix.keys)]
 
 
@@ -99,6 +102,9 @@ def note_end(now: float, run: Run) -> None:
         model = server.model
         weight = min(_held_tokens(run) / (TURNOVER_SERVERS * memory.whole_tokens), 1.0)
         model.turnover_s += weight * (now - run.started_at - model.turnover_s)
+    if run.task.is_background:
+        left = memory.background_tokens - _held_tokens(run) if server.background > 1 else 0.0
+        memory.background_tokens = max(left, 0.0)
     if server.runs:
         memory.own_tokens -= run.own_tokens
         memory.passing_tokens -= run.passing_tokens
@@ -179,7 +185,7 @@ def _revise(now: float, server: Server) -> None:
         _watch_for_preemption(now, server)
     if memory.tokens == math.inf:
         return
-    memory.own_tokens = tokens = token_seconds = 0.0
+    memory.own_tokens = memory.background_tokens = tokens = token_seconds = 0.0
     for run in server.runs:
         written = run.streamed_chars / speed.chars_per_token
         if speed.unseen_tokens >= 1 or (speed.samples and not written):
@@ -189,6 +195,7 @@ def _revise(now: float, server: Server) -> None:
         run.own_tokens += memory_fit.output_tokens(run, written)
         memory.own_tokens += run.own_tokens
         held = _held_tokens(run)
+        memory.background_tokens += held * run.task.is_background
         tokens, token_seconds = tokens + held, token_seconds + held * (now - run.started_at)
     memory.age_s = token_seconds / max(tokens, 1.0)
     memory.evict()

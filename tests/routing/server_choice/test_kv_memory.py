@@ -160,6 +160,37 @@ def test_slots_that_prove_to_share_one_context_get_only_what_fits_in_that():
     assert pool.load("only-0").kv_tokens == KV_TOKENS
 
 
+def test_background_requests_give_up_their_memory_and_keep_no_step_from_the_strong_model():
+    pool = MemoryPool(models(1, 32, contexts=ROOMY))
+    warm(pool).run(70)
+    pool.length = lambda attempt: 2000 if attempt.task.is_background else 100
+    for _ in range(4):
+        pool.prompt(42_000, priority="background", step=StepRequest(models=("large",)))
+    pool.run(8)
+    assert pool.load("large-0").running == 2
+    task = pool.prompt(40_000, live=True)
+    pool.run(5)
+    assert task.results[0].model == "large" and pool.most_held <= KV_TOKENS
+
+
+def test_a_server_may_pass_to_another_model_while_steps_wait_for_its_memory():
+    small, large = models(2, 32, contexts=ROOMY)
+    pool, step = MemoryPool([small, large]), StepRequest(models=("large",))
+    pool.prompt(5000, step=step)
+    tasks = [pool.prompt(60_000, step=step, deadline_s=900) for _ in range(24)]
+    moved = (
+        replace(small, servers=(*small.servers, "large-0")),
+        replace(large, servers=("large-1",)),
+    )
+    pool.router.hold(pool.now, moved, dict.fromkeys(pool.servers, 32))
+    for _ in range(3):
+        pool.prompt(60_000, step=StepRequest(models=("small",)), deadline_s=900)
+    sent = len(pool.sent)
+    pool.run(120)
+    assert set(tasks) <= set(pool.completed)
+    assert {each.server for each in pool.sent[sent:] if each.task in tasks} == {"large-1"}
+
+
 def test_a_prefix_that_requests_share_counts_once():
     pool = warm(MemoryPool(one_model(1)))
     for number in range(10):

@@ -406,7 +406,8 @@ class Dispatcher:
         freed, model.freed = model.freed, {}
         for line in [server.memory.line for server in freed]:
             for step in heapq.nsmallest(QUEUE_LOOKAHEAD, line, key=line.__getitem__):
-                if step in line:
+                # The server may have passed to another model.
+                if step in line and step in model.held_back:
                     self._take_slot(now, step, model.held_back[step][0])
 
     def refill(self, now: float, model: ModelState) -> None:

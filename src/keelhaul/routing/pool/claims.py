@@ -130,15 +130,20 @@ class Claims:
         conversation.turns_left = steps_left + turns
         conversation.growth_chars = round(min(turns, GROWTH_TURNS) * later.growth_chars)
 
-    def settle(self, prefix: Prefix, server: Server, leaf: Segment, shared_blocks: int) -> None:
-        """Moves the conversation, and its claim, to the server that was just sent its prompt."""
+    def settle(
+        self, prefix: Prefix, server: Server, shared_blocks: int, leaf: Segment | None
+    ) -> None:
+        """Moves the conversation, and its claim, to the server that was just sent its prompt.
+
+        `leaf` is where that prompt ends, or None if it is to have no claim.
+        """
         conversation = prefix.conversation
         self._withdraw(conversation)
         if conversation.server is None:
             conversation.shared_blocks = shared_blocks
         conversation.server, conversation.chars = server, prefix.chars
         conversation.blocks = len(prefix.keys)
-        if server.model.has_known_memory:
+        if leaf is not None:
             # Its own job's next step is certain, and so for now is whatever follows.
             conversation.claim = leaf, CERTAIN, conversation.growth_chars
             server.memory.claim(leaf, CERTAIN)

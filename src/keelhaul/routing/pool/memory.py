@@ -51,6 +51,8 @@ class Memory:
         self.own_tokens = 0.0
         # The part of the running requests' memory that went to steps which passed the line.
         self.passing_tokens = 0.0
+        # The part that background requests hold, which give way to any other.
+        self.background_tokens = 0.0
         # The mean age of the running requests, each weighted by its memory.
         self.age_s = 0.0
         # When to count their outputs again.
@@ -73,10 +75,9 @@ class Memory:
 
     @property
     def wanted_tokens(self) -> float:
-        """With the claims, and with the steps that wait."""
-        tokens = (
-            self.own_tokens + (self.running_chars + self._claimed / CERTAIN) / self._chars_per_token
-        )
+        """With the claims and the steps that wait, and without background requests."""
+        chars = self.running_chars + self._claimed / CERTAIN
+        tokens = self.own_tokens + chars / self._chars_per_token - self.background_tokens
         return tokens + sum([need for _, _, need in self.line.values()]) if self.line else tokens
 
     @property

@@ -79,6 +79,8 @@ def wait_s(server: Server, need: float, ahead: list[float]) -> float:
         lacking = max(used + sum(ahead) + need - _limit(server, need), 1.0)
     if lacking <= 0:
         return 0.0
+    if lacking <= memory.background_tokens:
+        return LEAST_TURNOVER_S
     # Before any request has ended, each is taken to be half done.
     turnover_s = max(server.model.turnover_s, 2 * memory.age_s, LEAST_TURNOVER_S)
     # Memory comes free in pieces of about the step's own size.

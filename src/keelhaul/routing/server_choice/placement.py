@@ -7,7 +7,7 @@ from keelhaul.routing.pool import prompts
 from keelhaul.routing.pool.crashes import MAX_CRASHES
 from keelhaul.routing.pool.prefixes import Path
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import SILENCE_S, Choice, Step
+from keelhaul.routing.pool.work import JUDGE, SILENCE_S, Choice, Step
 from keelhaul.routing.server_choice import memory_fit, offers, small_servers
 from keelhaul.routing.server_choice.offers import TOO_SLOW_FOR_HASTE, Offers
 
@@ -54,7 +54,8 @@ def pick(now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
     if offer.wait_s:
         step.short_of = best, offer.need_tokens
         return None
-    if step.original and offer.crowding_tokens > MOST_SIDE_CROWDING * best.memory.tokens:
+    is_optional = step.original is not None and step.reason != JUDGE
+    if is_optional and offer.crowding_tokens > MOST_SIDE_CROWDING * best.memory.tokens:
         return None
     if best.slowness > TOO_SLOW_FOR_HASTE and len(model.servers) > 1 and best is not awaited:
         # A step in a hurry waits for another slot, but for less time than this one would cost.
@@ -85,7 +86,7 @@ def _candidates(now: float, step: Step, choice: Choice, path: Path, rng: Random)
             return found
     found = Offers()
     if (adapter := offers.adapter_of(step, model)) is not None:
-        likely += model.adapters.holders(adapter)
+        likely += [server for server in model.adapters.holders(adapter) if server.model is model]
     elif likely and likely[0].is_open and len((last := path[-1][0]).holders) == 1:
         found = offers.compare(now, step, choice, path, [likely.pop(0)])
         # No other server can do better than an idle one that has all but the last segment.
