@@ -36,7 +36,8 @@ LIVE_FACTOR = 4.0
 # for this long after a live step with a quick prompt.
 FEWEST_TO_KEEP_ONE, LONG_READING_S, HURRIED_FOR_S = 4, 1.5, 2.0
 # The number of a server's requests sets its pace, and their tokens say how long that will last. Its
-# load is a geometric mean in which the number has this weight.
+# load is a geometric mean in which the number has this weight, where its memory is known. See
+# journal/kv-memory.md for why not elsewhere.
 COUNT_WEIGHT = 0.45
 
 
@@ -59,13 +60,16 @@ def compare(now: float, step: Step, choice: Choice, path: Path, servers: list[Se
     prefix = job.prefix if path else None
     own_s, worth_s = tokens * model.speed.token_s, 0.0 if prefix is None else cached_char_s(model)
     adapter = adapter_of(step, model) if job.permits.has_adapters else None
+    counts_requests = model.has_known_memory
     is_heavy = model.has_known_memory and memory_fit.is_heavy(step, choice)
     for server in servers:
         if server in offers:
             continue
         # Even an empty server takes the step's own time, which load can about double.
-        if (load := server.reserved_tokens + server.silent_tokens) > 0:
-            load *= math.pow(len(server.runs) * tokens / load, COUNT_WEIGHT) / (server.slots or 1)
+        load = server.reserved_tokens + server.silent_tokens
+        if counts_requests and load > 0:
+            load *= math.pow(len(server.runs) * tokens / load, COUNT_WEIGHT)
+        load /= server.slots or 1
         # A slow one counts as full, so that it is a last resort even for a short step.
         load = 1.0 if server.slowness > TOO_SLOW_FOR_HASTE else load / (load + tokens)
         cost_s = own_s * (1 + load)
