@@ -65,6 +65,7 @@ most of these runs also let the router's periodic work run less often.
 | Weighting a live step's wait behind other prompts, keeping one server clear of long ones, and leaving queued requests out of the fit of reading speed | Short prompts begun within 1 s at 0.6, 1.2 and 6 long ones a second, on a virtual clock | 89, 59, 55% | 99.5, 98, 94% |
 | A size guessed from paused streams, and load that counts silent requests | Reasoning, world 3 | 37.0% | 32.2% |
 | Reserving 40% of a new output, in place of 70% of all that is to come | Reasoning, world 4 | 33.8% | 28.1% |
+| Weighing a server's load partly by its number of requests | Short jobs, worlds 5 and 10 with one model, two seeds | 11.1% | 10.2% |
 
 Wrong guesses, and what gained nothing:
 
@@ -72,6 +73,10 @@ Wrong guesses, and what gained nothing:
   end as fast as others grow.
 - **Unseen reasoning had been timed as the reading of a prompt.** That made short prompts look
   thousands of times too slow to read. It is now timed as output. Its gain alone was not measured.
+- **Counting only requests** did better still on those short jobs (9.9%), but a long step must weigh
+  more than a short one. The blend changed nothing on the older rows (0.99 to 1.01 of 0.7.0's misses).
+  There it made a lasting overload refuse a few jobs in five seeds of six, against two, so servers
+  of unknown memory do without it.
 - **Making moves ten times dearer** cut them from 6.9 to 5.0% of turns, but added 6% to the misses.
   Some moves take a conversation up to a stronger model that has found room.
 - **Charging a step for how long it holds memory** changed nothing in four reasoning worlds (1.004).
@@ -80,13 +85,28 @@ Wrong guesses, and what gained nothing:
 
 ## Result
 
-The 64 sessions on real processes now find 96.1% of their prompts cached, of a possible 96.5%.
+These are single runs on three real nodes, with mock servers that have KV memory, on a busy machine.
+The figures for 0.7.0 are the studies', except the one marked.
+
+| | 0.7.0 | now |
+| --- | --- | --- |
+| 64 sessions on three models, with a session header: cached; first token, p50 | 29%; 10 s | 96.1% of a possible 96.5%; 0.11 s |
+| The same with no header | | 96.8% of 97.1%; 0.09 s |
+| One model: turns that changed server; cached | 12%; 96.1% (run again) | 1%; 98.0% of 98.0% |
+| Short prompts begun within 1 s, at 0.6, 1.2 and 6 long ones a second | 49, 3, 0% | 100, 100, 91% |
+| Long calls finished at 1.2 a second | 71 | 74 |
+| With 50 adapters, calls that loaded one | 58% | 1% |
+| A call on a hot prefix, where spreading evenly takes 1.06 s | 1.58 s | 1.13 s |
+| A later turn of a 4.2 MB conversation: first token | | 0.15 to 0.19 s |
+
+A real llama.cpp gave its size through `/props`. vLLM's and SGLang's names were checked against their
+source and against pages that others have published, but neither server was run.
 
 ## What is left
 
-- With one model, a rule that counts requests still has fewer late jobs than our count of predicted
-  tokens: 6.2 against 8.5% in reasoning's world 5. Some of that is copies of requests that think for
-  long unseen.
+- On reasoning alone, the rule that keeps sessions on one server had fewer misses in two open worlds
+  of eight, before the number of requests counted in a server's load. On short jobs it had fewer in
+  three, most of all where deadlines are tight and not stated.
 - In a cold pool nothing has ended yet, so the wait for memory is underestimated. A flood of long
   prompts is then admitted for about 20 s, and waits three times as long as it should.
 - The size of a silent server's memory is guessed only if it reports `cached_tokens` or pauses
