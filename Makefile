@@ -7,7 +7,7 @@ INSTALLED := $(VENV)/.installed
 UV := $(or $(shell command -v uv),.venv/tools/bin/uv)
 
 KINDS := test-unit test-simulation test-cluster
-.PHONY: demo test $(KINDS) test-upgrade test-heavy test-busy test-idle test-controls
+.PHONY: demo test test-slow $(KINDS) test-upgrade test-heavy test-busy test-idle test-controls
 .PHONY: lint format model-check simulate install
 .DEFAULT_GOAL := demo
 
@@ -15,7 +15,10 @@ demo: install
 	$(BIN)/keelhaul demo $(ARGS)
 
 test: install
-	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m 'not heavy' $(ARGS)
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m 'not (slow or heavy)' $(ARGS)
+
+test-slow: install
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 28 --dist loadgroup -m 'slow and not heavy' $(ARGS)
 
 $(KINDS): test-%: install
 	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m '$* and not heavy' $(ARGS)

@@ -14,7 +14,7 @@ os.environ["KEELHAUL_THROWAWAY"] = "1"
 os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 sys.dont_write_bytecode = False
 
-pytest_plugins = ["support.kinds", "support.open_bugs"]
+pytest_plugins = ["support.kinds", "support.open_bugs", "support.quick_run"]
 
 
 def pytest_collection_finish():
