@@ -60,7 +60,7 @@ budget of eight failures. The count lives in the executor, so a job that moves s
   steps left the lobby for one model's queue. It now passes later steps in every queue. In six runs
   after that, no urgent job was refused for queueing.
 
-`tests/routing/server_health/test_blame.py`, `test_crashes.py` and `tests/operations/test_blame_on_a_cluster.py` hold
+`tests/routing/server_health/test_blame.py`, `test_crashes.py` and `tests/contract/operations/test_blame_on_a_cluster.py` hold
 these cases.
 
 ## A limit that is never named

@@ -29,5 +29,5 @@ We first gave `Appended` a field. Its default is not left out of an array, so 0.
 
 ## The seeded test
 
-`tests/runtime/test_isolation_under_change.py` uses real processes, because the drivers read clocks and open sockets, and because it had to run unchanged on 0.6.0. So a seed fixes the events but not their timing.
+`tests/contract/runtime/test_isolation_under_change.py` uses real processes, because the drivers read clocks and open sockets, and because it had to run unchanged on 0.6.0. So a seed fixes the events but not their timing.
 Its servers know only which pool each text and key was meant for. With 8 clients, one run on 0.6.0 did not show S77. With 24, each of the two seeds tried did.

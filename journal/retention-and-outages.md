@@ -41,7 +41,7 @@ from the stamp. So a job that clients had only ever seen running ended and expir
 How many of the 19,108 were of this kind cannot be told from what was kept.
 
 The simulator had missed it in all its schedules because its check, too, took the stamp for the end.
-It now takes the commit, and catches the old behaviour within 50 seeds. `tests/storage/test_long_outage.py`
+It now takes the commit, and catches the old behaviour within 50 seeds. `tests/contract/storage/test_long_outage.py`
 is the real sequence on four nodes, and fails on `fcb9424`.
 
 ## The options

@@ -29,6 +29,9 @@ def pytest_itemcollected(item):
 
 
 def pytest_collection_modifyitems(items):
+    # Each contract test runs beside its package's other tests. Nearly all start real nodes, so
+    # together they would leave a machine short of CPU.
+    items.sort(key=lambda item: [part for part in item.path.parts if part != "contract"])
     # A test that asks for a longer time-out starts first, so that no run ends with it alone.
     items.sort(key=lambda item: item.get_closest_marker("timeout") is None)
 

@@ -123,3 +123,16 @@ def test_imports_run_one_way_inside_the_large_packages(package, layers):
             graph.setdefault(module[1], set()).update(inside - {module[1]})
     order = graphlib.TopologicalSorter(graph).static_order()
     assert [part for part in order if part in layers] == layers
+
+
+def test_contract_tests_use_only_what_users_can():
+    # The last three write a config, start processes and simulate model servers.
+    allowed = "keelhaul.client.", "keelhaul.config.", "keelhaul.local.", "keelhaul.sim."
+    paths = list((Path(__file__).parent / "contract").rglob("*.py"))
+    internals = {
+        (path.name, name)
+        for path in paths
+        for name in imports_in(path.read_text(), ())
+        if name.startswith("keelhaul") and not name.startswith(allowed)
+    }
+    assert paths and not internals

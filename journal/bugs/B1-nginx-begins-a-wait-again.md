@@ -9,7 +9,7 @@
 **Fix.** Each try of a wait is a new pass through a location, which sends `Keelhaul-Waited`. The node takes
 that off.
 
-**Test.** `test_a_wait_that_is_passed_on_keeps_its_end` in `tests/operations/test_behind_nginx.py`.
+**Test.** `test_a_wait_that_is_passed_on_keeps_its_end` in `tests/contract/operations/test_behind_nginx.py`.
 
 **Cost.** After eight failed tries, what is left of a wait can begin again.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It passes any request on after a 503.
 
-**Test.** `test_a_planned_stop_fails_no_chat` in `tests/operations/test_behind_nginx.py`.
+**Test.** `test_a_planned_stop_fails_no_chat` in `tests/contract/operations/test_behind_nginx.py`.
 
 **Cost.** None.

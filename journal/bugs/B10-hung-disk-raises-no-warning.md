@@ -8,6 +8,6 @@
 
 **Fix.** A write to the log that has taken 20 s, or to the archive 60 s, is told to the peers as trouble with the disk.
 
-**Test.** `test_a_node_whose_disk_hangs_is_named` in `tests/disk/test_read_errors.py`.
+**Test.** `test_a_node_whose_disk_hangs_is_named` in `tests/contract/disk/test_read_errors.py`.
 
 **Cost.** If a majority of disks hang, new jobs get `busy`.

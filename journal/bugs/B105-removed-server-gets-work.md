@@ -8,4 +8,4 @@
 
 **Fix.** Each is committed with salted hashes of its parameters, by which a machine finds it. See [the design](../model-identity.md).
 
-**Tests.** `tests/settings/test_removed_server_gets_work_again.py`, and `test_servers_that_differ_in_their_queries_are_found_in_an_older_file`.
+**Tests.** `tests/contract/settings/test_removed_server_gets_work_again.py`, and `test_servers_that_differ_in_their_queries_are_found_in_an_older_file`.

@@ -8,4 +8,4 @@
 
 **Fix.** The leader goes on from the fullest copy, and processes send what that lacks. See [the design](../counting-tokens-once.md).
 
-**Tests.** `tests/telemetry/test_quota_forgotten.py`, and `test_a_leader_with_an_empty_copy_learns_what_a_dead_process_used`.
+**Tests.** `tests/contract/telemetry/test_quota_forgotten.py`, and `test_a_leader_with_an_empty_copy_learns_what_a_dead_process_used`.

@@ -8,4 +8,4 @@
 
 **The fix.** Only a reply whose head says so closes its connection. After any other, the node stays for 0.5 s more, within `drain_s`, so that the next request does not cross the closing.
 
-**The test** is `tests/api/test_request_after_a_stream.py`.
+**The test** is `tests/contract/api/test_request_after_a_stream.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Issuing or deleting a key leaves the version alone, since `apply` replaces no such key.
 
-**Tests.** `tests/settings/test_issuing_keys_blocks_apply.py`.
+**Tests.** `tests/contract/settings/test_issuing_keys_blocks_apply.py`.

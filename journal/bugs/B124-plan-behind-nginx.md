@@ -8,4 +8,4 @@
 
 **Fix.** `/v1/plan` and `/v1/traffic`, which may take 15 s with no `wait`, get the chats' time, also on a later try.
 
-**Test.** `tests/api/test_plan_behind_nginx.py`.
+**Test.** `tests/contract/api/test_plan_behind_nginx.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `check` also goes by its sample's fingerprint.
 
-**Test.** `tests/cli/test_check_passes_proxied_llama_cpp.py`.
+**Test.** `tests/contract/cli/test_check_passes_proxied_llama_cpp.py`.

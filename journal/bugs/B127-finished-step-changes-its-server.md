@@ -8,4 +8,4 @@
 
 **Fix.** They are numbered in the order of the commits.
 
-**Test.** `tests/api/test_finished_step_changes_its_server.py`.
+**Test.** `tests/contract/api/test_finished_step_changes_its_server.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a stream is closed. A body, id or idempotency key that cannot be sent is an `InvalidRequest`.
 
-**Test.** `tests/api/test_small_faults.py` and `tests/client/test_decimal_that_is_no_number.py`.
+**Test.** `tests/contract/api/test_small_faults.py` and `tests/client/test_decimal_that_is_no_number.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The command asks it not to, and reports that job as refused.
 
-**Test.** `tests/cli/test_submit_after_a_deletion.py`.
+**Test.** `tests/contract/cli/test_submit_after_a_deletion.py`.
 
 **Cost.** To run a deleted job again takes another key.

@@ -8,4 +8,4 @@
 
 **Fix.** That edit of the models waits for `apply` as a whole, with an alert.
 
-**Tests.** `tests/settings/test_reload_empties_a_tenants_list.py`.
+**Tests.** `tests/contract/settings/test_reload_empties_a_tenants_list.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A merge does not drain every server unless the file does so too.
 
-**Test.** `tests/settings/test_drain_after_a_left_out_return.py`.
+**Test.** `tests/contract/settings/test_drain_after_a_left_out_return.py`.

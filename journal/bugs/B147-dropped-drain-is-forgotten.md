@@ -10,4 +10,4 @@
 
 If `apply` drains one server and a stale file removes the only other, the model has none. That was left, since using either would send text where an operator has ruled it out.
 
-**Tests.** `tests/settings/test_dropped_drain_is_forgotten.py`, and `test_a_drain_that_was_left_out_is_made_once_there_is_another_server`.
+**Tests.** `tests/contract/settings/test_dropped_drain_is_forgotten.py`, and `test_a_drain_that_was_left_out_is_made_once_there_is_another_server`.

@@ -8,6 +8,6 @@
 
 **Fix.** `prompt_tokens_details` lists parts of `prompt_tokens`, so what stands there is not added. It still is if the count cannot hold it, or is too low for the prompt's words.
 
-**Test.** `tests/backends/test_sound_replies_near_broken_ones.py` and `tests/money/test_billing.py`.
+**Test.** `tests/contract/backends/test_sound_replies_near_broken_ones.py` and `tests/money/test_billing.py`.
 
 **Limit.** A gateway that lists a small cache there, and yet leaves it out of `prompt_tokens`, is believed.

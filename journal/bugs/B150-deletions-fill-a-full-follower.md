@@ -8,4 +8,4 @@
 
 **Fix.** Only rows within the archive's range are noted ahead. The others come with their pages.
 
-**Test.** `tests/disk/test_deletions_on_a_full_follower.py`.
+**Test.** `tests/contract/disk/test_deletions_on_a_full_follower.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** An operator's key counts as `default`'s. So a lone tenant stops at about 90%, unless `default` has a list of models without the paid one.
 
-**Tests.** `tests/money/test_operators_jobs_get_no_share.py`.
+**Tests.** `tests/contract/money/test_operators_jobs_get_no_share.py`.

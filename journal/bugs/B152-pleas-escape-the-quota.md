@@ -8,4 +8,4 @@
 
 **Fix.** Such an error counts as the estimated prompt and `max_tokens`.
 
-**Test.** `tests/money/test_pleas_escape_the_quota.py`.
+**Test.** `tests/contract/money/test_pleas_escape_the_quota.py`.

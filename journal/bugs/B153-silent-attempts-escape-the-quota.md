@@ -10,4 +10,4 @@
 
 **Cost.** At first a short outage could use up the whole quota: see B160. What a model reasons unseen before a time-out cannot be known, and is not counted.
 
-**Test.** `tests/money/test_silent_attempts_and_the_quota.py`.
+**Test.** `tests/contract/money/test_silent_attempts_and_the_quota.py`.

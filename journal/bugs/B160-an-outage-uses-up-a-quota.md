@@ -12,4 +12,4 @@
 
 **Limit.** A step that is silent several times counts one prompt. One that moves to another executor may count it once more.
 
-**Test.** `test_retries_in_a_short_outage_add_nothing_to_the_count` in `tests/money/test_silent_attempts_and_the_quota.py`.
+**Test.** `test_retries_in_a_short_outage_add_nothing_to_the_count` in `tests/contract/money/test_silent_attempts_and_the_quota.py`.

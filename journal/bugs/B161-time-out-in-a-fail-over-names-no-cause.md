@@ -14,4 +14,4 @@
 
 **Limit.** Other obstacles, such as a server's last error, are known only to an executor, and no promise names them. [B176](B176-more-time-outs-name-no-budget.md) has graphs and background jobs.
 
-**Tests.** `tests/money/test_time_out_in_a_fail_over.py`, `test_only_the_next_step_of_an_accepted_job_waits_for_money` and `test_a_time_out_names_the_leaders_obstacle_only_for_a_job_that_never_got_a_slot`.
+**Tests.** `tests/contract/money/test_time_out_in_a_fail_over.py`, `test_only_the_next_step_of_an_accepted_job_waits_for_money` and `test_a_time_out_names_the_leaders_obstacle_only_for_a_job_that_never_got_a_slot`.

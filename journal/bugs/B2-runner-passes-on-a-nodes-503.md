@@ -9,6 +9,6 @@
 **Fix.** It asks all, and takes the first that is ready.
 
 **Test.** `test_a_runner_stays_ready_while_a_node_drains_but_not_without_a_majority` in
-`tests/runtime/test_runner_beside_nodes.py`.
+`tests/contract/runtime/test_runner_beside_nodes.py`.
 
 **Cost.** A probe of a runner costs a call to each node.

@@ -11,6 +11,6 @@ runner.
 file leaves out, and which only asks whether it was removed.
 
 **Test.** `test_a_runner_starts_and_reloads_with_a_certificate_for_its_own_host` in
-`tests/runtime/test_runner_beside_nodes.py`.
+`tests/contract/runtime/test_runner_beside_nodes.py`.
 
 **Cost.** None. `keelhaul check` still judges a certificate as a node's.

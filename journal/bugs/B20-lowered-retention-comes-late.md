@@ -8,7 +8,7 @@
 
 **Fix.** The leader keeps the time of the last expiry instead.
 
-**Test.** `test_a_lowered_retention_applies_at_once` in `tests/consensus/test_real_restarts.py`.
+**Test.** `test_a_lowered_retention_applies_at_once` in `tests/contract/consensus/test_real_restarts.py`.
 
 **Cost.** None.
 

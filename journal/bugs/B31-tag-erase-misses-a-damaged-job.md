@@ -9,6 +9,6 @@ of C8.
 
 **Fix.** It carries their hashes, from the catalog.
 
-**Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/disk/test_damaged_jobs.py`.
+**Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/contract/disk/test_damaged_jobs.py`.
 
 **Cost.** None measured.

@@ -10,6 +10,6 @@ address, its jobs timed out.
 **Fix.** It means no servers, once it has been said twice. The alert stays.
 
 **Test.** `test_an_address_moves_on_from_a_model_that_was_scaled_to_zero` in
-`tests/runtime/test_host_names.py`.
+`tests/contract/runtime/test_host_names.py`.
 
 **Cost.** A name server that wrongly denies the name for 4 s takes the servers away until it recovers.

@@ -12,7 +12,7 @@ waits, by the subscription that carries drafts, which is already renewed through
 s, and then cancels only if nobody waits. A stopping node stays for that.
 
 **Test.** `test_a_broken_connection_to_a_live_node_fails_no_chat` and
-`test_a_chat_lasts_as_long_as_a_repeat_at_another_node_waits_for_it` in `tests/operations/test_behind_nginx.py`.
+`test_a_chat_lasts_as_long_as_a_repeat_at_another_node_waits_for_it` in `tests/contract/operations/test_behind_nginx.py`.
 Both failed before the fix.
 
 **Cost.** Behind a proxy, a real hang-up cancels 2 s later, or up to 5 s after a repeat. A repeat that takes over 2

@@ -11,6 +11,6 @@ those likely.
 it. Backup lines serve when all are passed over.
 
 **Test.** `test_a_dead_node_and_one_that_refuses_hide_no_sound_one` in
-`tests/operations/test_behind_nginx.py`.
+`tests/contract/operations/test_behind_nginx.py`.
 
 **Cost.** A node that answers one 503 gets nothing for 2 s, unless all do.

@@ -12,7 +12,7 @@ own offer.
 own turn, and confirms the lead, so none denies a job that exists. Bodies are not compared, since traces and trials
 make them differ, and a key can have only one job. A background job is judged by itself.
 
-**Test.** `tests/operations/test_one_key_under_overload.py`, and
+**Test.** `tests/contract/operations/test_one_key_under_overload.py`, and
 `test_a_refusal_answers_all_who_waited_with_its_key_and_no_later_caller`, which failed before the fix.
 
 **Cost.** A caller with another body under the same key may get a refusal that its own job would not have.

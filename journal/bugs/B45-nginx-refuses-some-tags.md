@@ -9,7 +9,7 @@
 **Fix.** The two tag calls are also at `/v1/tagged?tag=`, and the client sends such tags so. Refusing them at submit
 would not help the jobs that have them, and a tag may be any text.
 
-**Test.** `test_any_tag_can_be_cancelled_and_erased` in `tests/operations/test_behind_nginx.py`, which failed
+**Test.** `test_any_tag_can_be_cancelled_and_erased` in `tests/contract/operations/test_behind_nginx.py`, which failed
 before the fix.
 
 **Cost.** Two more routes.

@@ -8,6 +8,6 @@
 
 **Fix.** It exits 1 and names the nodes that ended with an error.
 
-**Test.** `test_up_exits_0_only_if_no_node_failed` in `tests/cli/test_up_command.py`.
+**Test.** `test_up_exits_0_only_if_no_node_failed` in `tests/contract/cli/test_up_command.py`.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ its end. It was a regression of B41's fix.
 for the job.
 
 **Test.** `test_a_chat_is_cancelled_though_its_node_dies_soon_after_the_hang_up` in
-`tests/operations/test_behind_nginx.py` was an expected failure, and now kills the leader too. Both cases failed
+`tests/contract/operations/test_behind_nginx.py` was an expected failure, and now kills the leader too. Both cases failed
 before the fix.
 
 **Cost.** Up to three cancels for one hang-up, and a new field in `Stop`. If both nodes die in those 2 s, or a

@@ -8,6 +8,6 @@
 
 **Fix.** It takes the file's address for the leader itself, and for each member that it reaches there.
 
-**Test.** `test_a_name_that_returned_and_then_got_another_machine_can_be_removed` in `tests/membership/test_following_members.py`, which failed without the fix.
+**Test.** `test_a_name_that_returned_and_then_got_another_machine_can_be_removed` in `tests/contract/membership/test_following_members.py`, which failed without the fix.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ silent, where a first try is closed after 30 s.
 
 **Fix.** They have a location of their own, with 30 s.
 
-**Test.** `test_a_stream_that_was_passed_on_ends_if_its_node_falls_silent` in `tests/operations/test_behind_nginx.py`
+**Test.** `test_a_stream_that_was_passed_on_ends_if_its_node_falls_silent` in `tests/contract/operations/test_behind_nginx.py`
 failed before the fix.
 
 **Cost.** None.

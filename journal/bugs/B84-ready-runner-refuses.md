@@ -7,4 +7,4 @@ at once, and answered 503 until it had joined too. A node's workers know their c
 
 **Fix.** A runner's further workers listen only once they are ready. Until then the first takes every connection.
 
-**Test.** `test_a_runner_that_is_ready_stays_so_while_its_other_workers_start` in `tests/runtime/test_runners.py`.
+**Test.** `test_a_runner_that_is_ready_stays_so_while_its_other_workers_start` in `tests/contract/runtime/test_runners.py`.

@@ -12,6 +12,6 @@ without end.
 (`eventloop/lookups.py`). A dial's time limit starts after its lookup.
 
 **Test.** `test_a_dead_nodes_silent_name_holds_up_neither_peers_nor_servers` in
-`tests/runtime/test_host_names.py`.
+`tests/contract/runtime/test_host_names.py`.
 
 **Cost.** A thread is started for each lookup. An address needs none.

@@ -10,6 +10,6 @@ every `servers_file`.
 **Fix.** Each source is read on a daemon thread of its own, and what is late is taken in a later round.
 
 **Test.** `test_a_silent_name_server_delays_neither_a_servers_file_nor_the_exit` in
-`tests/runtime/test_host_names.py`.
+`tests/contract/runtime/test_host_names.py`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts that too.
 
-**Tests.** `tests/jobs/test_reasoning_passes_the_size_limit.py`.
+**Tests.** `tests/contract/jobs/test_reasoning_passes_the_size_limit.py`.

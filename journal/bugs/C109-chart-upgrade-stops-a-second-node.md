@@ -16,4 +16,4 @@
 
 A server-side apply cannot remove the `rollingUpdate` field that Kubernetes filled in, even with `null`. So a release that Helm 4 installed needs one `kubectl patch`, or its upgrade is refused.
 
-**Tests.** `tests/operations/test_upgrade_beside_a_down_pod.py`, which also runs the manual's loop.
+**Tests.** `tests/contract/operations/test_upgrade_beside_a_down_pod.py`, which also runs the manual's loop.

@@ -9,6 +9,6 @@
 **Fix.** The monitor skips such a round, a reload that meets the error is refused, and the collector reads the
 process's size through a descriptor that it keeps.
 
-**Test.** `test_a_node_outlives_a_spell_with_no_descriptor_to_spare` in `tests/runtime/test_descriptors.py`.
+**Test.** `test_a_node_outlives_a_spell_with_no_descriptor_to_spare` in `tests/contract/runtime/test_descriptors.py`.
 
 **Cost.** None.

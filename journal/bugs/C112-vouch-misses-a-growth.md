@@ -8,4 +8,4 @@
 
 **Fix.** It covers those that the process opens later too. A current disk that lacked a partition has never voted in it. A disk that is not among its founders has no log there, and recovery ignores a vouch for that.
 
-**Tests.** `tests/membership/test_vouch_during_a_growth.py`.
+**Tests.** `tests/contract/membership/test_vouch_during_a_growth.py`.

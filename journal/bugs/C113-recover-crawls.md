@@ -8,4 +8,4 @@
 
 **Fix.** An empty range between damaged rows is left out, and such a look fetches two addresses. The first change alone left one segment, but still took over 30 s.
 
-**Tests.** `tests/recover/test_recover_crawls.py`.
+**Tests.** `tests/contract/recover/test_recover_crawls.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It syncs the folder and reads the mark back, and fails if that is still set.
 
-**Tests.** `tests/recover/test_recover_failed_sync.py`, `tests/recover/test_recovery_sweep.py`.
+**Tests.** `tests/contract/recover/test_recover_failed_sync.py`, `tests/recover/test_recovery_sweep.py`.

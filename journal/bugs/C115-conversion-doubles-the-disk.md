@@ -8,4 +8,4 @@
 
 **Fix.** Each file is judged by its own rows, and the log names a job of each that must stay. The status does not show them.
 
-**Test.** `tests/disk/test_conversion_doubles_the_disk.py`.
+**Test.** `tests/contract/disk/test_conversion_doubles_the_disk.py`.

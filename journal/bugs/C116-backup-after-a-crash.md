@@ -8,4 +8,4 @@
 
 **Fix.** A segment whose journal was empty has confirmed nothing. Our first try looked at the copy's journal, from which a damaged last entry is cut, and so passed real damage. An existing test caught that.
 
-**Test.** `tests/disk/test_backup_after_crash.py`.
+**Test.** `tests/contract/disk/test_backup_after_crash.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A handshake that is under way outlasts the request, and the next request takes its result. An absent node is still named after 4 s. TCP and TLS have 4.75 s, each later round trip has 3.5 s, and so has that answer. The cost is that a dial whose packets were dropped is begun again 3 s later, though the kernel repeats it meanwhile. The other triggers of K31 were not looked at.
 
-**Tests.** `tests/membership/test_far_node_cannot_join.py`. Its relays do not delay TCP's own handshake.
+**Tests.** `tests/contract/membership/test_far_node_cannot_join.py`. Its relays do not delay TCP's own handshake.

@@ -11,4 +11,4 @@ by the file as it was at the start.
 **Fix.** An ending is fatal only while a new cluster forms, which needs every node. `up` no longer has a time limit of its own for a
 stop, since each node bounds that itself.
 
-**Test.** `tests/cli/test_up_kills_its_nodes.py`.
+**Test.** `tests/contract/cli/test_up_kills_its_nodes.py`.

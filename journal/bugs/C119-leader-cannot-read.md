@@ -8,4 +8,4 @@
 
 **Fix.** A look-up that takes 8 s is trouble, which moves the lead. A client's read uses the peer's copy. See [L90](L90-shrink-to-an-unreadable-disk.md) for what the first try broke.
 
-**Test.** `tests/disk/test_leader_cannot_read.py`.
+**Test.** `tests/contract/disk/test_leader_cannot_read.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Waves stay wide, and each stub remembers its newest job for the last 64 filters. So each call gets further, and a repeat asks only the stubs that matter. A cursor that carried this would have needed a new message.
 
-**Tests.** `tests/bucket/test_batch_cannot_be_listed.py`, `tests/bucket/test_stubs.py`.
+**Tests.** `tests/contract/bucket/test_batch_cannot_be_listed.py`, `tests/bucket/test_stubs.py`.

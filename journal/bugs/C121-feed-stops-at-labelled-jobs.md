@@ -8,4 +8,4 @@
 
 **Fix.** After 1 s the page ends before the first verdict that has not been read. It always has its first job.
 
-**Tests.** `tests/bucket/test_feed_of_labelled_jobs.py`.
+**Tests.** `tests/contract/bucket/test_feed_of_labelled_jobs.py`.

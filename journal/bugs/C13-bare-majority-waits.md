@@ -11,7 +11,7 @@ served.
 position and term, if the reporters saw it stop and have heard of no start since.
 
 **Test.** `test_two_of_three_serve_again_after_a_crash_while_the_third_is_stopped` in
-`tests/consensus/test_real_restarts.py`; `test_planned_restarts.py`. The models fail if its position is ignored, if it
+`tests/contract/consensus/test_real_restarts.py`; `test_planned_restarts.py`. The models fail if its position is ignored, if it
 has started since, or if one witness speaks for all.
 
 **Cost.** Heartbeats are longer while a node is stopped.

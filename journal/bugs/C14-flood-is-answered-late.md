@@ -16,7 +16,7 @@ connections a turn. In three runs on a crowded machine the slowest answers took 
 
 **Test.** `test_a_flood_of_changes_is_handled_a_few_at_a_time` in `tests/api/test_shared_limits.py`, and the
 test after it.
-The flood itself is in `tests/operations/test_floods.py`.
+The flood itself is in `tests/contract/operations/test_floods.py`.
 
 **Cost.** In such a flood some requests get `unavailable` in place of `busy`, repeats among them.
 

@@ -10,4 +10,4 @@
 
 **Still open.** The port may close just after that trial. We weighed two cures and built neither. Treating every disk as current until the generation begins is unsafe: a node could forget a vote, and later acknowledge jobs for a deposed leader. Calling the growth off needs every process to shed partitions, and a way to tell an abandoned log on an old disk from its successor.
 
-**Tests.** `tests/membership/test_growth_never_ends.py`.
+**Tests.** `tests/contract/membership/test_growth_never_ends.py`.

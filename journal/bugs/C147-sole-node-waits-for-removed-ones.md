@@ -8,4 +8,4 @@
 
 **Fix.** Such a node answers for 2 s before it exits. Skipping the names that the disk saw removed is unsafe, since they may have been added again. So if those machines are gone, the node still needs its new file.
 
-**Tests.** `tests/membership/test_shrink_then_restart.py`.
+**Tests.** `tests/contract/membership/test_shrink_then_restart.py`.

@@ -9,7 +9,7 @@
 **Fix.** Bytes of an unfinished message are life. Heartbeats name the peers that are being received, which counts as
 an answer and keeps a leader in office. It confirms no read.
 
-**Test.** The first in `tests/consensus/test_slow_machines.py`, and
+**Test.** The first in `tests/contract/consensus/test_slow_machines.py`, and
 `test_an_entry_that_takes_seconds_to_arrive_deposes_no_leader`. The simulator's storms now narrow links.
 
 **Cost.** A leader that trickles one long message is waited for as long as bytes keep coming.

@@ -9,6 +9,6 @@ one for another.
 
 **Fix.** Arriving bytes keep both ends in reach, and no fetch is repeated while they come.
 
-**Test.** `test_a_paused_node_catches_up_beside_100_mb_of_unfinished_jobs` in `tests/consensus/test_slow_machines.py`.
+**Test.** `test_a_paused_node_catches_up_beside_100_mb_of_unfinished_jobs` in `tests/contract/consensus/test_slow_machines.py`.
 
 **Cost.** None measured.

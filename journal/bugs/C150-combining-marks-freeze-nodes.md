@@ -8,6 +8,6 @@
 
 **Fix.** A table gives the bytes that NFKC adds to each character, and those are summed. NFKD was not used: it would have set aside up to three times the money for Korean. Normalising in slices would have left U+FDFA slow.
 
-**Test.** `tests/money/test_combining_marks_freeze_nodes.py`.
+**Test.** `tests/contract/money/test_combining_marks_freeze_nodes.py`.
 
 **Cost.** Characters that shrink no longer offset those that grow, so a worst case can be slightly higher.

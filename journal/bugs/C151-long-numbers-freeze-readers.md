@@ -8,6 +8,6 @@
 
 **Fix.** A large member is parsed once for the job. Integers are read as `Decimal`, which takes linear time and compares exactly.
 
-**Test.** `tests/jobs/test_long_numbers_freeze_readers.py`.
+**Test.** `tests/contract/jobs/test_long_numbers_freeze_readers.py`.
 
 **Cost.** A parsed member of 16 KiB or more stays in memory with its job.

@@ -8,6 +8,6 @@
 
 **Fix.** A job scans each template once, and keeps the offsets of its names. A bound on a name's length would not have done: 20,000 unclosed names of 255 letters cost nearly as much.
 
-**Test.** `tests/jobs/test_template_is_read_for_each_item.py`.
+**Test.** `tests/contract/jobs/test_template_is_read_for_each_item.py`.
 
 **Cost.** Eight bytes for each name, and a small object for each template.

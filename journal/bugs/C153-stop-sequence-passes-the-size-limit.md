@@ -8,6 +8,6 @@
 
 **Fix.** It is counted.
 
-**Test.** `tests/jobs/test_stop_sequence_passes_the_size_limit.py`.
+**Test.** `tests/contract/jobs/test_stop_sequence_passes_the_size_limit.py`.
 
 **Cost.** None.

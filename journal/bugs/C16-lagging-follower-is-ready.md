@@ -8,6 +8,6 @@
 
 **Fix.** A node is not ready once that is 5 s old.
 
-**Test.** `test_a_follower_that_is_far_behind_is_not_ready` in `tests/consensus/test_slow_machines.py`.
+**Test.** `test_a_follower_that_is_far_behind_is_not_ready` in `tests/contract/consensus/test_slow_machines.py`.
 
 **Cost.** None.

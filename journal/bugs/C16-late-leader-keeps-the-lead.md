@@ -9,7 +9,7 @@
 **Fix.** An echo of a stamp over 5 s old is silence. A leader does not hand over for a peer that is late but moving,
 since the load would follow the lead.
 
-**Test.** `test_a_leader_whose_links_lag_gives_way` in `tests/consensus/test_slow_machines.py`, and the simulator's
+**Test.** `test_a_leader_whose_links_lag_gives_way` in `tests/contract/consensus/test_slow_machines.py`, and the simulator's
 ending `one_machine_runs_late`.
 
 **Cost.** A majority whose every round trip takes over 5 s now stops. It could answer no request in time before.

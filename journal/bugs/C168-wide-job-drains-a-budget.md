@@ -10,4 +10,4 @@
 
 **Cost.** A lone wide job can wait as long again as the outage. One with four or more items that always get 500 from a paid model fails later, and may reach its deadline first.
 
-**Test.** `tests/money/test_wide_job_drains_a_budget.py`.
+**Test.** `tests/contract/money/test_wide_job_drains_a_budget.py`.

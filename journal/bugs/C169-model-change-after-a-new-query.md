@@ -10,4 +10,4 @@
 
 **Limit.** An `apply` that changes `model` and also brings an unknown query still makes a new model, whose entry each file needs.
 
-**Test.** `tests/settings/test_model_change_after_a_new_query.py`.
+**Test.** `tests/contract/settings/test_model_change_after_a_new_query.py`.

@@ -12,4 +12,4 @@
 
 **The same mistake elsewhere.** `RollCall` dropped a distant node's answer after 5 s, so a slow caller could never add it. It now drops only an absence. A node that has gone since it answered gets the change called off, as at any later moment.
 
-**Tests.** `test_one_request_is_enough_although_the_trial_outlasts_it` and `test_a_request_after_a_refusal_has_all_its_time_again` in `tests/membership/test_growth_never_ends.py`, and `test_roll_call.py` beside it.
+**Tests.** `test_one_request_is_enough_although_the_trial_outlasts_it` and `test_a_request_after_a_refusal_has_all_its_time_again` in `tests/contract/membership/test_growth_never_ends.py`, and `test_roll_call.py` beside it.

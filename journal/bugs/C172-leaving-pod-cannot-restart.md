@@ -8,4 +8,4 @@
 
 **Fix.** The nodes run on `pods.toml`, which lists every pod. `keelhaul.toml` still lists the wanted nodes, so the commands that read it are unchanged.
 
-**Test.** `tests/operations/test_leaving_pod_restarts.py`.
+**Test.** `tests/contract/operations/test_leaving_pod_restarts.py`.

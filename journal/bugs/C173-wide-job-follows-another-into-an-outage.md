@@ -8,4 +8,4 @@
 
 **Fix.** A job that paces its trials of any server makes all its steps choosy, whatever its losses. The tester's case now makes 20 failed requests, spends 2.5, and completes.
 
-**Test.** `test_another_job_meets_the_outage_first` in `tests/money/test_wide_job_drains_a_budget.py`.
+**Test.** `test_another_job_meets_the_outage_first` in `tests/contract/money/test_wide_job_drains_a_budget.py`.

@@ -9,7 +9,7 @@
 **Fix.** A change that needs a stuck disk is refused. Each stage also waits until a majority of the new voters have
 saved it, and the first is called off after 20 s of that.
 
-**Test.** The last in `tests/consensus/test_slow_machines.py`, and two in
+**Test.** The last in `tests/contract/consensus/test_slow_machines.py`, and two in
 `tests/consensus/test_changing_membership.py`.
 
 **Cost.** None measured.

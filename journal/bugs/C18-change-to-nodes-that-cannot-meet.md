@@ -8,7 +8,7 @@
 
 **Fix.** Each stage waits until one new voter reaches a majority of them, by its own heartbeat.
 
-**Test.** `test_a_change_to_nodes_that_cannot_meet_changes_nothing` in `tests/consensus/test_slow_machines.py`, and
+**Test.** `test_a_change_to_nodes_that_cannot_meet_changes_nothing` in `tests/contract/consensus/test_slow_machines.py`, and
 one in `tests/consensus/test_changing_membership.py`.
 
 **Cost.** None measured.

@@ -11,7 +11,7 @@ refused every submit for good.
 the newest of a node in reach, and always its own node.
 
 **Test.** `test_the_majority_serves_after_a_late_node_has_come_and_gone`,
-`test_running_steps_survive_the_return_of_a_late_node` in `tests/membership/test_following_members.py`.
+`test_running_steps_survive_the_return_of_a_late_node` in `tests/contract/membership/test_following_members.py`.
 
 **Cost.** None.
 

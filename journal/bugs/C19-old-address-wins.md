@@ -11,7 +11,7 @@
 the file's address and at the recorded one, and a process at the file's displaces one at the other.
 
 **Test.** `test_a_node_that_returned_elsewhere_is_found_by_nodes_with_the_old_file` in
-`tests/membership/test_following_members.py`.
+`tests/contract/membership/test_following_members.py`.
 
 **Cost.** A node with an old file keeps dialling an address where nothing answers.
 

@@ -10,6 +10,6 @@ answers".
 **Fix.** They are dialled too whenever no majority of the known members is connected.
 
 **Test.** `test_a_runner_that_missed_a_move_finds_the_nodes_of_its_new_file` in
-`tests/membership/test_following_members.py`.
+`tests/contract/membership/test_following_members.py`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was tried, since it was found after the release's last change to the source. The price could be kept across a hand-back, or skipped when a cheap bound fits the balance. C150's fix stays, since it keeps one input from freezing a node.
 
-**Test.** `tests/money/test_waiting_jobs_are_priced_again.py`.
+**Test.** `tests/contract/money/test_waiting_jobs_are_priced_again.py`.

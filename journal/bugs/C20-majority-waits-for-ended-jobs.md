@@ -9,7 +9,7 @@
 **Fix.** A node that is up and that a majority needs may skip the rows that enough nodes had archived by their last
 word. It copies later rows first.
 
-**Test.** `test_two_of_three_accept_jobs_while_one_copies_the_ended_ones` in `tests/consensus/test_slow_machines.py`,
+**Test.** `test_two_of_three_accept_jobs_while_one_copies_the_ended_ones` in `tests/contract/consensus/test_slow_machines.py`,
 and two in `test_backfilling.py`. `spec/copies.pml` holds on three nodes with any number of lost disks (79,532
 states).
 

@@ -10,6 +10,6 @@
 are then read.
 
 **Test.** `test_the_feed_reaches_its_end_with_many_partitions_far_apart` in
-`tests/operations/test_crowds_of_readers.py`.
+`tests/contract/operations/test_crowds_of_readers.py`.
 
 **Cost.** One more read index for a page with jobs, if there are several partitions.

@@ -13,7 +13,7 @@ call itself starved, as each counted for 0.5 s at most. Two waits of `hand_over_
 since its average has given them seconds to. The wait for its last commits is on the real clock. If its answers are late too, its
 followers replace it (C27).
 
-**Test.** `test_a_starved_leader_under_load_gives_way_within_ten_seconds` in `tests/consensus/test_slow_machines.py`. Without this fix the
+**Test.** `test_a_starved_leader_under_load_gives_way_within_ten_seconds` in `tests/contract/consensus/test_slow_machines.py`. Without this fix the
 lead moved after 11.3 to 12.5 s, and once after 23 s with twice the callers. With it, it moved after 5.0 to 6.6 s in four runs.
 
 **Cost.** None measured.

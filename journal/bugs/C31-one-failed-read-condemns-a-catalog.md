@@ -8,6 +8,6 @@
 
 **Fix.** A scan that could not read everything is made again, three times in a second, and never gives that verdict.
 
-**Test.** `test_one_failed_read_at_a_start_condemns_no_catalog` in `tests/disk/test_read_errors.py`.
+**Test.** `test_one_failed_read_at_a_start_condemns_no_catalog` in `tests/contract/disk/test_read_errors.py`.
 
 **Cost.** None measured.

@@ -10,7 +10,7 @@ that were counted got 504. No job was lost.
 **Fix.** That of C27. Long messages only raise the round trip that is allowed, to 3 s. One message of any length still deposes nobody, since
 the echoes that waited behind it all come at once, and a lag must last.
 
-**Test.** `test_a_leader_whose_links_are_narrow_both_ways_gives_way` in `tests/consensus/test_slow_machines.py`, which failed without the
+**Test.** `test_a_leader_whose_links_are_narrow_both_ways_gives_way` in `tests/contract/consensus/test_slow_machines.py`, which failed without the
 fix. The finder's run now gets 120 of 120 accepted.
 
 **Cost.** See C27.

@@ -8,7 +8,7 @@
 
 **Fix.** Heartbeats say how many models have servers. A leader hands over if most of its peers have more.
 
-**Test.** `test_jobs_run_though_the_leaders_own_file_lists_no_server` in `tests/consensus/test_slow_machines.py`.
+**Test.** `test_jobs_run_though_the_leaders_own_file_lists_no_server` in `tests/contract/consensus/test_slow_machines.py`.
 
 **Cost.** One hand-over.
 

@@ -11,7 +11,7 @@ never is. Heartbeats carry that share of its time, at its recent worst. A leader
 are below 0.2.
 
 **Test.** `test_a_sound_majority_serves_beside_a_leader_that_is_starved_of_cpu` in
-`tests/consensus/test_slow_machines.py`; `test_who_leads.py`.
+`tests/contract/consensus/test_slow_machines.py`; `test_who_leads.py`.
 
 **Cost.** The node is not given the lead again for about half a minute.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Every witness must still attest, but from memory. The reporters and the node must still be a quorum.
 
-**Test.** `test_a_planned_restart_needs_no_write_of_a_witness` in `tests/consensus/test_real_restarts.py`;
+**Test.** `test_a_planned_restart_needs_no_write_of_a_witness` in `tests/contract/consensus/test_real_restarts.py`;
 `spec/restarts.pml` and `spec/replication.pml`.
 
 **Cost.** None.

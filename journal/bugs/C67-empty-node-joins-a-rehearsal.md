@@ -9,7 +9,7 @@ joined the copies, which called it. In one run it then stayed apart from its pee
 
 **Fix.** An answer wins over a call. A caller that has been through a restore or a vouch counts only if a node of the same epoch has answered at its address.
 
-**Test.** `test_an_empty_node_does_not_join_one_while_its_own_peers_are_away` in `tests/membership/test_rehearsals.py`, which failed without the fix.
+**Test.** `test_an_empty_node_does_not_join_one_while_its_own_peers_are_away` in `tests/contract/membership/test_rehearsals.py`, which failed without the fix.
 
 **Cost.** In a cluster that was ever restored or vouched for, an empty member whose file gives no live member's address waits, and says so.
 

@@ -10,7 +10,7 @@ they had opened were watched for that, and a reply comes back on the caller's.
 
 **Fix.** The connection of the call is watched.
 
-**Test.** `test_a_large_job_is_repaired_over_a_slow_link` in `tests/disk/test_damaged_jobs.py`. The same steps failed
+**Test.** `test_a_large_job_is_repaired_over_a_slow_link` in `tests/contract/disk/test_damaged_jobs.py`. The same steps failed
 before the fix.
 
 **Cost.** None that was seen. A repair still ends with the read that began it, so a job that takes longer than a

@@ -8,6 +8,6 @@
 
 **Fix.** An empty commit must first succeed. That takes the place of the one in doubt, whose rows are then cut off.
 
-**Test.** `test_commits_that_fail_again_and_again_take_no_more_room` in `tests/disk/test_read_errors.py`.
+**Test.** `test_commits_that_fail_again_and_again_take_no_more_room` in `tests/contract/disk/test_read_errors.py`.
 
 **Cost.** One more commit after a failure.

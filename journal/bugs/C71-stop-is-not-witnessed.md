@@ -10,7 +10,7 @@ for long links, and after a long step it was 2 s at most.
 
 **Fix.** The last write begins at 26 s whatever clients still do. The wait allows for two round trips as well as two syncs, and takes up to 3 s of that from running steps.
 
-**Test.** The three cases in `tests/runtime/test_witnessed_stops.py`, which failed without the fix.
+**Test.** The three cases in `tests/contract/runtime/test_witnessed_stops.py`, which failed without the fix.
 
 **Cost.** Beside slow disks or links, a step gets as little as 23 s to finish. A request that still waits for a commit at that point gets 504.
 

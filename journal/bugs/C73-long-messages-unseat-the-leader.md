@@ -8,7 +8,7 @@
 
 **Fix.** It also excuses a follower from which one is arriving.
 
-**Test.** `test_long_messages_from_both_followers_do_not_unseat_the_leader` in `tests/consensus/test_slow_machines.py`, and
+**Test.** `test_long_messages_from_both_followers_do_not_unseat_the_leader` in `tests/contract/consensus/test_slow_machines.py`, and
 `test_long_messages_on_links_that_are_all_narrow_move_nothing` in the simulator. Both failed without the fix.
 
 **Cost.** None.

@@ -25,4 +25,4 @@ leader from a queue. We left it out, as there was no time to test those cases. A
 and at least 1 MiB. On a fast or merely distant network it so doubles with each commit. A job waits 2 s for room and then gets `busy`, unless it is a repeat. Jobs of under 4 KiB packed never wait.
 The least size is large enough that a leader whose own links are narrow still lags, and gives way. Appends are not counted.
 
-**Test.** `test_a_flood_that_fills_every_link_moves_nothing` in `tests/consensus/test_slow_machines.py`, with 300 callers.
+**Test.** `test_a_flood_that_fills_every_link_moves_nothing` in `tests/contract/consensus/test_slow_machines.py`, with 300 callers.

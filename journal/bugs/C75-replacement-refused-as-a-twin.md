@@ -10,6 +10,6 @@ unknown epoch only once it has reached that peer itself, and was refused as a tw
 
 **Fix.** A node with no link of its own to a member hangs up on that member's twin as soon as another process answers at its address, even with a refusal.
 
-**Test.** `test_a_replacement_displaces_a_machine_that_still_runs_in_a_restored_cluster` in `tests/membership/test_following_members.py`, which failed without the fix.
+**Test.** `test_a_replacement_displaces_a_machine_that_still_runs_in_a_restored_cluster` in `tests/contract/membership/test_following_members.py`, which failed without the fix.
 
 **Cost.** The two machines race for the free place, so it may take a few redials.

@@ -8,7 +8,7 @@
 
 **Fix.** A reload saves them too, and the last file's address wins, unless the name has returned or is leaving.
 
-**Test.** `test_a_replaced_machine_is_found_once_the_file_leaves_its_node_out` in `tests/membership/test_following_members.py`. Both cases failed without the fix.
+**Test.** `test_a_replaced_machine_is_found_once_the_file_leaves_its_node_out` in `tests/contract/membership/test_following_members.py`. Both cases failed without the fix.
 
 **Cost.** One write of the identity file at a reload that changes an address.
 

@@ -10,6 +10,6 @@ s. With longer answers, every page of 1,000 got 503.
 **Fix.** The larger of the two counts. The loop turns after 256 KiB, and a partition's part of a page ends after 32
 MiB. The other tenant's slowest job then took 0.4 s.
 
-**Test.** `tests/api/test_feed_of_large_requests.py` failed before the fix.
+**Test.** `tests/contract/api/test_feed_of_large_requests.py` failed before the fix.
 
 **Cost.** Pages of jobs with large requests are shorter.

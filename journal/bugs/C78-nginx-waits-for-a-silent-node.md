@@ -10,7 +10,7 @@ connections.
 
 **Fix.** A try gets 12 s. Chats, streams and waits have locations of their own, for later rounds too.
 
-**Test.** `test_a_silent_node_holds_no_submit_or_read_for_long` in `tests/operations/test_behind_nginx.py` failed
+**Test.** `test_a_silent_node_holds_no_submit_or_read_for_long` in `tests/contract/operations/test_behind_nginx.py` failed
 before the fix. The two tests after it cover later rounds and long requests.
 
 **Cost.** A longer file. A chat or wait at a silent node still lasts until its own limit. If the other nodes are busy,

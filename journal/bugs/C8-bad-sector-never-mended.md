@@ -11,6 +11,6 @@ feedback and deletion.
 that cannot be overwritten is tried again later, and fails no commit. An answer that is still arriving is waited for
 past the usual second.
 
-**Test.** `test_a_bad_sector_on_the_leader_costs_no_request` in `tests/disk/test_read_errors.py`.
+**Test.** `test_a_bad_sector_on_the_leader_costs_no_request` in `tests/contract/disk/test_read_errors.py`.
 
 **Cost.** None measured.

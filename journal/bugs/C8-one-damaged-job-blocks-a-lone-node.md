@@ -10,7 +10,7 @@
 there, and it can be deleted. It goes to a new node as a marker once every voter has said that it has no copy, and after
 EIO only once that has lasted 10 s. Reading a marker asks the peers again.
 
-**Test.** The first two tests in `tests/disk/test_damaged_jobs.py`.
+**Test.** The first two tests in `tests/contract/disk/test_damaged_jobs.py`.
 
 **Cost.** Growing past unreadable jobs takes 10 s for each. Reports leave a marker out.
 

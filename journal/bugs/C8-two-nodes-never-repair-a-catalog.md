@@ -8,6 +8,6 @@
 
 **Fix.** It does so if they are enough to recover from. Its log and the old archive stay meanwhile.
 
-**Test.** `test_one_of_two_nodes_copies_a_damaged_catalog_from_the_other` in `tests/disk/test_damaged_jobs.py`.
+**Test.** `test_one_of_two_nodes_copies_a_damaged_catalog_from_the_other` in `tests/contract/disk/test_damaged_jobs.py`.
 
 **Cost.** Two nodes accept nothing for the moment in which one reopens its folder.

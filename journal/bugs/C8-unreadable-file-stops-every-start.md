@@ -11,7 +11,7 @@ empty one. Until the node has been up on that, the old one is put back as soon a
 With `--vouch` it is kept as far as it reads. Errors name their file.
 
 **Test.** `test_a_node_starts_despite_one_bad_sector`, `test_logs_that_could_not_be_read_are_put_back` and the test of a
-vouched lone node in `tests/disk/test_read_errors.py`.
+vouched lone node in `tests/contract/disk/test_read_errors.py`.
 
 **Cost.** None.
 

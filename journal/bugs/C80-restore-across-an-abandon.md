@@ -22,4 +22,4 @@ Moving the folder away keeps the only copy, so the manual says that. `HOLDER_JOI
 the holder is emptied.
 
 **Ended by** [`keelhaul recover`](../recover.md). It merges the folders before any node runs, and `--abandon-missing-jobs` is gone. The test is now
-`test_jobs_that_were_abandoned_stay_gone_and_a_backup_from_before_that_is_no_obstacle` in `tests/recover/test_histories_of_0_5.py`.
+`test_jobs_that_were_abandoned_stay_gone_and_a_backup_from_before_that_is_no_obstacle` in `tests/contract/recover/test_histories_of_0_5.py`.

@@ -41,7 +41,7 @@ No check of safety failed.
 
 The latest answer took 14.7 s. Most refusals were the documented 503 for a request that has not had its turn.
 
-**Test.** `test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly` in `tests/operations/test_floods.py` may
+**Test.** `test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly` in `tests/contract/operations/test_floods.py` may
 fail.
 
 **Tried.** Letting one refusal for CPU speak, at the door, for all of a tenant's kinds of job gave 139 in one run.

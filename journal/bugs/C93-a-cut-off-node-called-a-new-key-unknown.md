@@ -9,4 +9,4 @@ The status paths, which stay open to the last known operators' keys, did not wai
 
 **Fix.** A wait that runs out is a 503, on every path. So a made-up key with the issued prefix also gets 503 at a node that is cut off.
 
-**Test.** `tests/settings/test_new_key_at_a_cut_off_node.py`. It fails without either half of the fix.
+**Test.** `tests/contract/settings/test_new_key_at_a_cut_off_node.py`. It fails without either half of the fix.

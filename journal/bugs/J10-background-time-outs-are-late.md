@@ -12,7 +12,7 @@ at 1,500 a tick (one run each). The promise is 10 s.
 
 **Test.** `test_a_batch_with_one_cut_off_times_out_at_over_ten_thousand_a_second` in
 `tests/leader/test_background_queue.py`. `test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off`
-in `tests/operations/test_jobs_beside_trouble.py` runs 200,000 on a real node.
+in `tests/contract/operations/test_jobs_beside_trouble.py` runs 200,000 on a real node.
 
 **Cost.** Ticks of about 0.1 s while a batch times out.
 

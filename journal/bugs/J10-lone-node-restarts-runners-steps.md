@@ -10,6 +10,6 @@ runner had dialled.
 **Fix.** With unfinished jobs, it waits until its process has run for a second.
 
 **Test.** `test_a_runners_step_outlives_a_restart_of_the_only_node` in
-`tests/operations/test_jobs_beside_trouble.py`.
+`tests/contract/operations/test_jobs_beside_trouble.py`.
 
 **Cost.** Up to a second at a lone node's start.

@@ -4,4 +4,4 @@
 
 It is [J92](J92-restart-in-a-brief-removal.md) with a prompt so long that the small model is never tried. The cause and the fix are the same.
 
-**Test.** `tests/settings/test_restart_ends_the_wait_for_a_roomy_model.py`.
+**Test.** `tests/contract/settings/test_restart_ends_the_wait_for_a_roomy_model.py`.

@@ -10,4 +10,4 @@
 A recount that spoils the cache was weighed too, and not built. It may reach another replica, and [such probes passed cut prompts](W164-small-count-hides-a-cut-prompt.md#the-small-probe), so it would trade this failure for a wrong answer.
 The error now names `low_prompt_counts`, which [can be set during an upgrade](J103-no-vouching-before-finalize.md).
 
-**Test.** `tests/backends/test_sound_replies_near_broken_ones.py` has the expected failure, the setting and the error.
+**Test.** `tests/contract/backends/test_sound_replies_near_broken_ones.py` has the expected failure, the setting and the error.

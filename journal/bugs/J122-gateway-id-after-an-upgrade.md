@@ -9,4 +9,4 @@
 **Fix.** None by default. The tester proposed to accept the text's id once, if the opening chunk has the recorded one. But W186's gateway, which falls back after its opening chunk, has the same record and sends the same bytes. Its fallback would be committed, and would become the server's name.
 The error now names `keelhaul apply` and `changing_ids`, which [can be set during the upgrade](J103-no-vouching-before-finalize.md).
 
-**Test.** `tests/backends/test_sound_replies_near_broken_ones.py` has the expected failure and the error.
+**Test.** `tests/contract/backends/test_sound_replies_near_broken_ones.py` has the expected failure and the error.

@@ -10,4 +10,4 @@
 At the step's own limit a plea is `unusable_output`, like an output that was all reasoning. As `rejected`, the router could have gone on to guess at lower limits.
 The model has run by the time of such an error, so it is now priced as the worst case, where it was free.
 
-**Test.** `tests/backends/test_sound_replies_near_broken_ones.py`, `test_an_error_that_asks_for_more_tokens_is_a_cut` and `tests/money/test_billing.py`.
+**Test.** `tests/contract/backends/test_sound_replies_near_broken_ones.py`, `test_an_error_that_asks_for_more_tokens_is_a_cut` and `tests/money/test_billing.py`.

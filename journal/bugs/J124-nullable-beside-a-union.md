@@ -8,4 +8,4 @@
 
 **Fix.** A schema with `nullable` takes null, wherever it stands.
 
-**Test.** `tests/backends/test_sound_replies_near_broken_ones.py`.
+**Test.** `tests/contract/backends/test_sound_replies_near_broken_ones.py`.

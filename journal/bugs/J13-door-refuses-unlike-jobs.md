@@ -11,6 +11,6 @@ model).
 full window still holds for all.
 
 **Test.** `test_jobs_for_an_idle_model_are_taken_while_those_for_a_full_one_are_refused` in
-`tests/operations/test_jobs_beside_trouble.py`.
+`tests/contract/operations/test_jobs_beside_trouble.py`.
 
 **Cost.** A flood of many different jobs reaches its leader more. That was not measured.

@@ -8,4 +8,4 @@
 
 **Fix.** A free model is tried against the estimate only if the money is spent, not held, and the prompt has its usual room there without its images and indentation.
 
-**Tests.** `tests/money/test_images_and_money.py`.
+**Tests.** `tests/contract/money/test_images_and_money.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only the doubtful part is taken off. The gateway and the router both ask `doubtful_chars` for it.
 
-**Tests.** `tests/money/test_images_and_money.py`.
+**Tests.** `tests/contract/money/test_images_and_money.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A step that only a long-removed model could have held may wait up to 5 minutes after a restart before it fails. That holds only for jobs accepted before the restart.
 
-**Tests.** `tests/settings/test_later_step_in_a_brief_removal.py`.
+**Tests.** `tests/contract/settings/test_later_step_in_a_brief_removal.py`.

@@ -10,4 +10,4 @@
 
 **Limit.** This is still an estimate. A text that passes it, and that the free servers then refuse, waits for money like any accepted job.
 
-**Test.** `tests/money/test_indented_text_and_money.py`.
+**Test.** `tests/contract/money/test_indented_text_and_money.py`.

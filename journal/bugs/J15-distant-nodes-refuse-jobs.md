@@ -10,6 +10,6 @@
 while the leader refuses jobs, so that load does not pass for distance.
 
 **Test.** `test_a_distant_leader_gets_as_many_jobs_a_second_as_a_near_one` in `tests/gateway/test_intake.py`.
-Real nodes show it in `tests/operations/test_floods.py`.
+Real nodes show it in `tests/contract/operations/test_floods.py`.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Cost.** After a restart, a step that only some long-removed model could have held waits five minutes before it fails, now also if others were removed since.
 
-**Test.** `test_a_smaller_models_removal_does_not_hide_the_first` in `tests/settings/test_later_step_in_a_brief_removal.py`.
+**Test.** `test_a_smaller_models_removal_does_not_hide_the_first` in `tests/contract/settings/test_later_step_in_a_brief_removal.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** J157 is now open for any number of slots. Its cases of 20 bursts on 2 and on 32 slots became expected failures, with the same workload and limits.
 
-**Test.** `tests/money/test_background_always_gives_way.py`.
+**Test.** `tests/contract/money/test_background_always_gives_way.py`.

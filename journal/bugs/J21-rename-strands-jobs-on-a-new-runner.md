@@ -19,7 +19,7 @@ before the fix. The finder's test on real processes passes.
 once a model has been removed.
 
 **What failed.** At first the list was saved only every 30 s, so a crash before that and a restart with a new name still stranded jobs.
-`test_a_job_follows_its_model_through_a_crash_and_a_rename` in `tests/operations/test_jobs_beside_trouble.py` showed it.
+`test_a_job_follows_its_model_through_a_crash_and_a_rename` in `tests/contract/operations/test_jobs_beside_trouble.py` showed it.
 
 **Options.** Failing after a while would also fail every job during a forgotten reload. Storing with each job the
 models that it allowed would not tell a rename from a removal. Comparing a runner's list with its leader's would

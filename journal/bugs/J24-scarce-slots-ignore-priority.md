@@ -9,6 +9,6 @@
 **Fix.** Normal requests go first, and each preempts a background one of any partition.
 
 **Test.** `test_a_normal_job_takes_a_slot_that_another_partitions_background_job_fills` in
-`tests/operations/test_jobs_beside_trouble.py`.
+`tests/contract/operations/test_jobs_beside_trouble.py`.
 
 **Cost.** None that was seen.

@@ -9,7 +9,7 @@
 **Fix.** It waits up to 5 s, the longest round trip that an executor may have, but only while it has jobs, some slots are unclaimed, and a runner that has
 yet to answer has been heard on its link in the last 2 s.
 
-**Test.** `test_through_a_change_of_leader` in `tests/runtime/test_distant_runners.py`, which failed without the fix. The bounds are in `tests/leader/test_late_messages.py`.
+**Test.** `test_through_a_change_of_leader` in `tests/contract/runtime/test_distant_runners.py`, which failed without the fix. The bounds are in `tests/leader/test_late_messages.py`.
 
 **Cost.** If a holder dies with the leader, its jobs wait for the farthest live runner's answer.
 

@@ -11,7 +11,7 @@ The first fix compared epochs, but until a copy has begun its own, it has the li
 **Fix.** A node's executors ignore the nodes whose epoch differs from their own node's. After a start they also answer no invitation until their own
 node has heard a leader, and knows that leader's epoch. A leader calls only the members' own addresses, so a copy never hears the live one.
 
-**Test.** `test_one_that_has_no_leader_runs_no_live_job` in `tests/membership/test_rehearsals.py` failed without the first fix.
+**Test.** `test_one_that_has_no_leader_runs_no_live_job` in `tests/contract/membership/test_rehearsals.py` failed without the first fix.
 `test_one_that_waits_for_its_other_copy_runs_no_live_job` failed without the second, in both its forms.
 
 **Cost.** After a vouch, an executor may redial its leader once. After a start, executors attach up to 0.1 s later. Those of a node that has yet to hear

@@ -12,7 +12,7 @@ every partition if the file that it starts with has such a model. After a reload
 and so do two machines while the work moves between them.
 
 **Test.** `test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled` in
-`tests/operations/test_jobs_beside_trouble.py`. Its case with four workers failed before the second fix.
+`tests/contract/operations/test_jobs_beside_trouble.py`. Its case with four workers failed before the second fix.
 
 **Cost.** One process then runs all the jobs. A router takes a request that is held back for a slow one, and
 `/v1/pool` counts it as running.

@@ -10,7 +10,7 @@
 [one process runs every job](J6-more-partitions-than-slots.md), so a partition whose own servers are all down gets a slot on each of the
 others and takes turns there. In other pools, partitions now [lend each other slots](../lending-slots.md).
 
-**Test.** `test_a_partition_can_use_whichever_servers_are_up` in `tests/leader/test_slot_assignment.py`, and the test after it. `test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model` in `tests/operations/test_jobs_beside_trouble.py`
+**Test.** `test_a_partition_can_use_whichever_servers_are_up` in `tests/leader/test_slot_assignment.py`, and the test after it. `test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model` in `tests/contract/operations/test_jobs_beside_trouble.py`
 runs on real processes.
 
 **Cost.** Every partition watches and probes every server. That was not measured on a large pool.

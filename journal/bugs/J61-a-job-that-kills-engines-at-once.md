@@ -51,5 +51,5 @@ If none answers, nothing is concluded and the step asks no more, so servers that
 
 **Limit.** A paid model is not asked, since nobody ordered that bill. One job seldom kills a hosted model's engine.
 
-**Tests.** `tests/routing/server_health/test_misjudged_health.py`, and `tests/operations/test_blame_on_a_cluster.py` on real nodes.
+**Tests.** `tests/routing/server_health/test_misjudged_health.py`, and `tests/contract/operations/test_blame_on_a_cluster.py` on real nodes.
 Two older tests took every request of the job for its poison, and now pass over control requests, which hold none of its text.

@@ -8,4 +8,4 @@
 
 **Fix.** Sources of servers and the hashes of queries do so too. See [the design](../model-identity.md).
 
-**Tests.** `tests/settings/test_rename_strands_steps.py`, and `test_a_discovered_model_is_known_by_its_source`.
+**Tests.** `tests/contract/settings/test_rename_strands_steps.py`, and `test_a_discovered_model_is_known_by_its_source`.

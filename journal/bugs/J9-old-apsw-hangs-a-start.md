@@ -10,7 +10,7 @@ threads were opening their archives.
 **Fix.** The project requires 3.55. With the other libraries at their lowest, the tests of attempts, prediction,
 executors, leaders, jobs, configuration and swapped models passed. The rest were not run so.
 
-**Test.** `test_a_rebuilt_archive_counts_deleted_jobs_with_their_labels` in `tests/jobs/test_reports_and_verdicts.py`,
+**Test.** `test_a_rebuilt_archive_counts_deleted_jobs_with_their_labels` in `tests/contract/jobs/test_reports_and_verdicts.py`,
 on that version.
 
 **Cost.** None that was seen.

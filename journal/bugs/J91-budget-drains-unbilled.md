@@ -8,6 +8,6 @@
 
 **Fix.** Usage that comes with or after the finish is final once the HTTP body has ended properly. An error in the stream before any token counts as its code.
 
-**Test.** `tests/money/test_budget_drains_unbilled.py`.
+**Test.** `tests/contract/money/test_budget_drains_unbilled.py`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** The wait is committed in the step's memo, as for a step with no permitted model. A step that first comes up in a process that never knew the model has no such memo: see J139.
 
-**Test.** `tests/settings/test_restart_in_a_brief_removal.py`.
+**Test.** `tests/contract/settings/test_restart_in_a_brief_removal.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A count of output tokens that rises, up to `max_tokens`, is progress.
 
-**Test.** `tests/backends/test_long_held_call.py`.
+**Test.** `tests/contract/backends/test_long_held_call.py`.
 
 **Cost.** A server that shows nothing at all for 120 s still looks hung.

@@ -8,4 +8,4 @@
 
 **Fix.** Jobs are unlike if only one is open, or if only one has a loop or items from an output.
 
-**Tests.** `tests/admission/test_open_jobs_get_closed_ones_refused.py`.
+**Tests.** `tests/contract/admission/test_open_jobs_get_closed_ones_refused.py`.

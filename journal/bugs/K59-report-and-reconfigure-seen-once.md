@@ -6,7 +6,7 @@
 
 - Three nodes ran 25 jobs, of which 20 were only in the archive. One node was backed up, three more jobs ran, and all were killed. After `restore` and `recover`, the report and the list both had 25. After five more jobs the report had 30.
 - One job was deleted, and the cluster grew to three nodes. That took 5.8 s. The deletion's row was not damaged, so this is not the original case.
-- The old node then reported 30 jobs and the new ones 29. They differ by the deleted job, as in W142, which has its test in `tests/storage/test_reports_agree.py`. We do not know whether that was the first sighting's cause.
+- The old node then reported 30 jobs and the new ones 29. They differ by the deleted job, as in W142, which has its test in `tests/contract/storage/test_reports_agree.py`. We do not know whether that was the first sighting's cause.
 
 **Tried again,** closer to the sightings.
 

@@ -8,4 +8,4 @@
 
 **Fix.** One wrong byte is found by its checksum, as in [L74](L74-recover-needs-the-identity.md). `recover` also reads the copy that a start has set aside, if that is then whole.
 
-**Test.** `tests/recover/test_one_bit_costs_a_whole_log.py`.
+**Test.** `tests/contract/recover/test_one_bit_costs_a_whole_log.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** One that lacks files or bytes is refused without `--force`. Checksums are not compared, since a damaged backup must still give what it can.
 
-**Test.** `tests/recover/test_cut_backup_passes.py`.
+**Test.** `tests/contract/recover/test_cut_backup_passes.py`.

@@ -13,7 +13,7 @@ cluster, join only that one, and refuse a folder of another. Each founder logs a
 setting is off by default because the id does not exist before the first start.
 
 **Test.** `test_with_every_mount_missing_a_cluster_id_forbids_forming` in
-`tests/membership/test_second_clusters.py`.
+`tests/contract/membership/test_second_clusters.py`.
 
 **Cost.** None.
 

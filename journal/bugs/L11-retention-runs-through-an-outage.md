@@ -10,7 +10,7 @@ came back.
 **Fix.** After an outage nothing expires for as long as it lasted, at most `retention_s`. That is one more of the
 holds that `Expired` records already carry.
 
-**Test.** The last in `tests/consensus/test_real_restarts.py`, and `tests/jobs/test_expiry.py`, whose upper bound now
+**Test.** The last in `tests/contract/consensus/test_real_restarts.py`, and `tests/jobs/test_expiry.py`, whose upper bound now
 allows for the pause.
 
 **Cost.** Jobs may take disk space for up to one more retention after an outage.

@@ -10,4 +10,4 @@
 
 One from 0.6.0 has no label, and is taken only if the cluster was never recovered. An unrelated cluster's could then still pass. Shared terms would be no better proof: a recovered lineage has the old ones, and in L87 no other log is left to compare with.
 
-**Tests.** `tests/recover/test_recover_beside_a_set_aside_history.py`, and `test_only_the_clusters_own_set_aside_folder_is_taken` in `tests/recover/test_made_folders.py`.
+**Tests.** `tests/contract/recover/test_recover_beside_a_set_aside_history.py`, and `test_only_the_clusters_own_set_aside_folder_is_taken` in `tests/recover/test_made_folders.py`.

@@ -21,4 +21,4 @@
 
 **What remains.** A machine that is resumed with its memory is up and not recovering, so each of its partitions must notice that alone. See [L11](L11-losses-with-no-fix.md).
 
-**Tests.** `tests/consensus/test_old_disks_seen_in_another_partition.py`, and `test_verdicts_on_disks.py`, which also has a false vouch and the sound cases.
+**Tests.** `tests/contract/consensus/test_old_disks_seen_in_another_partition.py`, and `test_verdicts_on_disks.py`, which also has a false vouch and the sound cases.

@@ -17,7 +17,7 @@ second jobs for their keys, and handed the hole to peers.
 - After a mismatch no read is answered. A folder of an earlier format gets `PRAGMA integrity_check` once.
 
 **Test.** `tests/storage/test_lost_writes.py`, which puts back each changed page in turn, and the two tests of a lost
-write in `tests/disk/test_damaged_jobs.py`.
+write in `tests/contract/disk/test_damaged_jobs.py`.
 
 **Cost.** On three cores that others shared, with a million jobs (a catalog of 193 to 215 MB, in the page cache),
 alternating three times. The hashes take 4 bytes a page.

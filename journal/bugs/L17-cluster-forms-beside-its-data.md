@@ -12,7 +12,7 @@ before it writes there. A blank identity beside an archive never founds. `keelha
 has a node's folder in the wrong place.
 
 **Test.** `test_no_cluster_forms_on_folders_that_hold_something`,
-`test_up_forms_no_cluster_beside_a_misplaced_folder` in `tests/membership/test_second_clusters.py`.
+`test_up_forms_no_cluster_beside_a_misplaced_folder` in `tests/contract/membership/test_second_clusters.py`.
 
 **Cost.** A new node cannot share its folder with other files.
 

@@ -10,6 +10,6 @@
 read leaves even those alone.
 
 **Test.** `test_a_new_mount_counts_as_empty_and_a_start_deletes_nothing_of_others` in
-`tests/membership/test_second_clusters.py`.
+`tests/contract/membership/test_second_clusters.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ good.
 **Fix.** A change that adds no node waits until one remaining node has checked its catalog, and read and mended every
 row (`disk/audit.py`). A new node's copy has just been read anyway.
 
-**Test.** `test_shrinking_to_a_node_whose_copy_is_damaged_keeps_every_job` in `tests/disk/test_damaged_jobs.py`.
+**Test.** `test_shrinking_to_a_node_whose_copy_is_damaged_keeps_every_job` in `tests/contract/disk/test_damaged_jobs.py`.
 
 **Cost.** Removing nodes now takes as long as reading the archive.
 

@@ -29,4 +29,4 @@ nothing to judge them by. [C25](C25-empty-node-joins-an-earlier-restore.md) show
 `test_an_empty_disk_that_hears_only_a_stray_never_serves_its_history` in `tests/consensus/test_stray_machines.py` is expected to fail.
 
 **Ended by** [`keelhaul recover`](../recover.md). The machines that are left out keep the old id. A node whose file names the new one ignores them, and so does any node that hears the
-recovered one. The tests above went with the epochs, for `test_old_machines_that_still_run_neither_join_it_nor_mislead_its_new_nodes` in `tests/recover/test_recovering.py`.
+recovered one. The tests above went with the epochs, for `test_old_machines_that_still_run_neither_join_it_nor_mislead_its_new_nodes` in `tests/contract/recover/test_recovering.py`.

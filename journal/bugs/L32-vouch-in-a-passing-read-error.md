@@ -8,6 +8,6 @@
 
 **Fix.** If the disk refuses to read any of the old archive, the unread part stays a gap, which is filled once it reads.
 
-**Test.** `test_a_vouch_gives_up_no_job_for_a_read_error_that_passes_afterwards` in `tests/disk/test_read_errors.py`.
+**Test.** `test_a_vouch_gives_up_no_job_for_a_read_error_that_passes_afterwards` in `tests/contract/disk/test_read_errors.py`.
 
 **Cost.** If the error lasts, the operator must also give `--abandon-missing-jobs`. The old archive is read once more.

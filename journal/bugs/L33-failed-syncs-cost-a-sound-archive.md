@@ -9,7 +9,7 @@ was read back.
 
 **Fix.** An archive whose files all read is not set aside for EIO. Every copy is read back, the largest first.
 
-**Test.** `test_a_failed_sync_at_a_start_is_no_reason_to_set_an_archive_aside` in `tests/disk/test_read_errors.py`, and
+**Test.** `test_a_failed_sync_at_a_start_is_no_reason_to_set_an_archive_aside` in `tests/contract/disk/test_read_errors.py`, and
 `test_a_lone_node_looks_past_newer_copies_that_are_empty_or_half_made` in `tests/disk/test_salvage.py`.
 
 **Cost.** None measured.

@@ -11,7 +11,7 @@
 start is refused before it gives up the log, unless it has `--abandon-missing-jobs`.
 
 **Test.** `test_a_vouch_keeps_the_ended_jobs_that_its_log_knows_nothing_of` in `tests/disk/test_lone_node_disk.py`, and
-`test_a_vouch_is_refused_while_neither_the_log_nor_the_archive_reads` in `tests/disk/test_read_errors.py`. Both failed
+`test_a_vouch_is_refused_while_neither_the_log_nor_the_archive_reads` in `tests/contract/disk/test_read_errors.py`. Both failed
 before.
 
 **Cost.** The node stays down while that error lasts. The tester's script expects it to be ready, and so still fails for

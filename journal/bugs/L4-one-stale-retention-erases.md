@@ -10,7 +10,7 @@
 as infinite.
 
 **Test.** `test_no_nodes_file_shortens_the_retention_but_apply_does` (the retention has since become a [committed setting](../committed-settings.md)) in
-`tests/consensus/test_real_restarts.py`.
+`tests/contract/consensus/test_real_restarts.py`.
 
 **Cost.** A lower value applies only once a majority has it.
 

@@ -10,6 +10,6 @@ job then gave 503 everywhere.
 **Fix.** A node asks its peers for such a row before it puts it in a page, which audits use too. The catalog also
 indexes them, and a node asks for some every 3 s.
 
-**Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/disk/test_damaged_jobs.py`, and the tester's script.
+**Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/contract/disk/test_damaged_jobs.py`, and the tester's script.
 
 **Cost.** While a job stays lost, its bad sector is read every few seconds.

@@ -8,7 +8,7 @@
 
 **Fix.** `backup` refuses, names the job, and says how to repair or delete it.
 
-**Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/disk/test_damaged_jobs.py`.
+**Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/contract/disk/test_damaged_jobs.py`.
 
 **What failed.** The first version also refused for a lost verdict whose job had gone, which nothing can delete. The
 independent tester of the last fixes to storage (a model) found that. See

@@ -15,7 +15,7 @@ was gone was dropped before any peer had supplied anything. Only the two newest 
   is not used if it has lost a write, or holds rows that a restore gave up.
 - Copies that were set aside go only once the node is whole, and `repartition` refuses a folder that still needs them.
 
-**Test.** The first four tests in `tests/disk/test_read_errors.py`, and `tests/disk/test_salvage.py`.
+**Test.** The first four tests in `tests/contract/disk/test_read_errors.py`, and `tests/disk/test_salvage.py`.
 
 **Cost.** A damaged catalog is replaced 2 s later than before, and a start beside one takes 1 s more. The old archive
 takes room until the new one is whole.

@@ -11,7 +11,7 @@ and its emptied peer recovered from it.
 **Fix.** If a disk has at most two voters and the file lists more, the node waits for a member that has been up under its id. Others count only
 once they are a majority of the file with it, since losing that many disks is past the limits anyway.
 
-**Test.** `test_an_emptied_node_of_five_does_not_free_a_disk_from_before_growth` in `tests/membership/test_second_clusters.py`, which failed without the fix.
+**Test.** `test_an_emptied_node_of_five_does_not_free_a_disk_from_before_growth` in `tests/contract/membership/test_second_clusters.py`, which failed without the fix.
 
 **Cost.** A lone node that restarts with a file of four or five nodes before they are added needs two of them running, and not one.
 

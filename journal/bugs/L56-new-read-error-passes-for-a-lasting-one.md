@@ -12,7 +12,7 @@ bad row before it. That was mended in 0.5.0. But a read error on one job that la
 others keep asking for it. While a change removes a node, no page with such a job is sent or audited. The change ends once the job reads
 or is deleted, and the log names the job.
 
-**Test.** `test_no_change_that_removes_a_node_passes_an_unreadable_job` in `tests/disk/test_damaged_jobs.py`, which fails on 0.5.0.
+**Test.** `test_no_change_that_removes_a_node_passes_an_unreadable_job` in `tests/contract/disk/test_damaged_jobs.py`, which fails on 0.5.0.
 
 **Cost.** An operator must delete a job that is damaged on every node before any node can be removed. A growth beside a bad range no longer waits 10 s.
 

@@ -16,7 +16,7 @@ call (`membership/rivals.py`).
 **Test.** `test_an_emptied_first_node_with_its_old_file_joins_its_cluster`,
 `test_a_lone_cluster_that_formed_unheard_stops_serving_when_the_first_calls`,
 `test_one_stray_machine_raises_a_warning_and_half_its_cluster_stops_the_node`,
-`test_founders_hear_the_cluster_that_one_of_them_belonged_to` in `tests/membership/test_second_clusters.py`.
+`test_founders_hear_the_cluster_that_one_of_them_belonged_to` in `tests/contract/membership/test_second_clusters.py`.
 
 **Cost.** A first start takes half a second longer. One stray machine with the secret can stop a lone node of
 the same name and address, unless its file has `cluster.id`.

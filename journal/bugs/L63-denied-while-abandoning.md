@@ -8,4 +8,4 @@
 
 **Fix.** As for [the failed save](L63-failed-abandon-denies-jobs.md). Reopening in a `finally` would have mended only that one.
 
-**Test.** `tests/disk/test_denied_while_abandoning.py`.
+**Test.** `tests/contract/disk/test_denied_while_abandoning.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A running archive never shrinks. The partition stops first, and the next opening gives the segment up before it makes the replica. That needs no write. A reopening waits for a failing disk, and does not end the process.
 
-**Test.** `tests/disk/test_failed_abandon.py`, `tests/disk/test_fault_sweep.py`.
+**Test.** `tests/contract/disk/test_failed_abandon.py`, `tests/disk/test_fault_sweep.py`.

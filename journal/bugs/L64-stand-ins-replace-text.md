@@ -8,4 +8,4 @@
 
 **Fix.** A stray goes only after its range has been read back, and mends each lost row first. Folders that were set aside had the same flaw. See [the design](../replacing-before-discarding.md).
 
-**Test.** `tests/disk/test_stand_ins_replace_text.py`, `tests/disk/test_replacing_before_discarding.py`.
+**Test.** `tests/contract/disk/test_stand_ins_replace_text.py`, `tests/disk/test_replacing_before_discarding.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `Archive.discard` goes by what was read back from the archive itself. The fix of L63 also closes the window.
 
-**Test.** `tests/disk/test_passing_read_error.py`.
+**Test.** `tests/contract/disk/test_passing_read_error.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The segment stays, and mends the rows that the conversion stores as lost. An old file is now read back from the segments just before it goes. Before, a crash between a page's write and its check skipped the check. A start also no longer blames the catalog for a segment's damage. See [the design](../replacing-before-discarding.md).
 
-**Test.** `tests/disk/test_conversion_drops_a_segment.py`, `tests/disk/test_read_error_while_converting.py`.
+**Test.** `tests/contract/disk/test_conversion_drops_a_segment.py`, `tests/contract/disk/test_read_error_while_converting.py`.

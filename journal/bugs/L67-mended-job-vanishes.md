@@ -8,4 +8,4 @@
 
 **Fix.** A deletion marks its blank, in a byte that 0.6.0 ignores. An unmarked blank closes a gap only if nothing after it is damaged, or the segment's journal or index places none of its rows in the damage. A read that meets one takes it for damage, unless it finds the deletion.
 
-**Test.** `tests/disk/test_mended_job_vanishes.py`, `tests/disk/test_replacing_before_discarding.py`.
+**Test.** `tests/contract/disk/test_mended_job_vanishes.py`, `tests/disk/test_replacing_before_discarding.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A segment's five minutes begin with its first row, and an empty one stays until some row has expired. A range that 0.6.0 has already removed still needs the manifest.
 
-**Test.** `tests/disk/test_idle_node_needs_vouch.py`.
+**Test.** `tests/contract/disk/test_idle_node_needs_vouch.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The save sets it aside first. Once it reads, it closes those gaps as any other remains do. A single node waits for a read error at its start, and no longer exits. Putting the expired index in the log would have needed a new record, which no cluster has until it is finalized.
 
-**Test.** `tests/disk/test_unread_manifest.py`, `tests/disk/test_manifest_error_stops_the_cluster.py`.
+**Test.** `tests/contract/disk/test_unread_manifest.py`, `tests/contract/disk/test_manifest_error_stops_the_cluster.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** An erasure or an append first writes the missing entries. Every start fills gaps from its log, and a vouch or a recovery reads a segment's damaged tail. A tail behind a read error is never cut off, and any tail is read from the disk and not from the cache.
 
-**Test.** `tests/disk/test_torn_erasure.py`, `tests/disk/test_replacing_before_discarding.py`.
+**Test.** `tests/contract/disk/test_torn_erasure.py`, `tests/disk/test_replacing_before_discarding.py`.

@@ -13,7 +13,7 @@ middle of its growth, whatever the file says.
 
 **Test.** `test_a_disk_from_before_growth_waits_for_the_nodes_of_its_file`,
 `test_a_sole_voter_takes_the_word_of_a_node_that_waits_to_be_added` in
-`tests/membership/test_second_clusters.py`.
+`tests/contract/membership/test_second_clusters.py`.
 
 **Cost.** After shrinking to one node, that node needs the new file at its next start. A lone node that
 restarts in mid-growth, with all its new nodes gone, needs its old file and `--vouch`.

@@ -8,4 +8,4 @@
 
 **Fix.** Any read error in a log, also one that has passed, is refused without `--force`. See [the decision](../recover-and-read-errors.md).
 
-**Tests.** `tests/recover/test_recover_gives_up_a_log.py`, `tests/recover/test_recovery_sweep.py`.
+**Tests.** `tests/contract/recover/test_recover_gives_up_a_log.py`, `tests/recover/test_recovery_sweep.py`.

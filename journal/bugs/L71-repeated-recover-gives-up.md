@@ -8,4 +8,4 @@
 
 **Fix.** Both phases run the same code, `recover/salvage.py`, so the check comes just before the gaps are closed. What is then found goes into the note first.
 
-**Tests.** `tests/recover/test_repeated_recover_gives_up.py`, `tests/recover/test_recovery_sweep.py`.
+**Tests.** `tests/contract/recover/test_repeated_recover_gives_up.py`, `tests/recover/test_recovery_sweep.py`.

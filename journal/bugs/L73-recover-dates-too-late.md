@@ -8,6 +8,6 @@
 
 **Fix.** They print the earliest, by the logs alone. `recover` adds each partition's time and names damaged logs. It gives no overall time if a partition has lost its log. A sound log with no job has no wall time, so it is named and left out. A quiet partition makes the time earlier than it need be.
 
-**Tests.** `tests/recover/test_recover_dates_too_late.py`, `tests/recover/test_made_folders.py`.
+**Tests.** `tests/contract/recover/test_recover_dates_too_late.py`, `tests/recover/test_made_folders.py`.
 
-A second tester showed that a leader which wakes from a pause adds entries with the present time. So only committed entries now date a log (`tests/recover/test_woken_leader_dates_too_late.py`).
+A second tester showed that a leader which wakes from a pause adds entries with the present time. So only committed entries now date a log (`tests/contract/recover/test_woken_leader_dates_too_late.py`).

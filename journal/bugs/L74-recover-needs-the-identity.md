@@ -8,4 +8,4 @@
 
 **Fix.** One wrong byte is found by trying each against the checksum, which also saves a lone node that has no backup. With worse damage, a `--from` folder is read under another's identity if their logs share a term, since terms are drawn at random. Otherwise it takes `--force`. Always asking for that was simpler, but it also waives the check for read errors.
 
-**Tests.** `tests/recover/test_recover_needs_the_identity.py`, `tests/recover/test_made_folders.py`.
+**Tests.** `tests/contract/recover/test_recover_needs_the_identity.py`, `tests/recover/test_made_folders.py`.

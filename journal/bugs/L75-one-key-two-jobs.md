@@ -10,4 +10,4 @@
 
 A successor that is only in the bucket was not seen, which was [W194](W194-one-key-two-jobs-with-a-bucket.md).
 
-**Tests.** `tests/recover/test_one_key_two_jobs.py`, `tests/recover/test_made_folders.py`.
+**Tests.** `tests/contract/recover/test_one_key_two_jobs.py`, `tests/recover/test_made_folders.py`.

@@ -10,7 +10,7 @@ it.
 
 **Fix.** It does now.
 
-**Test.** The first in `tests/consensus/test_real_restarts.py`, and `test_planned_restarts.py`. `spec/restarts.pml`
+**Test.** The first in `tests/contract/consensus/test_real_restarts.py`, and `test_planned_restarts.py`. `spec/restarts.pml`
 fails without the rule.
 
 **Cost.** A node that stopped while cut off from a majority recovers as after a crash.

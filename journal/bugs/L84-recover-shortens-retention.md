@@ -8,4 +8,4 @@
 
 **Fix.** It takes the longer of the file's and the log's `retention_s`. That file may have missed the raise too, so nothing expires until the first `apply`. An alert says so, since the disks would otherwise fill unnoticed.
 
-**Tests.** `tests/recover/test_recover_keeps_retention.py`, and `test_a_recovery_takes_the_files_longer_retention`.
+**Tests.** `tests/contract/recover/test_recover_keeps_retention.py`, and `test_a_recovery_takes_the_files_longer_retention`.

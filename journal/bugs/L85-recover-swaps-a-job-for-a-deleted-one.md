@@ -8,4 +8,4 @@
 
 **Fix.** An end that the archive confirms is applied at its own place.
 
-**Tests.** `tests/recover/test_recover_swaps_a_job_for_a_deleted_one.py`, `tests/recover/test_first_entry.py`.
+**Tests.** `tests/contract/recover/test_recover_swaps_a_job_for_a_deleted_one.py`, `tests/recover/test_first_entry.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** While any job is unreadable, a read error in another folder is refused without `--force`.
 
-**Tests.** `tests/recover/test_recover_gives_up_text.py`, `tests/recover/test_recovery_sweep.py`.
+**Tests.** `tests/contract/recover/test_recover_gives_up_text.py`, `tests/recover/test_recovery_sweep.py`.

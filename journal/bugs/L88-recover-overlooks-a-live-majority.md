@@ -8,6 +8,6 @@
 
 **Fix.** It tries every address that any folder has for a voter.
 
-**Tests.** `tests/recover/test_recover_beside_a_live_majority.py`, `tests/recover/test_made_folders.py`.
+**Tests.** `tests/contract/recover/test_recover_beside_a_live_majority.py`, `tests/recover/test_made_folders.py`.
 
-A second tester showed that the old nodes may return during the first phase, or before a repeat. So it asks again just before it gives anything up (`tests/recover/test_repeat_beside_a_live_majority.py`).
+A second tester showed that the old nodes may return during the first phase, or before a repeat. So it asks again just before it gives anything up (`tests/contract/recover/test_repeat_beside_a_live_majority.py`).

@@ -10,4 +10,4 @@
 
 **What remains.** The estimate is in memory until the first `Expired` record, so a leader whose process started twice since the reboot lacks it. A wall clock that went back shortens the hold. No job goes before `retention_s` in either case.
 
-**Test.** `tests/storage/test_reboot_skips_the_hold.py`, `tests/jobs/test_expiry.py`.
+**Test.** `tests/contract/storage/test_reboot_skips_the_hold.py`, `tests/jobs/test_expiry.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Each tenant has its own pauses. From the third that fails a trial, a shared pause doubles with each further one, so an outage still costs little.
 
-**Tests.** `tests/money/test_tenant_takes_paid_model.py`.
+**Tests.** `tests/contract/money/test_tenant_takes_paid_model.py`.
 
 **Limit.** A tenant's own sound jobs still share its pauses.

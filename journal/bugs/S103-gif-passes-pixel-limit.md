@@ -8,6 +8,6 @@
 
 **Fix.** GIF frames, and further headers of a PNG or JPEG, count too. A GIF with an empty extension is refused, since the next tester hid a frame behind one.
 
-**Test.** `tests/jobs/test_gif_passes_pixel_limit.py` and `tests/jobs/test_image_frames.py`.
+**Test.** `tests/contract/jobs/test_gif_passes_pixel_limit.py` and `tests/jobs/test_image_frames.py`.
 
 **Cost.** A walk of at most one step for each 64 bytes. A GIF's later frames past that bound are not read.

@@ -8,4 +8,4 @@
 
 **Fix.** Both cut the query off.
 
-**Tests.** `tests/cli/test_check_prints_query.py` and `tests/cli/test_status_shows_a_query.py`.
+**Tests.** `tests/contract/cli/test_check_prints_query.py` and `tests/contract/cli/test_status_shows_a_query.py`.

@@ -13,4 +13,4 @@ Notes are written from `finalize` on. With none, as after a lost manifest, such 
 
 **Cost.** Each round of expiry looks at every live job, on the archive's thread. The manifest takes 18 bytes for each job in the note. Neither was measured under load.
 
-**Tests.** `tests/recover/test_recover_runs_ended_jobs_again.py`, and three in `tests/recover/test_made_folders.py`.
+**Tests.** `tests/contract/recover/test_recover_runs_ended_jobs_again.py`, and three in `tests/recover/test_made_folders.py`.

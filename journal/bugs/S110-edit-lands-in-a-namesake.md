@@ -8,4 +8,4 @@
 
 **Fix.** It does so only for an entry that stands for no known model.
 
-**Tests.** `tests/settings/test_stale_edit_lands_in_a_namesake.py`.
+**Tests.** `tests/contract/settings/test_stale_edit_lands_in_a_namesake.py`.

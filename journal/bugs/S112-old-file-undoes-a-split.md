@@ -8,4 +8,4 @@
 
 **Fix.** A reload gives a model no server of another that is paid, `listed_only` or closed to one of its tenants, or of a removed one with the same `model`.
 
-**Tests.** `tests/settings/test_old_file_undoes_a_split.py`.
+**Tests.** `tests/contract/settings/test_old_file_undoes_a_split.py`.

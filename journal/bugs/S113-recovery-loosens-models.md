@@ -8,4 +8,4 @@
 
 **Fix.** It takes `listed_only` and `cost` too. A model that the file lacks becomes `listed_only`. It is not removed, since the file may be the older of the two, and steps that name it would fail.
 
-**Tests.** `tests/settings/test_recovery_loosens_models.py`.
+**Tests.** `tests/contract/settings/test_recovery_loosens_models.py`.

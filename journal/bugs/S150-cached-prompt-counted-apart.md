@@ -8,6 +8,6 @@
 
 **Fix.** `Usage.of` works out the whole prompt for every reader. See [one reading of usage](../one-reading-of-usage.md).
 
-**Test.** `tests/money/test_cached_prompt_counted_apart.py` and `tests/money/test_billing.py`.
+**Test.** `tests/contract/money/test_cached_prompt_counted_apart.py` and `tests/money/test_billing.py`.
 
 **Cost.** A server whose count is a placeholder is charged the prompt's worst case, about four times its likely cost.

@@ -8,6 +8,6 @@
 
 **Fix.** The driver puts the reply's usage on the attempt, whatever becomes of its output.
 
-**Test.** `tests/money/test_failed_attempts_escape_the_quota.py`.
+**Test.** `tests/contract/money/test_failed_attempts_escape_the_quota.py`.
 
 **Cost.** None. A stream that is closed before its usage comes is still estimated from its text.

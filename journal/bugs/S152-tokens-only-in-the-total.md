@@ -8,6 +8,6 @@
 
 **Fix.** Bills, quotas and a step's record all take `Usage.whole`.
 
-**Test.** `tests/money/test_tokens_only_in_the_total.py`.
+**Test.** `tests/contract/money/test_tokens_only_in_the_total.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The guess is gone. Cached tokens that the reply does not place are always added for prices and quotas.
 
-**Test.** `tests/backends/test_sound_replies_near_broken_ones.py` and `tests/money/test_billing.py`.
+**Test.** `tests/contract/backends/test_sound_replies_near_broken_ones.py` and `tests/money/test_billing.py`.
 
 **Cost.** A gateway that counts its cache within `prompt_tokens`, and names it only as Anthropic does, has it charged twice.

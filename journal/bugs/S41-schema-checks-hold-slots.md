@@ -24,13 +24,13 @@ the only server as failing, and each freed slot went at once to the same tenant'
 Such a slot now goes first to a waiting step whose tenant has not failed there, and may stand idle for a tick
 until that step takes it. `test_one_tenants_slow_failures_do_not_keep_a_failing_server_from_another` in
 `tests/routing/attempts/test_stranded_steps.py` shows it, and so does the last test in
-`tests/operations/test_jobs_beside_trouble.py`.
+`tests/contract/operations/test_jobs_beside_trouble.py`.
 
 **The rest.** An output of 900 KB still bought its check 18 s, with its slot held. An output that has waited 2 to 3 s for
 its check now gives up its slot, and the wait is not learned as the model's time. A tenant may have one such output for each slot (at least 16).
 Past that its steps with a format wait, and once as many wait, its jobs with a format get `busy`. A check that reaches no verdict is no
 longer a strike against the server. `tests/routing/attempts/test_slow_checks.py` shows each part, and failed before; so did the finder's case in
-`tests/operations/test_jobs_beside_trouble.py`. A tenant can now hold about twice as many outputs in memory as there are slots.
+`tests/contract/operations/test_jobs_beside_trouble.py`. A tenant can now hold about twice as many outputs in memory as there are slots.
 
 At first an output that was only being scored gave up its slot too, and a later tester got a false `busy` beside a scorer that took 7 s.
 The check now has its own flag (`test_an_output_that_is_only_being_scored_keeps_its_slot`, which failed before).

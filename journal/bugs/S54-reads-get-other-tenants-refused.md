@@ -15,7 +15,7 @@ reply to an invalid or repeated one is held back. A leader that begins to run la
 has just sent over 4 MiB of large jobs, if another tenant with far less has jobs. An earlier floor of 64 small jobs
 stays. A tenant's large bodies reach the pacer a few at a time, and the refusal of one is held back too.
 
-**Test.** `tests/api/test_busy_neighbour.py` on real processes, `tests/gateway/test_pacing.py`, and
+**Test.** `tests/contract/api/test_busy_neighbour.py` on real processes, `tests/gateway/test_pacing.py`, and
 `test_a_tenant_with_much_new_text_is_refused_before_anothers_small_jobs_are` in `tests/admission/test_controller.py`.
 On three nodes with about 250 jobs in flight, none of 739, 718 and 819 jobs was refused beside costly reads, 3,000
 pollers and large uploads (one run each). The three cases on real processes and the controller's case failed before

@@ -10,6 +10,6 @@
 got a true 503.
 
 **Test.** `test_a_crowd_at_the_feed_gets_pages_in_bounded_memory` in
-`tests/operations/test_crowds_of_readers.py`.
+`tests/contract/operations/test_crowds_of_readers.py`.
 
 **Cost.** None.

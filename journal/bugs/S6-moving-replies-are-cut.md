@@ -10,6 +10,6 @@
 504 that names the job.
 
 **Test.** `test_clients_that_read_steadily_get_whole_replies_to_their_changes` in
-`tests/operations/test_crowds_of_readers.py`.
+`tests/contract/operations/test_crowds_of_readers.py`.
 
 **Cost.** Up to 256 MiB of unread replies.

@@ -10,7 +10,7 @@
 unpack the job, and hold no text while they wait. The archive loads a bounded batch, and the next only after
 its readers have run.
 
-**Test.** `test_readers_of_a_large_job_take_bounded_memory` in `tests/operations/test_crowds_of_readers.py`,
+**Test.** `test_readers_of_a_large_job_take_bounded_memory` in `tests/contract/operations/test_crowds_of_readers.py`,
 with `test_erasing_a_tag_takes_bounded_memory`.
 
 **Cost.** A row is read twice in a crowd. A read that has no turn in 4.5 s gets 503.

@@ -8,6 +8,6 @@
 
 **Fix.** That is done 1,000 rows at a time, and a partition sums one report at a time.
 
-**Test.** `test_a_report_on_many_tenants_causes_no_election` in `tests/operations/test_crowds_of_readers.py`.
+**Test.** `test_a_report_on_many_tenants_causes_no_election` in `tests/contract/operations/test_crowds_of_readers.py`.
 
 **Cost.** The reply is still encoded in one piece.

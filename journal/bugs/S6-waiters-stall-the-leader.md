@@ -9,6 +9,6 @@
 **Fix.** All reads do, 2 MiB at a time. Fair queuing by tenant and size keeps small reads from waiting behind
 a crowd.
 
-**Test.** `test_a_crowd_of_waiters_causes_no_election` in `tests/operations/test_crowds_of_readers.py`.
+**Test.** `test_a_crowd_of_waiters_causes_no_election` in `tests/contract/operations/test_crowds_of_readers.py`.
 
 **Cost.** None.

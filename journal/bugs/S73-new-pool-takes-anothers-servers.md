@@ -8,4 +8,4 @@
 
 **Fix.** `ids_of_entries` gives each entry of a file to at most one model. See [the design](../model-identity.md).
 
-**Tests.** `tests/settings/test_new_pool_takes_anothers_servers.py`, and `test_an_older_file_gives_no_model_anothers_key_or_servers`.
+**Tests.** `tests/contract/settings/test_new_pool_takes_anothers_servers.py`, and `test_an_older_file_gives_no_model_anothers_key_or_servers`.

@@ -8,4 +8,4 @@
 
 **Fix.** A rename or an upgrade keeps the id only if it adds no server. See [the design](../model-identity.md).
 
-**Tests.** `tests/settings/test_step_runs_on_a_model_added_later.py`, and `test_a_model_that_differs_in_two_marks_is_another`.
+**Tests.** `tests/contract/settings/test_step_runs_on_a_model_added_later.py`, and `test_a_model_that_differs_in_two_marks_is_another`.

@@ -8,4 +8,4 @@
 
 **Fix.** A request is sent with the entry that its server was chosen from, and only while that still lists the server. A probe takes the entry that lists its server. A machine's own entry lends its key to one model only.
 
-**Tests.** `tests/settings/test_key_goes_to_old_server.py`.
+**Tests.** `tests/contract/settings/test_key_goes_to_old_server.py`.

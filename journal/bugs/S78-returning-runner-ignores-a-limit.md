@@ -8,4 +8,4 @@
 
 **Fix.** Jobs and appends carry the version of the settings that accepted them, and their steps wait until the executor has it. See [the design](../checked-as-sent.md).
 
-**Tests.** `tests/settings/test_returning_runner_ignores_a_limit.py` and `tests/executor/test_what_is_sent.py`.
+**Tests.** `tests/contract/settings/test_returning_runner_ignores_a_limit.py` and `tests/executor/test_what_is_sent.py`.

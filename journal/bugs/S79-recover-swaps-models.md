@@ -8,4 +8,4 @@
 
 **Fix.** An id is a hash of the model's name, `model` and servers when it is added. See [the design](../model-identity.md).
 
-**Tests.** `tests/recover/test_recover_swaps_models.py`, and `test_settings_that_begin_again_give_no_id_to_another_model`.
+**Tests.** `tests/contract/recover/test_recover_swaps_models.py`, and `test_settings_that_begin_again_give_no_id_to_another_model`.

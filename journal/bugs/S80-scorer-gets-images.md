@@ -8,6 +8,6 @@
 
 **Fix.** Image parts are left out.
 
-**Test.** `tests/backends/test_scorer_gets_images.py`.
+**Test.** `tests/contract/backends/test_scorer_gets_images.py`.
 
 **Cost.** None.

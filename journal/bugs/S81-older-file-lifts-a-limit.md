@@ -8,4 +8,4 @@
 
 **Fix.** Only `apply` loosens a limit. See [the design](../only-apply-loosens.md).
 
-**Tests.** `tests/settings/test_older_file.py`, and `test_no_two_files_loosen_a_limit`.
+**Tests.** `tests/contract/settings/test_older_file.py`, and `test_no_two_files_loosen_a_limit`.

@@ -8,4 +8,4 @@
 
 **Fix.** It pairs them by the rules that give ids, and takes only the edited fields. Tenants, trials and workflows that only the cluster has follow the rename. See [the design](../only-apply-loosens.md).
 
-**Tests.** `tests/settings/test_rename_in_a_stale_file_lifts_limits.py`, and `test_what_only_the_cluster_has_follows_a_model_that_a_stale_file_renames`.
+**Tests.** `tests/contract/settings/test_rename_in_a_stale_file_lifts_limits.py`, and `test_what_only_the_cluster_has_follows_a_model_that_a_stale_file_renames`.

@@ -8,4 +8,4 @@
 
 **Fix.** A key is left out while its tenant has fewer limits than the file gives it. After a clash, the edits of tenants and models that can stand alone are committed. A recovery takes the file's stricter limits.
 
-**Tests.** `tests/settings/test_reload_adds_a_key_without_its_limit.py`, and `test_a_recovery_takes_the_files_keys_with_their_tenants_limits_and_lifts_none`.
+**Tests.** `tests/contract/settings/test_reload_adds_a_key_without_its_limit.py`, and `test_a_recovery_takes_the_files_keys_with_their_tenants_limits_and_lifts_none`.

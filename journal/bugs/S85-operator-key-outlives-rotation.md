@@ -8,4 +8,4 @@
 
 **Fix.** The record keeps a key whose removal was left out, so each reload tries that again.
 
-**Tests.** `tests/settings/test_operator_key_outlives_its_rotation.py`, and `test_a_removal_of_a_key_that_was_left_out_is_made_once_it_can_be`.
+**Tests.** `tests/contract/settings/test_operator_key_outlives_its_rotation.py`, and `test_a_removal_of_a_key_that_was_left_out_is_made_once_it_can_be`.

@@ -8,4 +8,4 @@
 
 **Fix.** No reload brings back a model, raises a budget or lowers a price. See [the design](../only-apply-loosens.md).
 
-**Tests.** `tests/settings/test_old_file_frees_a_paid_model.py` and `tests/settings/test_old_file_raises_a_budget.py`.
+**Tests.** `tests/contract/settings/test_old_file_frees_a_paid_model.py` and `tests/contract/settings/test_old_file_raises_a_budget.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The first settings of a cluster that has a former id begin suspended.
 
-**Tests.** `tests/recover/test_recover_keeps_spending.py`.
+**Tests.** `tests/contract/recover/test_recover_keeps_spending.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Both use `backends/usage.py`, which adds it whenever the counts show that it was left out.
 
-**Test.** `tests/money/test_reasoning_left_out_of_counts.py`.
+**Test.** `tests/contract/money/test_reasoning_left_out_of_counts.py`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** So does each repair, in the same call, which also erases the text. A list that runs between the two steps of that call can still see the job.
 
-**Test.** `tests/disk/test_rebuild_revives_deleted.py`, `tests/disk/test_replacing_before_discarding.py`.
+**Test.** `tests/contract/disk/test_rebuild_revives_deleted.py`, `tests/disk/test_replacing_before_discarding.py`.

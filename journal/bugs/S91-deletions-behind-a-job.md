@@ -8,4 +8,4 @@
 
 **Fix.** When a store fails, the node erases what its committed deletions will.
 
-**Test.** `tests/disk/test_deletions_behind_a_job.py`.
+**Test.** `tests/contract/disk/test_deletions_behind_a_job.py`.

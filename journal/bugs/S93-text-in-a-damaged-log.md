@@ -8,4 +8,4 @@
 
 **Fix.** Those count too, as do jobs that are erased from an old catalog's files.
 
-**Test.** `tests/recover/test_erased_text_after_recover.py`.
+**Test.** `tests/contract/recover/test_erased_text_after_recover.py`.

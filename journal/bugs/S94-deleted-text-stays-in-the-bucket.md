@@ -10,4 +10,4 @@
 
 A copy that takes a part before an erasure, and its index after it, is not noticed. So the manual still has a move wait for due erasures.
 
-**Tests.** `tests/bucket/test_move_keeps_deleted_text.py`, `tests/bucket/test_erasure_lost_with_the_log.py`, `tests/bucket/test_leaving_the_bucket.py`, `tests/bucket/test_only_copy.py`.
+**Tests.** `tests/bucket/test_move_keeps_deleted_text.py`, `tests/contract/bucket/test_erasure_lost_with_the_log.py`, `tests/bucket/test_leaving_the_bucket.py`, `tests/bucket/test_only_copy.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A job keeps one copy for each text and field. Sharing by the source step's name was not enough, since skipped steps can give one output dozens of names. The items are thus no larger than the outputs that are counted already.
 
-**Tests.** `tests/jobs/test_item_copies.py`, and `test_items_are_kept_once_however_many_names_their_output_has` in `tests/jobs/test_outputs_read_by_many_steps.py`.
+**Tests.** `tests/contract/jobs/test_item_copies.py`, and `test_items_are_kept_once_however_many_names_their_output_has` in `tests/jobs/test_outputs_read_by_many_steps.py`.

@@ -18,4 +18,4 @@ is expected to fail.
 reader would have to get every kept job again after a restore, for the sake of jobs that their owner had deleted.
 
 **Ended by** [`keelhaul recover`](../recover.md). Cursors are sealed with the cluster's id, so an old one gets 400 and its reader starts again. The test is now
-`test_jobs_and_keys_outlast_it_and_old_cursors_are_refused` in `tests/recover/test_recovering.py`.
+`test_jobs_and_keys_outlast_it_and_old_cursors_are_refused` in `tests/contract/recover/test_recovering.py`.

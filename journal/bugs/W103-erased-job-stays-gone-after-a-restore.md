@@ -24,4 +24,4 @@ expected to fail.
 **Cost.** None.
 
 **Ended by** [`keelhaul recover`](../recover.md). One folder becomes the cluster, and every other node copies it from empty, so no two can differ. A vouch for a restored folder is refused.
-The tests are now `test_a_vouch_is_refused_on_a_restored_or_empty_folder` and `test_old_machines_that_still_run_neither_join_it_nor_mislead_its_new_nodes` in `tests/recover/test_recovering.py`.
+The tests are now `test_a_vouch_is_refused_on_a_restored_or_empty_folder` and `test_old_machines_that_still_run_neither_join_it_nor_mislead_its_new_nodes` in `tests/contract/recover/test_recovering.py`.

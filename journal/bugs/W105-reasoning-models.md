@@ -16,4 +16,4 @@ a turn with calls and no reasoning, which no stored text can mend if another mod
 **Not done.** Accepting every unknown field would end this kind of refusal, but a field such as `cache_salt` or `web_search_options` would then be dropped unseen.
 A response holds no reasoning item, so its caller cannot send reasoning back.
 
-**Test.** `tests/api/test_reasoning_models.py`. Eight of its nine cases fail on 0.5.0.
+**Test.** `tests/contract/api/test_reasoning_models.py`. Eight of its nine cases fail on 0.5.0.

@@ -9,7 +9,7 @@
 **Fix.** `backup`, `restore` and `recover` print the time of the last entry. Entries have only the log's own clock, so it is counted on from an acceptance, which has the wall's
 too (`disk/dating.py`). That works for backups of earlier releases. And `recover` compares the logs themselves, so nothing rests on the date.
 
-**Test.** `test_a_backup_is_dated_by_its_last_entry` in `tests/recover/test_recovering.py`, which fails on 0.5.0 at the dates.
+**Test.** `test_a_backup_is_dated_by_its_last_entry` in `tests/contract/recover/test_recovering.py`, which fails on 0.5.0 at the dates.
 
 **Cost.** The log's clock loses the time of an outage, so after one the date is early until the next job is accepted. A backup with no job has none.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Both words go through one function, and the worse counts.
 
-**Test.** `tests/backends/test_native_cut_committed.py` and `tests/backends/test_replies_in_doubt.py`.
+**Test.** `tests/contract/backends/test_native_cut_committed.py` and `tests/backends/test_replies_in_doubt.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Only known words show a whole answer. See [the decision](../replies-in-doubt.md).
 
-**Test.** `tests/backends/test_unknown_ending.py` and `tests/backends/test_replies_in_doubt.py`.
+**Test.** `tests/contract/backends/test_unknown_ending.py` and `tests/backends/test_replies_in_doubt.py`.
 
 **Cost.** A server with a word of its own needs `vouched_for`.

@@ -8,6 +8,6 @@
 
 **Fix.** A count more than eight tokens above the limit is compared without its reasoning. See also W161.
 
-**Test.** `tests/backends/test_whole_answer_called_cut.py` and `tests/backends/test_replies_in_doubt.py`.
+**Test.** `tests/contract/backends/test_whole_answer_called_cut.py` and `tests/backends/test_replies_in_doubt.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is no answer, unless its only tag is unquoted and ends its line. Always cutting at the only tag would commit half of an answer that merely mentions it.
 
-**Test.** `tests/backends/test_reasoning_committed.py` and `tests/backends/test_replies_in_doubt.py`.
+**Test.** `tests/contract/backends/test_reasoning_committed.py` and `tests/backends/test_replies_in_doubt.py`.
 
 **Cost.** With a named tag, an answer that mentions it and has no reasoning is retried.

@@ -8,6 +8,6 @@
 
 **Fix.** With no usage, the chunks themselves must reach the limit. See [the decision](../replies-in-doubt.md).
 
-**Test.** `tests/backends/test_servers_cap.py`.
+**Test.** `tests/contract/backends/test_servers_cap.py`.
 
 **Cost.** At a server with no usage and several tokens in a chunk, a step that reaches its limit fails, unless that is vouched for.

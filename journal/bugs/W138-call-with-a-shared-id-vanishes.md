@@ -8,6 +8,6 @@
 
 **Fix.** They are no answer. A repeat that comes in another form than a call would is still one call. See [the decision](../replies-in-doubt.md).
 
-**Test.** `tests/backends/test_calls_with_one_id.py` and `tests/backends/test_agent_calls.py`.
+**Test.** `tests/contract/backends/test_calls_with_one_id.py` and `tests/backends/test_agent_calls.py`.
 
 **Cost.** A server that repeats whole calls needs `vouched_for`.

@@ -10,6 +10,6 @@ dialled nobody.
 
 **Fix.** A partition tells its own process's uplink of the members too.
 
-**Test.** `test_added_nodes_count_the_first_node` in `tests/membership/test_following_members.py`.
+**Test.** `test_added_nodes_count_the_first_node` in `tests/contract/membership/test_following_members.py`.
 
 **Cost.** None.

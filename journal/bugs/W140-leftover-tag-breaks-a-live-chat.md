@@ -8,6 +8,6 @@
 
 **Fix.** Both ask `begins_with_tag`, now also without `reasoning_tag`.
 
-**Test.** `tests/backends/test_live_chat_superseded_by_a_tag.py` and `tests/backends/test_replies_in_doubt.py`.
+**Test.** `tests/contract/backends/test_live_chat_superseded_by_a_tag.py` and `tests/backends/test_replies_in_doubt.py`.
 
 **Cost.** None.

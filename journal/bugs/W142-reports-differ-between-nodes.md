@@ -9,4 +9,4 @@ The difference is therefore not bounded by a few jobs. It lasts until those jobs
 
 **Fix.** A deletion carries the figures of its row, and [pages pass them on](../counting-deleted-jobs.md).
 
-**Tests.** `tests/storage/test_reports_agree.py`, `tests/storage/test_counting_deleted_jobs.py`, and one for stubs in `tests/bucket/test_stubs.py`.
+**Tests.** `tests/contract/storage/test_reports_agree.py`, `tests/storage/test_counting_deleted_jobs.py`, and one for stubs in `tests/bucket/test_stubs.py`.

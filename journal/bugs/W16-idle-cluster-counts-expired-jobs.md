@@ -8,6 +8,6 @@
 
 **Fix.** It goes on to the end of that tick.
 
-**Test.** `test_an_idle_cluster_stops_counting_jobs_that_have_expired` in `tests/jobs/test_reports_and_verdicts.py`.
+**Test.** `test_an_idle_cluster_stops_counting_jobs_that_have_expired` in `tests/contract/jobs/test_reports_and_verdicts.py`.
 
 **Cost.** None measured.

@@ -8,7 +8,7 @@
 
 **Fix.** The leader deletes it with its job.
 
-**Test.** `test_a_rebuilt_archive_counts_deleted_jobs_with_their_labels` in `tests/jobs/test_reports_and_verdicts.py`.
+**Test.** `test_a_rebuilt_archive_counts_deleted_jobs_with_their_labels` in `tests/contract/jobs/test_reports_and_verdicts.py`.
 
 **Cost.** One more look-up for each deletion.
 

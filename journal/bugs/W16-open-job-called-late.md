@@ -10,7 +10,7 @@
 dashboard show. The leader's counter follows the same rule.
 
 **Test.** `test_a_deadline_counts_afresh_from_any_append_wherever_it_is_shown` in
-`tests/jobs/test_reports_and_verdicts.py`.
+`tests/contract/jobs/test_reports_and_verdicts.py`.
 
 **Cost.** A new field.
 

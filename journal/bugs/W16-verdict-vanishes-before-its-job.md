@@ -8,6 +8,6 @@
 
 **Fix.** A verdict that has been deleted, or whose job has expired by then, means that the job has gone too.
 
-**Test.** The last two tests in `tests/jobs/test_reports_and_verdicts.py`.
+**Test.** The last two tests in `tests/contract/jobs/test_reports_and_verdicts.py`.
 
 **Cost.** None measured.

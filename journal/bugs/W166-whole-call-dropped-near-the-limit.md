@@ -8,6 +8,6 @@
 
 **Fix.** That allowance is not made if the reasoning is counted apart and the last call's arguments are a closed object with members. A sum of exactly the limit is still a cut.
 
-**Test.** `tests/backends/test_counts_on_a_node.py`.
+**Test.** `tests/contract/backends/test_counts_on_a_node.py`.
 
 **Cost.** None.

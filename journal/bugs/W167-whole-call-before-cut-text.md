@@ -9,6 +9,6 @@
 **Fix.** If visible text follows the last fragment of a call whose arguments are closed, the call is checked like any other, and the step stores `cut_after_calls`. Replies then keep it.
 Keeping each call whose JSON is closed was rejected: a server's parser may close cut arguments itself. Only the order in the stream is proof.
 
-**Tests.** `tests/backends/test_counts_on_a_node.py`, and the last two in `tests/backends/test_replies_in_doubt.py`.
+**Tests.** `tests/contract/backends/test_counts_on_a_node.py`, and the last two in `tests/backends/test_replies_in_doubt.py`.
 
 **Cost.** Release 0.6.0 cannot read the field, so until `finalize` the call is still left out of a reply that says `length`.

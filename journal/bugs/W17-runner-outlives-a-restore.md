@@ -13,7 +13,7 @@ holds them all. Each hand-out has a number, so an output that crosses that drop 
 
 **Test.** `test_nothing_is_built_on_a_step_that_a_restore_has_lost` in `tests/leader/test_late_messages.py`, and
 `test_a_runner_that_outlives_a_restore_commits_nothing_from_before_it` in
-`tests/operations/test_jobs_beside_trouble.py`.
+`tests/contract/operations/test_jobs_beside_trouble.py`.
 
 **Cost.** Up to 9 bytes a record in each claim, and a checksum of each append at a change of leader. The peer
 protocol changed.

@@ -10,4 +10,4 @@ the warning went, and a reload no longer accepted the new id.
 **Fix.** Only a list that has changed and come back clears the change. The cost is that, with an unchanged list, adapters stay refused
 until the base next replies or the id is accepted.
 
-**Test.** `tests/backends/test_new_reply_id_beside_an_adapter.py`.
+**Test.** `tests/contract/backends/test_new_reply_id_beside_an_adapter.py`.

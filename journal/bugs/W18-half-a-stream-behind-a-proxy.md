@@ -10,7 +10,7 @@ killed.
 **Fix.** Such a stream sets `SO_LINGER` to 0, so a crash resets it. That is undone once the kernel has the
 last event.
 
-**Test.** `test_only_a_whole_stream_passes_for_one_over_http_1_0` in `tests/operations/test_behind_nginx.py`.
+**Test.** `test_only_a_whole_stream_passes_for_one_over_http_1_0` in `tests/contract/operations/test_behind_nginx.py`.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@ promise (models).
 
 **Fix.** Both routers use the process's table.
 
-**Test.** `test_for_background_jobs_and_new_runners` in `tests/operations/test_swapped_model.py`.
+**Test.** `test_for_background_jobs_and_new_runners` in `tests/contract/operations/test_swapped_model.py`.
 
 **Cost.** None that was seen.

@@ -12,7 +12,7 @@ learning, within a second of a change. A reload raises a count in the table, aft
 taken, as the contract says.
 
 **Test.** `test_through_restarts_and_crashes_until_a_reload` and `test_after_a_restore` in
-`tests/operations/test_swapped_model.py`.
+`tests/contract/operations/test_swapped_model.py`.
 
 **Cost.** The table is sent whole at each attach, and the `learned` file is written when an id changes. If every
 node dies within about a quarter of a second of a server's very first reply, that id is lost.

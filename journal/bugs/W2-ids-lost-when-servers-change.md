@@ -11,6 +11,6 @@ that had never seen it.
 four times a second.
 
 **Test.** `test_when_a_change_of_servers_moves_it_to_another_workers_partition` in
-`tests/operations/test_swapped_model.py`, which failed until the workers pooled them.
+`tests/contract/operations/test_swapped_model.py`, which failed until the workers pooled them.
 
 **Cost.** An address that returns with another model id needs a reload. The table keeps 10,000 former servers.

@@ -11,7 +11,7 @@ own servers for all of the model's.
 **Fix.** The leader sends the table before any slot. A new id is accepted only once all the model's live servers
 give it, whoever holds them. Meanwhile a step waits up to 30 s for other slots.
 
-**Test.** `test_for_background_jobs_and_new_runners` in `tests/operations/test_swapped_model.py`, and
+**Test.** `test_for_background_jobs_and_new_runners` in `tests/contract/operations/test_swapped_model.py`, and
 `test_a_router_does_not_accept_an_id_that_only_its_own_servers_give` in
 `tests/routing/attempts/test_cut_outputs.py`.
 

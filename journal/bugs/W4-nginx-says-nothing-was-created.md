@@ -12,7 +12,7 @@ lets a repeat find the job of a keyless submit or chat, while the chat is still 
 hangs up.
 
 **Test.** `test_a_job_that_was_refused_as_unavailable_does_not_exist` in
-`tests/operations/test_behind_nginx.py`, with its neighbours.
+`tests/contract/operations/test_behind_nginx.py`, with its neighbours.
 
 **Cost.** A longer file, which needs nodes of this release. After eight nodes in a row have failed to connect,
 a refusal is given as a 504 without need.

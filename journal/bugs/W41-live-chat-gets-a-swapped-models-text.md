@@ -8,6 +8,6 @@
 
 **Fix.** The executor checks it before the first text goes out, and holds that attempt's text back.
 
-**Test.** `test_a_live_chat_is_sent_none_of_its_text` in `tests/operations/test_swapped_model.py`.
+**Test.** `test_a_live_chat_is_sent_none_of_its_text` in `tests/contract/operations/test_swapped_model.py`.
 
 **Cost.** The chat waits for the wrong reply to end before its retry.

@@ -9,6 +9,6 @@
 
 **Fix.** The repair adds its sums. Feedback on a lost job gets 503, as a read does.
 
-**Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/disk/test_damaged_jobs.py`, which failed before.
+**Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/contract/disk/test_damaged_jobs.py`, which failed before.
 
 **Cost.** None.

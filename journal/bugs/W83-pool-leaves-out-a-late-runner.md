@@ -9,6 +9,6 @@ the manual gives as the sign that a draining server may be switched off.
 
 **Fix.** `missing_runners` lists the connected runners that gave no report.
 
-**Test.** `test_the_pool_names_a_runner_whose_requests_it_leaves_out` in `tests/runtime/test_runner_beside_nodes.py`, which failed without the fix.
+**Test.** `test_the_pool_names_a_runner_whose_requests_it_leaves_out` in `tests/contract/runtime/test_runner_beside_nodes.py`, which failed without the fix.
 
 **Cost.** One more field. A runner that is wholly cut off is in no list, since nodes keep no record of runners.
