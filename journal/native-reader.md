@@ -56,3 +56,27 @@ A surprise: the usual way had a cliff. The CPU queue lets 400 pieces through in 
 
 The host disturbed four of the six runs badly, and the second of each refused jobs. So `real` shows no certain gain. Its quietest pair gave 0.91.
 The price is that an unbatched stream's end is seen 8 ms after it comes at the median, where it was 2 ms. It waits for the cycle in which its output would be handed on anyway.
+
+## The relay's gain alone
+
+`62a2c52a` against that with only the relay's commit, in the same way. The streams are live chats of 30 tokens a second, whose server writes ten times a second, on one node with one core. They open over 14 s.
+
+| | the reader | with the relay |
+| --- | --- | --- |
+| 1,000 streams: cores | 0.83; 0.73; 0.61 | 0.53; 0.45; 0.50 |
+| 2,000 streams: cores | 1.00; 1.00; 1.00 | 0.80; 0.67; 0.78 |
+| Their tokens' delay at p99, ms | 669; 858; 465 | 104; 90; 164 |
+| KiB for each of them | 68; 70; 70 | 56; 56; 57 |
+| 5,000 offered: carried | 1,498; 1,599; 2,540 | 2,244; 3,004; 2,282 |
+| Their tokens' delay at p99, ms | 481; 414; 802 | 110; 415; 1,293 |
+| `real --rate 500 --warmup 33 --measure 12`: CPU ms a step | 6.63; 5.77; 5.72 | 5.99; 5.77; 6.16 |
+| Seconds of CPU that the host withheld | 125; 5; 3 | 11; 3; 21 |
+
+**One core now carries about 2,000 streams, and the target of 5,000 is missed. `real` gained nothing that these runs can show,** where the prototype had suggested a tenth.
+
+## What stands in the way
+
+- **Most of `real`'s text cannot take the direct way.** On three nodes at a twentieth of the scale, 44% of pieces did. The others found no listener in their process, as happens when a chat's client is at another. That way still costs about 30 calls and a message.
+- **The kernel.** With 2,173 streams on a crowded machine, `perf` gave the kernel 48% of 0.78 cores, or about 17 µs for a piece's read and write. At ten pieces a second, 5,000 streams would take 0.85 cores with no program at all. On loopback, that includes the client's receiving.
+- **Cold objects.** Python had 44%, and the module in C 0.5%. A piece still makes about a dozen calls, which touch about twenty objects that have left the cache. Writing from C could save perhaps a quarter, by our estimate. It must still call the transport and check the key.
+- **Past a full core, the slowest tokens are later than before.** We did not find out why.
