@@ -53,11 +53,15 @@ Coding agents' sessions were replayed against 16 mock servers with prefix caches
 | --- | --- | --- | --- | --- | --- |
 | 0.7.0, 4 partitions | 476 | 80% | 53.7% | 19.5 times | 4.3; 18 s |
 | One pool, 4 partitions | 868 | 1% | 97.9% | 1.0 times | 0.11; 1.1 s |
+| One pool, 8 partitions and 2 workers | 870 | 1% | 97.9% | 1.0 times | 0.09; 1.3 s |
+| One pool, 1 partition and 1 worker | 871 | 1% | 97.9% | 1.0 times | 0.08; 1.2 s |
 
-The ideal is 98.0%. The second row also has the router's new index of prompts, without which even one partition reached only 95%.
+The ideal is 97.9 to 98.0%. The new rows also have the router's new index of prompts, without which even one partition reached only 95%.
+This pool is small enough for one holder, and the runs did not record how many it had. So they show that the split is gone, but say little about placing conversations among many holders, which only the simulated tests cover.
 
 Spin finds no state that uses a slot twice among 6.3 million, with two processes, two dealers, two losses and two moves. Each rule has a variant without it, which gives a counterexample.
-The seeded schedules of `tests/simulation/pool.py` catch a broken rule 1, 2, 4 or 5 within 15 seeds. They did not catch a broken rule 3 in 40, so that rule has a test of its own.
+A run of `keelhaul chaos` with four workers, and kills, a pause, a cut and a restart, passed all 31 checks. No server was overfilled in 160 seeded schedules of `tests/simulation/pool.py`.
+Those schedules catch a broken rule 1, 2, 4 or 5 within 15 seeds. They did not catch a broken rule 3 in 40, so that rule has a test of its own.
 
 ## What is left
 
@@ -67,4 +71,6 @@ The seeded schedules of `tests/simulation/pool.py` catch a broken rule 1, 2, 4 o
 - Every process still rewrites the table of model ids by compare-and-swap. 32 processes needed 504 tries. The dealer alone should write it.
 - Every leader now hears from every process. With 528 executors in place of 20, a leader used a fifth more CPU in a test with stand-ins. Nothing has run at that scale with the real code.
 - A small pool has one holder, whose death restarts every partition's steps.
+- A router that holds part of a server cannot see the rest of its KV memory, so large pools should be dealt in whole servers.
+- Fail-over has not been timed against 0.7.0.
 - A job that loses its executor goes to the emptiest holder, since the log does not keep its affinity.

@@ -57,7 +57,7 @@ class Subscriber(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Drafts(msgspec.Struct, array_like=True, gc=False, tag=35):
     to: Addressee
     pieces: list[Piece]
-    # The highest in any `Watch` of these pieces' jobs. An executor of 0.6.0 does not say.
+    # The highest in any `Watch` of these pieces' jobs.
     handout: int | None = None
     # By source: the model of each text that begins in these pieces and could be continued.
     writers: dict[int, str] = {}

@@ -1,4 +1,4 @@
-"""A process of `keelhaul runner`: executors and the API, with no disk and no vote."""
+"""A process of `keelhaul runner`: an executor and the API, with no disk and no vote."""
 
 import asyncio
 import logging

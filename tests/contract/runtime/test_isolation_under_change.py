@@ -1,7 +1,7 @@
 """Text, keys and money stay where they are allowed, through seeded changes and faults.
 
 Three real nodes and a runner serve two partitions, so requests pass through `ExecutorHost`,
-`SharedSlots` or `SlotLoans`, `Metering`, `Spending` and `Treasury`. The seed fixes the order and
+the `Dealer`, `Metering`, `Spending` and `Treasury`. The seed fixes the order and
 the targets of the events, and each client's jobs. It cannot fix how the processes interleave.
 """
 

@@ -300,7 +300,7 @@ class Server:
         is_lifeless = (
             self.down_at is not None
             or now - max(self.awaited_at, output_at) >= SILENCE_S
-            # A router that was just lent its slots may start a request after the server has
+            # A router that was just given its slots may start a request after the server has
             # stopped.
             or now - max(self.alive_at, output_at) >= LIFELESS_S
             or max(self.alive_at, output_at) <= stale_through
