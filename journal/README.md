@@ -198,6 +198,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [A routing benchmark that can see a loss](routing-benchmark-that-sees-a-loss.md)
 - [Measuring the cluster](cluster-benchmark.md)
 - [A cluster benchmark with real servers' streams and agents' prompts](realistic-benchmark.md)
+- [A benchmark that sees agents](agents-benchmark.md)
 - [Checking the promises from outside](fault-tests.md)
 - [Keeping the check of every promise in the project](stories.md)
 - [Rechecking the wrong results on running clusters](rechecking-wrong-results.md)

@@ -25,7 +25,7 @@ class Arrival:
     is_measured: bool
     fate: Fate | None = None
     took_s: float | None = None
-    # For each streamed call: the wait for the first token that its server sent.
+    # For each streamed call: the wait for its first token, or on real processes its first text.
     first_tokens_s: list[float] = field(default_factory=list)
 
 

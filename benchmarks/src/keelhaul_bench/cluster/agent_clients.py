@@ -49,8 +49,6 @@ class _Call(msgspec.Struct):
 
 class _Delta(msgspec.Struct, gc=False):
     content: str | None = None
-    reasoning_content: str | None = None
-    reasoning: str | None = None
     tool_calls: list[_Call] | None = None
 
 
@@ -72,8 +70,8 @@ class Reply:
     pieces: list[str] = field(default_factory=list)
     call_ids: list[str] = field(default_factory=list)
     finish_reason: str | None = None
-    # On the monotonic clock. Reasoning counts, if it is sent.
-    first_token_at: float | None = None
+    # On the monotonic clock. Reasoning does not count, since not every system passes it on.
+    first_text_at: float | None = None
 
     @property
     def text(self) -> str:
@@ -98,8 +96,8 @@ class Reply:
             delta, self.finish_reason = choice.delta, self.finish_reason or choice.finish_reason
             self.pieces += [delta.content] if delta.content else []
             self.call_ids += [call.id for call in delta.tool_calls or () if call.id]
-            if delta.content or delta.reasoning_content or delta.reasoning:
-                self.first_token_at = self.first_token_at or time.monotonic()
+            if delta.content:
+                self.first_text_at = self.first_text_at or time.monotonic()
 
 
 async def _require_success(response: aiohttp.ClientResponse) -> None:
@@ -267,8 +265,8 @@ class Clients:
             await asyncio.sleep(step.pause_s / self._speed)
             asked_at, request = time.monotonic(), conversation.request(self.now - arrival.at_s)
             reply = await self._chat(request, CLIENT_RETRIES if conversation.turn else 0)
-            if reply.first_token_at:
-                arrival.first_tokens_s.append((reply.first_token_at - asked_at) * self._speed)
+            if reply.first_text_at:
+                arrival.first_tokens_s.append((reply.first_text_at - asked_at) * self._speed)
             if reply.finish_reason == "length":
                 return False
             lives = self._check(arrival, request, reply)

@@ -105,8 +105,8 @@ def offer(
         },
         "cached_share": sum(c.cached_tokens for c in counters)
         / sum(c.prompt_tokens for c in counters),
-        "first_token_p50_s": float(np.median(waits)),
-        "first_token_p99_s": float(np.quantile(waits, 0.99)),
+        "first_text_p50_s": float(np.median(waits)),
+        "first_text_p99_s": float(np.quantile(waits, 0.99)),
         "answers_checked": clients.checked_answers,
         "requests_an_answer": sum(each.requests for each in counters) / clients.checked_answers,
         "calls_refused_or_failed": clients.causes.total(),
