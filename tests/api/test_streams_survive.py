@@ -6,7 +6,7 @@ import threading
 import openai
 import pytest
 from support.machines import machines_in
-from support.scripted_server import HANG, RESET
+from support.scripted_server import CLOSE, HANG
 from support.toy_model import ToyModel, is_whole, writers
 from support.waiting import within
 
@@ -74,13 +74,13 @@ def require_unbroken(m, chat, node):
     assert is_whole(chat.text[: committed["stem_chars"]], CUT)
 
 
-@pytest.mark.parametrize("fault", [RESET, HANG])
+@pytest.mark.parametrize("fault", [CLOSE, HANG])
 def test_a_chat_outlives_its_server(cluster, fault):
     require_unbroken(cluster[0], begin(cluster, fault), "n1")
 
 
 def test_no_text_comes_from_a_server_that_would_start_again(cluster):
-    (chat := begin(cluster, RESET, continues=False)).join(60)
+    (chat := begin(cluster, CLOSE, continues=False)).join(60)
     assert is_whole(chat.text, CUT) and "had begun to stream" in chat.error.message
     assert len(cluster[1].answered) == 1
 
@@ -97,7 +97,7 @@ def test_a_chat_outlives_its_executor(cluster, fault):
         return [name for name, load in m.loads("n1").items() if load.get("jobs_in_flight")]
 
     assert within(30, lambda: m.is_ready(*m.founders) and not busy())
-    may_go_on, model.after_pause = threading.Event(), (RESET,) * (fault == "stop")
+    may_go_on, model.after_pause = threading.Event(), (CLOSE,) * (fault == "stop")
     first = begin(cluster, may_go_on)
     assert within(30, lambda: is_whole(first.text, CUT))
     (executor,) = within(30, busy)

@@ -1,9 +1,11 @@
 """An attempt continues another's text only where that is sure to be right."""
 
+import asyncio
 import math
 
 import pytest
 from support.scripted_server import (
+    CLOSE,
     HANG,
     HEAD,
     RESET,
@@ -179,8 +181,14 @@ async def test_only_plain_steps_leave_a_stem(harness, options, has_stem):
     ],
 )
 async def test_a_stem_holds_only_whole_text_of_the_models(harness, events, stem):
-    script = [HEAD, *(item for each in events for item in (framed(each), 0.02)), RESET]
-    attempt, _, _ = await run(harness, script)
+    is_shown = asyncio.Event()
+    async with serving(
+        [HEAD, *map(framed, events[:-1]), is_shown, framed(events[-1]), CLOSE]
+    ) as server:
+        attempt, _ = send(harness, server.url)
+        await until(lambda: attempt.streamed_chars)
+        is_shown.set()
+        await harness.outcome(attempt)
     assert (attempt.next_stem and attempt.next_stem.text) == stem
 
 

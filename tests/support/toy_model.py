@@ -10,10 +10,10 @@ import threading
 from dataclasses import dataclass, field
 
 from support.scripted_server import (
+    CLOSE,
     DONE,
     END,
     HEAD,
-    RESET,
     event,
     finish,
     framed,
@@ -56,7 +56,7 @@ class ToyModel:
     gap_s: float = 0.0
     # Answers to users stop before this place. They end with `then`, or go on once that is set.
     stops_at: int | None = None
-    then: object = RESET
+    then: object = CLOSE
     # What follows such a pause.
     after_pause: tuple = ()
     logprob: float | None = None
@@ -88,12 +88,10 @@ class ToyModel:
         yield HEAD
         for place in places:
             if stops and place == self.stops_at:
-                then = self.then
-                # A reset may overtake text that is still unread.
-                yield 0.05
-                if isinstance(then, threading.Event):
+                if isinstance(then := self.then, threading.Event):
                     while not then.is_set():
-                        yield 0.02
+                        # Or a slow test would be taken for a server that has hung.
+                        yield from (framed(b": ping\n\n"), 0.02)
                     yield from self.after_pause
                 else:
                     yield then
