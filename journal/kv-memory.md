@@ -58,6 +58,8 @@ most of these runs also let the router's periodic work run less often.
 | --- | --- | --- | --- |
 | The tree, claims, the price of crowding, and waiting to fit | Sessions, worlds 0 to 7 | 43.9% missed (0.7.0) | 26.4% |
 | A size guessed from lost caches | Sessions, worlds 2 and 3, which publish nothing | 32.9, 57.3% | 25.9, 14.5% |
+| A size guessed from the time to the first token | Sessions, six worlds that publish nothing, with `cached_tokens` withheld too | 67.7% | 18.7% |
+| Telling the fit of reading speed what that time showed | The same | 18.7% | 15.0% |
 | Refusing new conversations from 1.1, 1.25, 1.45 or 1.7 times the memory | Sessions, the overloaded world 7 | 60.7% | 28.1, 24.7, 26.4, 28.6% |
 | The same | Worlds 0 and 6, which can just cope | 10.0, 4.2% | 22.7 and 7.8% at 1.1; 10.9 and 2.1% at 1.45 |
 | The price of a crowded server raised from 1 to 4 | The 64 sessions, on a virtual clock | 92.5% cached | 96.6% |
@@ -77,6 +79,10 @@ Wrong guesses, and what gained nothing:
   more than a short one. The blend changed nothing on the older rows (0.99 to 1.01 of 0.7.0's misses).
   There it made a lasting overload refuse a few jobs in five seeds of six, against two, so servers
   of unknown memory do without it.
+- **Letting an idle model forget an overload's slowness** gave 18.0% in those six worlds, against
+  15.0%, together with a slower drift of the guess. In one world a flood at the start had made the
+  strong model look five times too slow, so it stood idle. With the change it was flooded again,
+  since its size had still not been learned.
 - **Making moves ten times dearer** cut them from 6.9 to 5.0% of turns, but added 6% to the misses.
   Some moves take a conversation up to a stronger model that has found room.
 - **Charging a step for how long it holds memory** changed nothing in four reasoning worlds (1.004).
@@ -109,7 +115,8 @@ source and against pages that others have published, but neither server was run.
   three, most of all where deadlines are tight and not stated.
 - In a cold pool nothing has ended yet, so the wait for memory is underestimated. A flood of long
   prompts is then admitted for about 20 s, and waits three times as long as it should.
-- The size of a silent server's memory is guessed only if it reports `cached_tokens` or pauses
-  streams. Other clients' use of a server's memory is not read from its gauges.
+- Timing shows a silent server's size only with prompts that take over a second to read, and only
+  once one has been found cached. A model that is flooded before that can be left idle for long.
+- Other clients' use of a server's memory is not read from its gauges.
 - A headerless turn bids as a whole job, and a session's turn as a small part of one. So the first
   kind wins the strong model's last room.

@@ -21,7 +21,7 @@ ROOMY = (2_000_000,) * 3
 class MemoryPool(ScriptedPool):
     """Each server caches whole messages, and evicts the idle ones that were used longest ago."""
 
-    def __init__(self, pool, gauges=None):
+    def __init__(self, pool, gauges=None, *, reports=True):
         self.gauges = Gauges(KV_TOKENS) if gauges is None else gauges
         super().__init__(pool)
         self.caches, self.cached, self.most_held = defaultdict(OrderedDict), {}, 0
@@ -29,7 +29,8 @@ class MemoryPool(ScriptedPool):
 
         def finished_with_usage(now, attempt, completion):
             self.caches[attempt.server].update(reversed(parts_of(attempt).items()))
-            finished(now, attempt, replace(completion, cached_tokens=self.cached[attempt]))
+            cached = self.cached[attempt] if reports else None
+            finished(now, attempt, replace(completion, cached_tokens=cached))
 
         self.router.finished = finished_with_usage
 
@@ -119,9 +120,15 @@ def test_conversations_fill_the_strong_model_and_then_the_weak_and_stay_put(has_
     assert 6 <= [tasks[-2].results[0].model for tasks in talks].count("large") <= 8
 
 
-def test_where_servers_publish_nothing_their_cache_hits_show_their_memory():
-    pool = MemoryPool(models(2, 32, contexts=ROOMY), Gauges())
-    talks = pool.converse(12, 120)
+@pytest.mark.parametrize("reports", [True, False])
+def test_where_servers_publish_nothing_their_cache_hits_show_their_memory(reports):
+    pool = MemoryPool(models(2, 32, contexts=ROOMY), Gauges(), reports=reports)
+    # Prompts of several lengths show how fast the servers read.
+    for tokens in [2000, 30_000, 10_000] * 6:
+        for name in "small", "large":
+            pool.prompt(tokens, step=StepRequest(models=(name,)), workflow="other")
+        pool.run(3)
+    talks = pool.converse(8, 120, tokens=29_000)
     assert pool.cached_share({task for tasks in talks for task in tasks[-8:]}) > 0.8
 
 

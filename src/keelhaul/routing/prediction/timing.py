@@ -15,6 +15,11 @@ LEAST_USUAL_S = 0.02
 # Unseen reasoning is timed by the pace of the text after it, if that has this many tokens. The rest
 # of the wait shows how long the prompt took, unless the reasoning took this many times as long.
 TIMED_TOKENS, MOST_THINKING = 16, 4.0
+# Time shows whether a prompt was cached if reading it would take this many times as long as any
+# other delay, or as these seconds. It must also look cached by under the first share or over the
+# second.
+PLAIN, LEAST_PLAIN_S = 2.0, 0.5
+TIMED_MISS, TIMED_HIT = 0.5, 0.8
 
 
 def measure(now: float, run: Run, completion: Completion, woke_at: float, teaches: bool) -> None:
@@ -45,7 +50,14 @@ def measure(now: float, run: Run, completion: Completion, woke_at: float, teache
         prefill_s, tokens = first_s - thinking_s, completion.output_tokens
         decode_s = now - run.started_at - prefill_s
         speed.observe(prefill_s, tokens, chars, decode_s, run.longest_pause_s, unseen)
-        _learn_hits(run, cached, prefill_s, is_reported=completion.cached_tokens is not None)
+        is_reported = completion.cached_tokens is not None
+        _learn_hits(run, cached, prefill_s, is_reported=is_reported)
+        share = min(cached / (run.matched_chars or 1), 1.0)
+        if (known := share if is_reported else _plain_share(run, prefill_s)) is not None:
+            cached = cached if is_reported else known * run.matched_chars
+            if run.tokens_since is not None:
+                own = run.matched_chars / speed.prompt_chars_per_token
+                speed.prefill.capacity.observe(run.tokens_since, own, known)
         if thinking_s < MOST_THINKING * max(prefill_s, 1.0):
             speed.prefill.observe(prompt_chars, cached, prefill_s, run.behind_s)
 
@@ -78,12 +90,21 @@ def _learn_hits(run: Run, cached: float, prefill_s: float, *, is_reported: bool)
             share = prefill.timed_share(chars, run.matched_chars, prefill_s)
         if share is not None:
             prefill.observe_hit(run.match_age, share)
-            if is_reported and run.tokens_since is not None:
-                own = run.matched_chars / run.choice.model.speed.prompt_chars_per_token
-                prefill.capacity.observe(run.tokens_since, own, share)
     elif cached >= SHORTEST_PREFIX_CHARS and not prefill.is_cached:
         # The server has begun to cache, and what was learned no longer holds.
         prefill.expect_hits()
+
+
+def _plain_share(run: Run, prefill_s: float) -> float | None:
+    """1 or 0, if the time leaves no doubt that a long prompt was cached or that it was not."""
+    prefill = run.choice.model.speed.prefill
+    reading_s = prefill.char_s * run.matched_chars
+    if reading_s < PLAIN * max(prefill.fixed_s, run.behind_s, LEAST_PLAIN_S):
+        return None
+    new_s = prefill.char_s * (run.step.prompt_chars - run.matched_chars)
+    share = 1 - (prefill_s - run.behind_s - new_s) / reading_s
+    # A wait of over twice the whole reading had some other cause.
+    return 1.0 if share >= TIMED_HIT else 0.0 if -1 <= share <= TIMED_MISS else None
 
 
 def _prefill_s(now: float, run: Run) -> float:
