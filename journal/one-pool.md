@@ -55,9 +55,10 @@ Coding agents' sessions were replayed against 16 mock servers with prefix caches
 | One pool, 4 partitions | 868 | 1% | 97.9% | 1.0 times | 0.11; 1.1 s |
 | One pool, 8 partitions and 2 workers | 870 | 1% | 97.9% | 1.0 times | 0.09; 1.3 s |
 | One pool, 1 partition and 1 worker | 871 | 1% | 97.9% | 1.0 times | 0.08; 1.2 s |
+| One pool, 4 partitions, 2 workers and 128 servers | 877 | 2% | 97.6% | 1.1 times | 0.06; 1.7 s |
 
 The ideal is 97.9 to 98.0%. The new rows also have the router's new index of prompts, without which even one partition reached only 95%.
-This pool is small enough for one holder, and the runs did not record how many it had. So they show that the split is gone, but say little about placing conversations among many holders, which only the simulated tests cover.
+Sixteen servers need only one holder, so those rows show just that the split is gone. The last row's 8,192 slots call for four holders, so it also tests placement, though on a pool that is nearly idle.
 
 Spin finds no state that uses a slot twice among 6.3 million, with two processes, two dealers, two losses and two moves. Each rule has a variant without it, which gives a counterexample.
 A run of `keelhaul chaos` with four workers, and kills, a pause, a cut and a restart, passed all 31 checks. No server was overfilled in 160 seeded schedules of `tests/simulation/pool.py`.
