@@ -58,7 +58,9 @@ The new attempt's drafts begin at offset 0, with the stem. So the client's exist
 **Found by an independent tester:** a step failed if its server died while its executor was stopping, since that executor had no other slots. It now waits to move, and gets its stem again from its watchers.
 
 **Found by the fault simulator** (`chats`, 1 seed of about 260): after three changes of leader in half a second, late claims moved a job twice, and all three executors' text had the same number. The client's stream was superseded.
-A late claim no longer takes a watched job from the executor that has it. After that, 900 seeds broke no promise. In them, 59 chats were superseded and 2,287 were whole. We did not look into those 59.
+A late claim no longer takes a watched job from the executor that has it. After that, 900 seeds broke no promise.
+
+In 400 seeds, 28 chats were still superseded, beside 1,004 whole ones. The traces showed announcements that had not reached their watchers. Repeating them at each tick left 7, beside 1,021. A watcher that cannot be reached for 1 s still loses its stream.
 
 ## On real servers
 

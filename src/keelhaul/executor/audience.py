@@ -83,10 +83,19 @@ class Audience:
                 piece = [subscriber.number], held.step, held.attempt, start, text, held.source
                 self._outbox.add(subscriber.to, self._handout, piece, self._writer)
         elif self._has_moved:
-            # An earlier executor may wake and speak before this one has any text of its own.
-            empty = [subscriber.number], 0, 0, 0, "", subscriber.source
-            self._outbox.add(subscriber.to, self._handout, empty)
+            self._announce(subscriber)
             self._note_report(subscriber)
+
+    def ask_again(self) -> None:
+        """An announcement is lost if the way to its watcher is down just then."""
+        for subscriber in self._subscriptions.current():
+            if subscriber.number in self.unreported:
+                self._announce(subscriber)
+
+    def _announce(self, subscriber: Subscriber) -> None:
+        """An earlier executor may wake and speak before this one has any text of its own."""
+        empty = [subscriber.number], 0, 0, 0, "", subscriber.source
+        self._outbox.add(subscriber.to, self._handout, empty)
 
     def _note_report(self, subscriber: Subscriber) -> None:
         if subscriber.number not in self._asked:

@@ -42,7 +42,11 @@ class StemGate:
         return branch if is_told and branch and self._waiting.pop(branch, None) else None
 
     def take_overdue(self, now: float) -> list[Branch]:
+        """Call at each tick. It also reminds the watchers of the steps that go on waiting."""
         due = [branch for branch, until in self._waiting.items() if now >= until]
         for branch in due:
             del self._waiting[branch]
+        for branch in self._waiting:
+            if branch.run.audience is not None:
+                branch.run.audience.ask_again()
         return due

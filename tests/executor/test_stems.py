@@ -1,0 +1,48 @@
+"""A live step that has moved goes on from the longest text that its watchers report to it."""
+
+from types import SimpleNamespace
+
+from keelhaul.executor.audience import Audience, DraftOutbox
+from keelhaul.executor.stems import REPORTS_WITHIN_S, StemGate
+from keelhaul.leader.drafts import Addressee, Held, Subscriber
+from keelhaul.routing.interface import Stem
+
+HERE = Addressee("n1", 0, "n1")
+HANDOUT = 5
+
+
+class Moved:
+    """A step with two watchers, which the gate has just held back."""
+
+    is_live, has_awaited_stem, stem = True, False, None
+
+    def __init__(self):
+        self.outbox, self.gate = DraftOutbox(), StemGate()
+        audience = Audience(self.outbox, has_moved=True)
+        self.run = SimpleNamespace(handout=HANDOUT, audience=audience, spotlight=self)
+        audience.renumber(HANDOUT)
+        for number in 1, 2:
+            self.report(number, None)
+        assert not self.gate.admits(0.0, self)
+
+    def report(self, number, held):
+        self.run.audience.subscribe(0.0, Subscriber(HERE, number, held=held))
+        self.outbox.pop()
+        return self.gate.take_if_told(self.run)
+
+
+def test_it_waits_for_every_watcher():
+    step = Moved()
+    assert step.report(1, Held(HANDOUT, "small", "So far")) is None
+    assert step.report(2, Held(HANDOUT - 1, "small", "A report to an earlier executor")) is None
+    assert step.report(2, Held(HANDOUT, "small", "So")) is step
+    assert step.gate.admits(0.1, step) and step.stem == Stem("So far", "small")
+
+
+def test_a_silent_watcher_is_asked_again_and_then_left_out():
+    step = Moved()
+    step.report(1, Held(HANDOUT, "small", "So far"))
+    assert step.gate.take_overdue(0.1) == []
+    assert [piece[0] for piece in step.outbox.pop().pieces] == [[2]]
+    assert step.gate.take_overdue(REPORTS_WITHIN_S) == [step]
+    assert step.gate.admits(REPORTS_WITHIN_S, step) and step.stem.text == "So far"
