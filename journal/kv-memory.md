@@ -96,7 +96,7 @@ The figures for 0.7.0 are the studies', except the one marked.
 
 | | 0.7.0 | now |
 | --- | --- | --- |
-| 64 sessions on three models, with a session header: cached; first token, p50 | 29%; 10 s | 96.1% of a possible 96.5%; 0.11 s |
+| 64 sessions on three models, with a session header: cached; first token, p50 | 29%; 10 s | 96.1% of a possible 96.5%; 0.11 s. A later run had 95.6% of 96.2%; 0.08 s. |
 | The same with no header | | 96.8% of 97.1%; 0.09 s |
 | One model: turns that changed server; cached | 12%; 96.1% (run again) | 1%; 98.0% of 98.0% |
 | Short prompts begun within 1 s, at 0.6, 1.2 and 6 long ones a second | 49, 3, 0% | 100, 100, 91% |
@@ -104,6 +104,13 @@ The figures for 0.7.0 are the studies', except the one marked.
 | With 50 adapters, calls that loaded one | 58% | 1% |
 | A call on a hot prefix, where spreading evenly takes 1.06 s | 1.58 s | 1.13 s |
 | A later turn of a 4.2 MB conversation: first token | | 0.15 to 0.19 s |
+
+On the older rows, misses against 0.7.0's were 1.005 ± 0.007 with scores (20 worlds), 1.003 ± 0.011
+without (8), 0.995 ± 0.017 in a surge (8), 1.002 ± 0.003 in a lasting overload (6) and 0.999 with
+caches (18). The rows with labels, judges and recorded text were not run.
+
+**The router's CPU for a short job rose by about 4%,** by a profile of `benchmarks/routing/cost.py`.
+Most of that is the tree, which is walked for every model at each step whose prompt has 1 KB or more.
 
 A real llama.cpp gave its size through `/props`. vLLM's and SGLang's names were checked against their
 source and against pages that others have published, but neither server was run.

@@ -1,5 +1,7 @@
 # Routing by prefix caches
 
+The index of hashes described here was later replaced: see [Conversations and KV memory](kv-memory.md).
+
 ## The problem
 
 Each step's prompt extends the last, and real servers cache prefixes. Release 0.3.0 only broke near ties

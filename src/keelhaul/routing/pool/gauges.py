@@ -19,8 +19,7 @@ class Readings:
     read_at: float = -math.inf
     # The time of the reading before that.
     since: float = -math.inf
-    # When it last showed requests running or waiting, and when its counters were last seen to rise.
-    busy_at: float = -math.inf
+    # When its counters were last seen to rise.
     progressed_at: float = -math.inf
     # Whether the server has said that its cache is full.
     was_full: bool = False
@@ -43,8 +42,6 @@ class Readings:
     def note(self, now: float, gauges: Gauges) -> None:
         self.since = self.read_at
         before, self.latest, self.read_at = self.latest.progress, gauges, now
-        if gauges.running or gauges.waiting:
-            self.busy_at = now
         if before is not None and gauges.progress is not None and gauges.progress > before:
             self.progressed_at = now
 

@@ -75,7 +75,8 @@ def _candidates(now: float, step: Step, choice: Choice, path: Path, rng: Random)
     """A few free servers and any warm ones, even if those are full."""
     model = choice.model
     likely = prompts.holders(path, model) if path else []
-    if (allowed := _narrowed(now, step, choice)) is not None:
+    is_narrowed = step.is_choosy or model.small_servers
+    if is_narrowed and (allowed := _narrowed(now, step, choice)) is not None:
         likely = [server for server in likely + model.roomiest if server in allowed]
         servers = _sample(_packed(now, step, allowed) or allowed, rng)
         is_packed = step.job.footprint is not None
@@ -93,9 +94,10 @@ def _candidates(now: float, step: Step, choice: Choice, path: Path, rng: Random)
         bound_s = choice.tokens * model.speed.token_s - offers.cached_char_s(model) * last.start
         if all(offer.cost_s < bound_s and not offer.wait_s for offer in found.values()):
             return found
-    if memory_fit.matters(step, choice):
+    if model.roomiest and memory_fit.matters(step, choice):
         likely += [server for server in model.roomiest if server.is_open]
-    return found | offers.compare(now, step, choice, path, _sample(model.open, rng) + likely)
+    others = offers.compare(now, step, choice, path, _sample(model.open, rng) + likely)
+    return found | others if found else others
 
 
 def _narrowed(now: float, step: Step, choice: Choice) -> list[Server] | None:

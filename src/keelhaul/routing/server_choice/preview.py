@@ -28,7 +28,7 @@ def correct(now: float, step: Step, choices: Sequence[Choice]) -> None:
         if step.job.permits.has_adapters:
             prefix.aim(model, fitting.asked_of(step, model))
         path, prefill = prefix.path(model), model.speed.prefill
-        if memory_fit.matters(step, choice):
+        if model.roomiest and memory_fit.matters(step, choice):
             chars = _count_memory(now, step, choice, path)
         elif servers := path and prompts.holders(path, model):
             chars = prefix.match(path, servers[0]).cached
