@@ -106,8 +106,9 @@ The figures for 0.7.0 are the studies', except the one marked.
 | A later turn of a 4.2 MB conversation: first token | | 0.15 to 0.19 s |
 
 On the older rows, misses against 0.7.0's were 1.005 ± 0.007 with scores (20 worlds), 1.003 ± 0.011
-without (8), 0.995 ± 0.017 in a surge (8), 1.002 ± 0.003 in a lasting overload (6) and 0.999 with
-caches (18). The rows with labels, judges and recorded text were not run.
+without (8), 0.995 ± 0.017 in a surge (8), 1.002 ± 0.003 in a lasting overload (6), 0.999 with
+caches (18), 1.015 ± 0.005 with a judge (8) and 1.005 ± 0.002 on recorded text (8). These include the
+other changes to routing of the same time. The rows with labels and with a useless judge were not run.
 
 **The router's CPU for a short job rose by about 4%,** by a profile of `benchmarks/routing/cost.py`.
 Most of that is the tree, which is walked for every model at each step whose prompt has 1 KB or more.
