@@ -22,7 +22,7 @@ The studies' mock steps every 20 ms. A run here covers 20 to 60 minutes on nine 
 A run with a plain rule takes 1 to 3 s of CPU. With 0.7.0 it takes 3 to 48 s, so the router is what a run costs. About 40% of that is the router's tick.
 
 The memory holds a prompt as segments, each with a key that depends on all the text before it. The virtual clock makes a segment of each message, or of each 4,096 tokens of a long one. The server processes make one of each 128 tokens.
-Nothing else differs between the two, and they agree (below).
+Nothing else differs between the two servers, and [their results mostly agree](../docs/agents-benchmark.md#on-real-processes).
 
 What the model leaves out:
 
@@ -104,16 +104,18 @@ World 6 is close to tipping, so small differences grow. With six seeds of its tr
 | `sticky` | 26.5; 21.2 | 17.2; 15.8 | 22.9; 25.5 | 23.8; 25.0 |
 | `cache-aware` | 26.9; 21.6 | 17.4; 15.9 | 22.8; 25.5 | 22.9; 24.7 |
 | `ddd6cb1a`, which counts KV memory and waits out silence | 14.5; 14.9 | 16.6; 16.6 | 23.6; 23.4 | 15.4; 17.1 |
+| `28f3f48c`, which also weighs a server's number of requests | 13.9; 14.2 | 16.4; 16.8 | 23.4; 23.1 | 15.3; 16.9 |
 
 The rows show what the studies had found. On the open worlds, 0.7.0 moved 20% of a session's turns to another server, had 67% of prompt tokens cached, and was late with 41% of sessions. It sent 1.43 requests for each step of reasoning.
 
-The new router gains more where it was tuned. It has 0.47 ± 0.09 of `cache-aware`'s misses on the open worlds' sessions, and 0.80 ± 0.10 on the held-out ones'. Twelve worlds with one seed each are few, so tune on more numbers and seeds than are reported.
+The new router gains more where it was tuned. `ddd6cb1a` has 0.47 ± 0.09 of `cache-aware`'s misses on the open worlds' sessions, and 0.80 ± 0.10 on the held-out ones'. Twelve worlds with one seed each are few, so tune on more numbers and seeds than are reported.
 
 What is left to take, going by these rows:
 
 - On reasoning, about nine tenths of the new router's misses are wrong answers. On the held-out worlds it is wrong more often than the fixed split, 14.7% against 11.9%, and late less often.
 - On short jobs, 6% are late on the open worlds and 10% on the held-out ones. With 0.7.0 the late ones were mostly in the worlds with adapters, or with prefills that pause streams.
-- A single chat that hid 54,000 tokens of reasoning, on two idle servers with no keep-alives, cost 13 requests with the router of `a847e381`.
+- In open world 1's mix, the new router missed 16 and 17 of 55 sessions on real processes, and 8 on the virtual clock. The rules missed 10 to 13 on either. The real runs were at five times real time, on three nodes, and draw each attempt's luck afresh. Which of those matters has not been tested.
+- A single chat that hid 54,000 tokens of reasoning, on two idle servers with no keep-alives, cost 12 requests with the router of `a847e381`.
 
 ## Wrong guesses
 

@@ -53,7 +53,7 @@ def main(python, number, speed="10"):
                 urls = {m: [start_router(stack, python, each, tuning)] for m, each in urls.items()}
             target = Servers(CacheAware(urls, plan.could_carry, tuning), spec.speed)
             figures = offer(pool, target, plan.arrivals)
-        print(name, {key: round(value, 3) for key, value in figures.items()}, flush=True)
+        print(name, {key: value and round(value, 3) for key, value in figures.items()}, flush=True)
 
 
 if __name__ == "__main__":

@@ -94,7 +94,7 @@ def offer(
         raise WrongResult("No call was answered.")
     jobs = [arrival for arrival in arrivals if arrival.is_measured]
     fates = Counter(job.fate or Fate.LATE for job in jobs)
-    waits = [each for job in jobs for each in job.first_tokens_s] or [0.0]
+    waits = [each for job in jobs for each in job.first_tokens_s]
     return {
         "offered": len(jobs),
         "miss_rate": miss_rate(jobs),
@@ -105,8 +105,8 @@ def offer(
         },
         "cached_share": sum(c.cached_tokens for c in counters)
         / sum(c.prompt_tokens for c in counters),
-        "first_text_p50_s": float(np.median(waits)),
-        "first_text_p99_s": float(np.quantile(waits, 0.99)),
+        "first_text_p50_s": float(np.median(waits)) if waits else None,
+        "first_text_p99_s": float(np.quantile(waits, 0.99)) if waits else None,
         "answers_checked": clients.checked_answers,
         "requests_an_answer": sum(each.requests for each in counters) / clients.checked_answers,
         "calls_refused_or_failed": clients.causes.total(),
