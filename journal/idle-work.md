@@ -46,3 +46,39 @@ A profile of an idle follower had its 50 ms tick at 47%, the rounds of its meshe
 
 **The polls for the settings stay.** They were 3% of an idle node's process and 5% of a runner's, with about as much again at the node that answers. A held request could save a little over half of that.
 But it would spend half a second of the 4.5 s for which keys stay valid, and would delay news whenever the node that holds it is paused.
+
+## What it gains
+
+Seven nodes with four partitions, and two runners of four workers, ran once for each step on four cores that other work shared. These are ms of CPU a second for each process.
+
+| | a node's | a runner's |
+| --- | --- | --- |
+| Before | 48 | 21 |
+| With quiet followers | 40 | 19 |
+| With standby and the timers too | 30 | 16 |
+
+Standby and the timers were not measured apart. The next runs are of `benchmarks/partition_cost/idle.py` with twelve nodes, once each, on 32 cores that ran nothing else.
+By then every process served every partition, which adds links and removes routers, so they compare whole releases.
+
+| cores of the nodes + the runners | 0.7.0 | now |
+| --- | --- | --- |
+| `--partitions 8 --runners 12 --servers 6000` | 7.1 + 2.2 | 4.1 + 1.7 |
+| `--partitions 16 --runners 48 --servers 12000` | 24 + 16, on separate and slower machines | 16.7 + 8.8 |
+
+**The target of 10 cores for the second row is missed by far.** A node's process costs 87 ms a second there, against 42 in the first row. We have not profiled that.
+The machine was four fifths busy, so hyper-threads and cold caches may explain a part. The rest must grow with the guests. The first suspects are these, which we did not measure:
+
+- Every process is now attached to every leader, so about 6,900 links stay awake and carry pings.
+- Every node's process dials every copy too, and reviews its links on standby every 2 s.
+- Each runner's process probes the health of the first partition's twelve copies every 2 s.
+
+## Separate roles gained nothing
+
+A prototype had a node's log-keeping worker close its API port once the node was ready, so that its other worker answered every client. These are three rounds in turn of `real --rate 500 --warmup 28 --measure 10`, with two workers a node.
+
+| | CPU a step, ms | acknowledgement p99, ms | first token to client p99, ms |
+| --- | --- | --- | --- |
+| Both answer | 5.49, 5.80, 5.65 | 109, 116, 108 | 40, 34, 47 |
+| Only the worker that runs jobs | 5.90, 5.71, 5.28 | 154, 119, 112 | 57, 53, 40 |
+
+The means are equal and the tails are longer, so it was not kept. The study's gain came with chats that ran in the process that received them, which this prototype did not arrange. Try it again together with that.

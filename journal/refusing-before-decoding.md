@@ -19,10 +19,20 @@ A request with a key is shed only after a read index has shown that no job has t
 
 ## Results
 
-These are good calls a second, in single runs of 15 s on a machine that other work shared. A call is good if its first token came within 5 s and it ended whole.
+These are good calls a second, in runs of 15 s at each rate. A call is good if its first token came within 5 s and it ended whole.
+Each step was first tried once on a machine that other work shared. At 1,000 chats a second, 19 became 25 with no decoding, and 40 with no parsing either.
 
-| offered a second | before | undecoded | and unparsed |
+Whole releases were then compared on a quiet machine, with three clusters of each at once. So these include every other change since 0.7.0.
+
+| offered a second | 0.7.0 | now | `busy` takes, p50, in ms: 0.7.0; now |
 | --- | --- | --- | --- |
-| 200 chats | 58 | 84 | 69 |
-| 1,000 chats | 19 | 25 | 40 |
-| 300 agents' turns of 400 KB, where 29 fit | 10 | 20 | not applicable |
+| 100 chats | 98, 98, 99 | 97, 98, 98 | |
+| 200 chats | 119, 97, 127 | 91, 107, 93 | 94 to 127; 48 to 72 |
+| 1,000 chats | 20, 19, 19 | 43, 46, 35 | 1,112 to 1,201; 13 to 28 |
+| 60 agents' turns of 400 KB | 36, 35, 36 | 36, 35, 37 | 210 to 262; 171 to 200 |
+| 300 of those | 14, 17, 14 | 16, 14, 19 | 2,586 to 2,820; 93 to 482 |
+
+**The target, 80% of capacity at ten times that load, is missed:** chats reach about 40%, and agents' turns 45%, which is hardly more than before.
+At twice the load, chats may be a sixth worse than in 0.7.0. We do not know whether that comes from this change or from another.
+
+A body of 400 KB never arrives in one read, so it always goes through aiohttp, and searching it was 6% of the samples. The door also lets half as many again through as are admitted, and each of those is decoded and packed.
