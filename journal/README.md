@@ -205,3 +205,4 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [What the first fixes after 0.6.0 cost the main job](cost-of-the-fixes-after-0.6.0.md)
 - [The promise check of the first fixes after 0.6.0, and its leads](check-of-the-fixes-after-0.6.0.md)
 - [Leads from the testers of overload, budgets, blame and sessions](leads-after-the-overload-fixes.md)
+- [Checking the new promises of 0.8.0 from outside](check-of-0.8.0.md)

@@ -1,0 +1,63 @@
+# Checking the new promises of 0.8.0 from outside
+
+Release 0.8.0 adds tool calls in the middle of a job, sessions from one log, continued streams, stored responses and one pool. This check tried to make them lose data, leak it or answer wrongly. Its scripts share no code with the project's tests, and are not kept in the repository.
+
+Every run used unchanged nodes as separate processes, on three cores of a busy machine. So the results say little about timing.
+
+## The method
+
+The model servers were mocks with a sampled toy model. Each of its tokens holds a hash of the token before it, and of the job's input, earlier outputs and tool results. A checker can therefore see any splice, repeat or gap, and any step that saw the wrong text.
+The mocks split their events and HTTP chunks at random bytes. In some runs they also broke off, or hung for up to 7 s, in 2 to 6% of their replies.
+
+Clients of two tenants sent jobs, chats with tools, and live streams in all three protocols, with and without keys and sessions. Some hung up, and some read slowly. Every request and reply was recorded, and the record was checked against these promises:
+
+- An acknowledged job ends, is listed, and is in the feed once. One key is one job, and a repeat gets the same reply.
+- Reads never go back, a committed step never changes, and a confirmed tool result is never forgotten.
+- Each output follows from what its step should have seen. A stream that ends properly is its job's output.
+- A stream goes on unless its own node fails or its model has reasoned. A chat with no key is cancelled in time once nobody waits for it.
+- A request is answered within 10 s, and gets `unavailable` only within 10 s of a fault.
+- No server gets more requests than its `slots`, except within 8 s of a pause or a cut. Requests that overlap by under 0.15 s do not count.
+- Each tenant has one salt of its own, and usage counts nothing twice.
+
+## What it found
+
+| find | cause | outcome |
+| --- | --- | --- |
+| Erasing a tag missed a tool's result if only the continuing chat had that tag. `store: false` was dropped in the same way. | The comparison of two requests left out both. | Fixed. Such a chat starts a new job. |
+| A keyed chat that continued a job made a second job when it was repeated after a deletion, or after an edit of the workflow. | Its key was never looked up, and the job was matched against the present workflow. | Fixed. The key is still not stored, which [the manual](../docs/tools.md) says. |
+| One continuing request that hung up cancelled the job under another, even a keyed one. A prompt retry failed in 6 of 6 tries. | Every continuing request counted as the job's first attendant. | Fixed. |
+| A chat dropped the calls of an answering step that has `for_each`, and ended with `stop`. | Only a whole step's calls were returned. | The chat is now refused with 422. |
+| A stored response with calls changed from `completed` to `failed` when its job timed out, and nothing could follow it. | The reply was derived from fields that a failed job no longer has. | Fixed. |
+| A live stream failed if its server died while its executor was stopping: 6 of 12 streams, against none of 60 otherwise. | The executor had given up its slots on the other servers. | Fixed. The step moves with its stem. |
+| On llama.cpp, a continued greedy answer gained a third line break after a stem that ended in two. | Probably the stem's end was split into other tokens. | Fixed. The model writes that white space again. |
+| A chat with no key ran for 12 s after its node was killed, and for 22 s over two restarts. | Each change of leader gave it a whole new lease. | The lease is shorter after a hand-over, and the manual says that the wait starts again. |
+| Usage lost 3 of 5,129 answers over five planned restarts, and none without faults. | The executor counts a step when it hears of the commit, which it can miss. | Not fixed. [The manual](../docs/usage.md) says so. |
+
+Each fix was checked on a running cluster. With the shorter lease, the latest cancellation over two restarts came after 7.4 s. Four of the nine finds are in chats that continue a job, where a request shares a job that another request made. The rules for keys, tags and hang-ups had each assumed that a request owns its job.
+
+## What held
+
+| what was tried | size |
+| --- | --- |
+| Mixed load before the one pool, with nodes and workers killed, paused, cut off and stopped. One run had TLS to the servers, one had no C module, and one had five nodes, an emptied disk and a `repartition`. | Five runs, about 11,000 jobs and 390 joins of a stem. |
+| The same on the one pool, with full slots and up to three runners. The dealer was also killed, paused and cut off, and runners were cut off from single nodes. | Six runs, about 19,000 jobs and 375 joins. The last was of `b4445744`. |
+| Random graphs with tools, items, loops and skips. They ran as jobs, and as workflows through the official SDKs. No prompt held a call without its result. | 1,241 jobs and 600 workflows. |
+| The upgrade from a real 0.7.0 after SIGTERM, and twice after SIGKILL with a `repartition` to follow. Keys, deleted keys, sessions' deadlines and ended jobs stayed as they were. | 364 calls in each run. |
+| An upgrade, a `repartition` and then `recover`. Waiting chats went on, and sessions, stored responses and usage were kept. | One run. |
+| Two real llama.cpp servers, of which the streaming one was killed or paused. A step with tools was refused, since the model's template drops them. | Three prompts. |
+| The real limits of 900 s: tokens or keep-alives for 960 s, a tool that took 880 s, and the deletion after `store: false`. | One run. |
+| A server that ignores salts. No endpoint showed a tenant its cached tokens. `/v1/usage` did not exist yet. | One run. |
+| A model with one slot, and wide, background and paid jobs, on four partitions. | 92 jobs. |
+
+The checker also raised alarms that proved to be its own faults. Two jobs "never ended" because a superseded stream had told its caller that the job goes on, and each needed 60 s more. One of them ended between the count of steps and the read of usage, which looked like a double count.
+Five streams at runners ended in the documented `outcome_unknown` while every node was down.
+
+## What was not tried
+
+- `store: false` with a bucket, and faults of disks.
+- Real vLLM or SGLang, and servers that publish gauges or really run out of KV memory. Only `kv_tokens` was set.
+- Several unequal models, judges and scorers, and so second attempts and the salts on their requests.
+- A server that is replaced, after its probe, by one that drops tools or ignores salts.
+- Links that fail in one direction only, broken links between two quiet followers, and more than five nodes.
+- A proxy's repeats of a continuing chat, a restore of one node under the roster, and the limit of 400,000 sessions.
+- Reranking, and embeddings under load or faults.
