@@ -206,3 +206,4 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [The promise check of the first fixes after 0.6.0, and its leads](check-of-the-fixes-after-0.6.0.md)
 - [Leads from the testers of overload, budgets, blame and sessions](leads-after-the-overload-fixes.md)
 - [Checking the new promises of 0.8.0 from outside](check-of-0.8.0.md)
+- [A review of the tests that 0.8.0 deleted or loosened](changed-tests-of-0.8.0.md)

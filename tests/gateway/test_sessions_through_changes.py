@@ -1,4 +1,4 @@
-"""Sessions and their calls' keys hold through a `repartition` and the upgrade from 0.7.0."""
+"""Sessions and their calls' keys hold through restarts, a `repartition` and the upgrade."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +9,7 @@ from support.machines import Machines, machines_in
 from support.releases import release
 from support.stored_jobs import compact_logs
 
-from keelhaul.config.schema import Cluster
+from keelhaul.config.schema import Cluster, Cost
 
 STEPS, THREE = [{"output": "An answer."}], ["n1", "n2", "n3"]
 
@@ -36,13 +36,30 @@ def check_going_on(m, firsts, node="n1"):
         assert due_at == pytest.approx(first["created_at"] + 600, abs=3)
 
 
+def test_a_refused_call_sets_no_deadline_and_a_deleted_ones_outlasts_a_restart(tmp_path):
+    models = {"free": {}, "paid": {"cost": Cost(1.0, 1.0), "budget_per_day": 0.0}}
+    with machines_in(tmp_path, 1, models=models) as m:
+        steps = [{"instruction": "Answer.", "models": ["paid"]}]
+        assert send(m, steps, headers=headers("s", 1))[1]["code"] == "busy"
+        first = ended(m, call(m, "s", 600)["id"])
+        assert first["deadline_s"] == 600
+        assert m.call("n1", f"/v1/jobs/{first['id']}", method="DELETE")[0] == 204
+        m.stop("n1")
+        m.start("n1")
+        m.wait_ready("n1")
+        assert 1 < call(m, "s")["deadline_s"] < 600
+
+
 def test_a_repartition(tmp_path):
     with machines_in(tmp_path, 1) as m:
         firsts = {n: call(m, n, 600, f"key {n}") for n in range(12)}
         for session in "abc":
-            make_calls(m, session, 255)
+            call(m, session, 600, "first")
+            make_calls(m, session, 254)
         for partitions in 2, 4:
             m.repartition(partitions, "n1")
+            # A repeat is no further call.
+            assert all(call(m, session, key="first")["deadline_s"] == 600 for session in "abc")
             check_going_on(m, firsts)
         homes = [{partition(call(m, n)["id"], 4) for _ in range(3)} for n in firsts]
         assert set(map(len, homes)) == {1} and len(set.union(*homes)) > 1

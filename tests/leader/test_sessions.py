@@ -3,6 +3,7 @@
 `simulation/sessions.py` has the random calls and faults.
 """
 
+import asyncio
 from itertools import count
 from types import SimpleNamespace
 
@@ -11,7 +12,8 @@ import pytest
 
 from keelhaul.consensus.encoding import pieces_of
 from keelhaul.gateway.earlier_sessions import Exhausted, SessionPast
-from keelhaul.gateway.session_answers import look_up
+from keelhaul.gateway.front import Front
+from keelhaul.gateway.session_answers import SessionAnswers, look_up
 from keelhaul.jobs.ledger import Ledger, LedgerImage
 from keelhaul.jobs.records import Accepted, Call, Entry, Expired, Failed, SessionSaved
 from keelhaul.jobs.result import StepResult
@@ -99,6 +101,13 @@ def test_the_call_after_the_256th_begins_a_new_session():
     assert [log.run().call.number for _ in range(258)] == [*range(256), 0, 1]
 
 
+def test_each_tenant_has_its_own_ids():
+    log = Log()
+    log.run(deadline_s=5)
+    job = log.run(deadline_s=50, tenant="another")
+    assert (job.call.number, job.deadline_s) == (0, 50)
+
+
 def test_a_refused_call_leaves_nothing():
     log = Log()
     log.place(deadline_s=5)
@@ -169,6 +178,30 @@ def test_a_session_moves_with_its_deadline_count_and_running_call():
     old.end(long)
     old.wait(301), new.wait(301)
     assert new.run(former=old.as_former(new)).call.number == 0
+
+
+async def test_a_former_home_answers_only_once_it_has_committed_the_repartition():
+    """C177. Until then it may still accept a call, which the new home would never hear of."""
+
+    async def commit_the_next_entry(_):
+        await asyncio.sleep(0)
+        old.run(deadline_s=600)
+        membership.generation = 1
+
+    async def wait(*_):
+        pass
+
+    old, membership = Log(), SimpleNamespace(generation=0)
+    shard = SimpleNamespace(ledger=old.ledger, commit=0, current_at=0.0, clock=lambda _: old.now)
+    shard.memberships = SimpleNamespace(at=lambda _: membership)
+    replica = SimpleNamespace(shards=[shard], up=True)
+    jobs = SimpleNamespace(progressed=SimpleNamespace(wait=wait))
+    barrier = SimpleNamespace(catch_up=commit_the_next_entry)
+    front = Front(replica, jobs, None, None, barrier)
+    front.is_fresh = lambda _: True
+    answers = SessionAnswers(replica, jobs, front, barrier, None)
+    found = await answers.session(FindSession(session_key("t", "s"), generation=1))
+    assert found.session and found.session.deadline_s == 600
 
 
 def test_a_session_that_ended_at_its_new_home_does_not_come_back_from_the_old_one():

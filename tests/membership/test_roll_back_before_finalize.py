@@ -158,7 +158,10 @@ def test_a_recovery_does_not_finalize(tmp_path):
         m.kill(*NODES)
         shutil.rmtree(m.folder("n2")), shutil.rmtree(m.folder("n3"))
         assert m.run("recover", "--data", m.folder("n1"), env=env).returncode == 0
-        m.start("n1", file=m.file(["n1"]))
+        m.start("n1", file=m.file(["n1"]), env=env)
+        m.wait_ready("n1")
+        m.stop("n1")
+        m.start("n1")
         require_ready(m, "n1")
 
 

@@ -25,7 +25,7 @@ from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Profile
 from keelhaul.leader.roster import ROSTER, Roster
 from keelhaul.routing import create_router
-from keelhaul.routing.interface import Completion, Probe, Send
+from keelhaul.routing.interface import Close, Completion, Failure, Fault, Probe, Send
 from keelhaul.telemetry.counters import Counters
 from simulation.checks import require
 
@@ -51,7 +51,7 @@ class Node:
         )
         executors, lead = self.leader.executors, self.leader.executors.lead
         executors.lead = lambda now, _, **options: lead(now, self.term, **options)
-        executors.configure([MODEL])
+        executors.configure([pool.model])
 
     def work(self, now):
         """Returns its orders. A deposed leader's writes reach no majority."""
@@ -76,20 +76,20 @@ class Process:
         self.name, profile = name, Profile(name, 0, is_runner=True)
         random = Random(pool.random.getrandbits(32))
         self.executor = Executor(pool.now, profile, create_router, random, on_bug=_raise)
-        self.executor.configure(pool.now, [MODEL])
+        self.executor.configure(pool.now, [pool.model])
         for partition in range(pool.partitions):
             assert self.executor.attachments[partition].node is None
-        # When each open request will end.
+        # When each open request will end. This is the servers' record, and not the executor's.
         self.ends_at = {}
 
 
 class Pool:
-    def __init__(self, seed, *, partitions=3, processes=4):
+    def __init__(self, seed, *, partitions=3, processes=4, model=MODEL):
         self.random, self.numbers, self.partitions = Random(seed), itertools.count(1), partitions
         self.now, self._ticks = 0.0, 0
         # Unfinished jobs are kept up to this many in each of these partitions.
         self.backlog, self.busy_partitions = 12, range(partitions)
-        self.step_s = 1.5
+        self.step_s, self.model, self.dead_servers = 1.5, model, set()
         # The names of nodes and processes: pairs whose link is silent, and pairs that have none.
         self.silent, self.closed = set(), set()
         # The processes that cannot read the first partition's documents.
@@ -113,7 +113,7 @@ class Pool:
         return sum(len(log.shards[0].ledger.live) for log in self.logs)
 
     def running(self):
-        return sum((process.executor.assignment.running for process in self.processes), Counter())
+        return Counter(attempt.server for process in self.processes for attempt in process.ends_at)
 
     def submit(self, partition, text="Why?", *, steps=3, step=None, deadline_s=600, **options):
         asked = (step or StepRequest(),) * steps
@@ -213,18 +213,26 @@ class Pool:
             executor.hear_roster(now, Roster.of(self.roster_document))
         if ticks % _EXECUTOR_TICK == 0:
             executor.tick(now)
-        for attempt in list(executor.attempts):
+        for attempt, ends_at in list(process.ends_at.items()):
+            if attempt.server in self.dead_servers:
+                del process.ends_at[attempt]
+                executor.failed(now, attempt, Failure(Fault.UNREACHABLE, "Refused."))
+                continue
             attempt.first_heard_at, attempt.last_heard_at = attempt.first_heard_at or now, now
-            if now >= process.ends_at.get(attempt, now + 1) and attempt in executor.attempts:
+            if now >= ends_at and attempt in executor.attempts:
+                del process.ends_at[attempt]
                 executor.finished(now, attempt, Completion("Because.", "stop", 3))
         while executor.start_next(now):
             pass
         for request in executor.take_requests(now):
             if isinstance(request, Probe):
-                executor.probed(now, request, True)
+                executor.probed(now, request, request.server not in self.dead_servers)
+            elif isinstance(request, Close):
+                process.ends_at.pop(request.attempt, None)
             elif isinstance(request, Send) and (attempt := request.attempt) in executor.attempts:
-                require(self.running()[attempt.server] <= SLOTS, "no server is overfilled")
                 process.ends_at[attempt] = now + self.random.expovariate(1 / self.step_s)
+                is_within = self.running()[attempt.server] <= self.model.slots
+                require(is_within, "no server is overfilled")
                 self.started[attempt.task.id, attempt.inputs.id] += not attempt.is_side
         for link in self.links.values():
             node = link.node
