@@ -9,8 +9,10 @@ import signal
 import time
 
 import pytest
+from support.job_calls import ended
 from support.machines import machines_in
 from support.monitoring import busiest
+from support.waiting import within
 
 from keelhaul.config.schema import Cluster
 
@@ -23,16 +25,24 @@ def servers_up(m):
     return sum(float(value) for text in texts for value in re.findall(pattern, text, re.M))
 
 
+def holder_of_a_job(m):
+    job = m.submit("n2", "Take 3 s.")
+    assert within(10, lambda: any(load.get("jobs_in_flight") for load in m.loads("n1").values()))
+    holder = busiest(m)
+    assert ended(m, job, "n2")["status"] == "completed"
+    return holder
+
+
 def check(folder, *, first_node_stops):
     with machines_in(
         folder, 3, pool={"only": (4, {})}, cluster=Cluster(workers=1, drain_s=600)
     ) as m:
-        # The first leader runs the steps. After its restart, either of the others may.
+        # The leader need not be the node that runs the steps, so a short job shows which is.
         for _ in range(20):
-            if ((leader := m.leader()) == "n1") == first_node_stops:
+            if ((holder := holder_of_a_job(m)) == "n1") == first_node_stops:
                 break
-            m.stop(leader)
-            m.start(leader)
+            m.stop(holder)
+            m.start(holder)
             m.wait_ready(*m.founders)
         for _ in range(8):
             m.submit("n2", "Take 60 s.", deadline_s=120)
