@@ -32,7 +32,7 @@ The counts cost three short requests, which a prefix cache makes cheap. They go 
 
 ## When to probe
 
-The plan was to probe every server ahead. We probe only when a step is first continued there, so a pool in which nothing fails sends nothing.
+We first meant to probe every server ahead. We probe only when a step is first continued there, so a pool in which nothing fails sends nothing.
 The router then does not know which servers can continue. That is harmless after a death. After a silence it would be wrong to close a stream that might resume, so **the silent request stays open, and whichever writes first wins**.
 That is the rule for steps that nobody watches, so the router needed only to unpin the step.
 

@@ -20,7 +20,7 @@ Discarded work is the difference of two sums: all requests as they end, and outp
 
 ## What is left
 
-The plan was one ledger for usage, quotas and money. This is its committed half for tokens. Quotas still replicate their own window (`telemetry/token_window.py`), and money has its own document.
+The aim was one ledger for usage, quotas and money. This is its committed half for tokens. Quotas still replicate their own window (`telemetry/token_window.py`), and money has its own document.
 The next step is to put the quotas' minute into these batches, with the estimates for open requests that it has today, and to delete that window.
 An executor counts an answer on hearing that it is committed, and may not hear that if the leader changes. Counting as the leader applies the record would close that gap, but the leader would have to unpack every output.
 A crashed process's open paid requests are in the money ledger at their worst case, but not in a tenant's `worst_case_cost`.

@@ -1,7 +1,7 @@
 # Bugs
 
 A file for each bug, with how it was found, its cause and its fix. Early reviews numbered their finds apart, so some ids recur.
-Those that are still open are in the [known issues](../../README.md#known-issues).
+Those that are still open are in the [known issues](../../docs/known-issues.md).
 
 ## Lost data
 

@@ -1,8 +1,8 @@
 """Marks the test of a bug that is still open.
 
 Such a test asserts the promise. Only the one known breach counts as its expected failure, so any
-other fault still fails the run. So does a pass, since the bug's mark and its line in the README
-must then go.
+other fault still fails the run. So does a pass, since the bug's mark and its row in
+docs/known-issues.md must then go.
 """
 
 import pytest

@@ -30,7 +30,7 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 automountServiceAccountToken: false
 # Otherwise a Service named keelhaul would set variables that begin as the program's own do.
 enableServiceLinks: false
-# Each step of a workflow's chat begins the drain again, for 900 s at most by default.
+# Each step of a workflow's chat begins the drain again. This allows 900 s for such chats.
 terminationGracePeriodSeconds: {{ add $values.drainSeconds 910 }}
 imagePullSecrets: {{ toJson $values.imagePullSecrets }}
 nodeSelector: {{ toJson .role.nodeSelector }}
