@@ -55,7 +55,7 @@ The new attempt's drafts begin at offset 0, with the stem. So the client's exist
 
 **A trap:** once a copy has won, the silent request may wake. The router closed copies that had written less than it, which would have ended the stream. It now closes the one that woke.
 
-**Found by an independent tester:** a step failed if its server died while its executor was stopping, since that executor had no other slots. It now waits to move, and gets its stem again from its watchers.
+**Found by an independent tester (a model):** a step failed if its server died while its executor was stopping, since that executor had no other slots. It now waits to move, and gets its stem again from its watchers.
 
 **Found by the fault simulator** (`chats`, 1 seed of about 260): after three changes of leader in half a second, late claims moved a job twice, and all three executors' text had the same number. The client's stream was superseded.
 A late claim no longer takes a watched job from the executor that has it. After that, 900 seeds broke no promise.

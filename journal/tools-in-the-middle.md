@@ -36,7 +36,7 @@ for the call into 40 characters, which is the most that OpenAI takes in a histor
 - A reader that looked at a job's items before the result came cached the wrong ones.
 - Stored jobs of 0.7.0 have steps that were committed past an open call. A commit of a held step therefore starts it first.
 
-- A request was first compared with the job that its workflow would now make. A tester showed that this dropped a tag or `store: false` that only the later request had, so an erasure missed the tool's result, and that a repeat after an edit of the workflow started another job.
+- A request was first compared with the job that its workflow would now make. A tester (a model) showed that this dropped a tag or `store: false` that only the later request had, so an erasure missed the tool's result, and that a repeat after an edit of the workflow started another job.
   The job now keeps a digest of the client's own options. The tester also showed that one hang-up cancelled a job for which another request waited, so each later request has a lease of its own.
 
 ## Under faults
