@@ -23,6 +23,7 @@ from keelhaul.jobs.sizes import MAX_SHOWN_BYTES, shown_bytes
 from keelhaul.jobs.spans import NEWS_LASTS_S, Span, Unsettled, flattened
 from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of, item_of
 from keelhaul.leader.protocol import Claim, Output, fingerprints
+from keelhaul.money.usage import Bill
 from keelhaul.routing.interface import Attempt, Task
 
 # Each request has a copy of its job's text, so a large job runs fewer steps at once.
@@ -254,7 +255,7 @@ class RunningJob:
             return next(unsent, None)
         return None
 
-    def output(self, branch: Branch, attempt: int) -> Output:
+    def output(self, branch: Branch, attempt: int, bill: Bill | None) -> Output:
         """The message that carries the branch's result, which is pending from now on."""
         step, result, summary = branch.step, branch.result, None
         assert result is not None
@@ -274,7 +275,7 @@ class RunningJob:
         for_session = b""
         if (call := self.request.session) is not None and result.model:
             for_session = pack_step(self.request.steps[index_of(step)].kind, call.depth, result)
-        branch.pending = Output(record, *counts, self.handout, summary, took_s, for_session)
+        branch.pending = Output(record, *counts, self.handout, summary, took_s, for_session, bill)
         self.pending[attempt] = branch
         return branch.pending
 

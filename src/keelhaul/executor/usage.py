@@ -9,7 +9,7 @@ from keelhaul.executor.run import Branch
 from keelhaul.jobs.prompt_size import estimate_tokens
 from keelhaul.jobs.result import Hidden
 from keelhaul.money.amounts import cost_of
-from keelhaul.money.usage import Tally
+from keelhaul.money.usage import Bill, Tally
 from keelhaul.routing.interface import Attempt, Completion
 from keelhaul.telemetry.counters import Counters, add, usage_key
 
@@ -34,23 +34,20 @@ class Usage:
             each.name: each.cost for each in with_adapters_filled_in(models) if each.cost
         }
 
-    def count_committed(self, branch: Branch) -> None:
-        """Call while the branch still has the step whose output was committed."""
+    def bill(self, branch: Branch) -> Bill | None:
+        """For the branch's chosen result, which its leader counts if it is committed."""
         if (result := branch.result) is None or not result.model:
-            return
-        sums, counted = self._tally.of(branch.run.tenant, result.model), result.prompt_tokens
-        sums.answers += 1
-        sums.output_tokens += result.output_tokens
-        sums.cached_tokens += result.cached_tokens
-        if result.hidden_counts == Hidden.NOTHING:
-            sums.own_cached_tokens += result.cached_tokens
-        if counted and result.hidden_counts != Hidden.BOTH_COUNTS:
-            sums.prompt_tokens += counted
-        else:
-            sums.prompt_tokens += estimate_tokens(branch.inputs.prompt_chars())
-        # With no counts, it has been charged as its worst case.
-        if counted and (cost := self._costs.get(result.model)) is not None:
-            sums.cost += cost_of(cost, counted, result.output_tokens)
+            return None
+        counted, cost = result.prompt_tokens, self._costs.get(result.model)
+        shown = None if result.hidden_counts == Hidden.BOTH_COUNTS else counted
+        return Bill(
+            shown or estimate_tokens(branch.inputs.prompt_chars()),
+            result.cached_tokens,
+            result.cached_tokens if result.hidden_counts == Hidden.NOTHING else 0,
+            result.output_tokens,
+            # With no counts, it has been charged as its worst case.
+            cost_of(cost, counted, result.output_tokens) if counted and cost is not None else 0,
+        )
 
     def count(self, attempt: Attempt, completion: Completion | None = None) -> None:
         """Call as a request ends. One that no model ran counts for nothing."""

@@ -37,6 +37,16 @@ class Sums(msgspec.Struct, array_like=True, gc=False):
         return Sums(*map(sum, zip(astuple(self), astuple(other), strict=True)))
 
 
+class Bill(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What one output adds to the `Sums` of the same names, if it is committed."""
+
+    prompt_tokens: int
+    cached_tokens: int
+    own_cached_tokens: int
+    output_tokens: int
+    cost: int
+
+
 # In UTC, such as "2027-01-31", so that days sort as text.
 Day = str
 # By tenant, and then by the name that the model had.
@@ -92,6 +102,15 @@ class Tally:
             return self._table[tenant][model]
         except KeyError:
             return self._table.setdefault(tenant, {}).setdefault(model, Sums())
+
+    def count_answer(self, tenant: str, model: str, bill: Bill) -> None:
+        sums = self.of(tenant, model)
+        sums.answers += 1
+        sums.prompt_tokens += bill.prompt_tokens
+        sums.cached_tokens += bill.cached_tokens
+        sums.own_cached_tokens += bill.own_cached_tokens
+        sums.output_tokens += bill.output_tokens
+        sums.cost += bill.cost
 
     def next_batch(self, today: Day) -> Batch | None:
         """It is the same one until `note_committed`. All counted since the last call is today's."""

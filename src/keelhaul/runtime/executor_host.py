@@ -80,7 +80,7 @@ class ExecutorHost:
         self.grades_end_at: Callable[[], float] | None = None
         self.load = load
         self.usage = Usage(counters, spending.tally)
-        self.core.on_commit = self.usage.count_committed
+        self.core.bill = self.usage.bill
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
         self._client = create_client(self._finished, self._failed)
         self._client.check_models(lambda: self.core.assignment.models)

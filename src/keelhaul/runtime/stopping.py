@@ -74,6 +74,9 @@ async def stop_working(
         partition.path.end_waits()
     if worker is not None:
         await worker.finish_steps(until)
+    await siblings.meet(lambda: until + _MEETING_S)
+    if worker is not None:
+        await worker.report_last_usage(until)
     # A slow client must not use up the witnesses' time.
     await asyncio.wait([closing], timeout=until + _LAST_REQUESTS_S - now())
     await siblings.meet(lambda: until + _LAST_REQUESTS_S + _MEETING_S)

@@ -219,6 +219,7 @@ class Worker:
                 tell_partitions=self._tell_partitions,
             )
             partition.recount(self.generations)
+            partition.leader.billing.count = self._spending.tally.count_answer
             partition.guests.tell_own_process = partial(
                 self.uplinks[number].hear, own.identity.name
             )
@@ -321,8 +322,17 @@ class Worker:
             elif self._now() - in_touch_at > _STRANDED_S:
                 break
             await asyncio.sleep(_POLL_S)
-        usage_s = max(min(until - self._now(), _LAST_USAGE_S), _CATCH_UP_S)
-        await asyncio.gather(self._spending.catch_up(_CATCH_UP_S), self._usage.catch_up(usage_s))
+        await self._spending.catch_up(_CATCH_UP_S)
+
+    async def report_last_usage(self, until: float) -> None:
+        """Call once the node's other processes have finished their steps, which it may count."""
+        until = max(min(until, self._now() + _LAST_USAGE_S), self._now() + _CATCH_UP_S)
+        billings = [partition.leader.billing for partition in self.partitions.values()]
+        # Half of the time is kept for the report, in case their entries' fate stays unknown.
+        settled_by = (self._now() + until) / 2
+        while self._now() < settled_by and not all(each.is_settled for each in billings):
+            await asyncio.sleep(_POLL_S)
+        await self._usage.catch_up(until - self._now())
 
     async def report(self, partition: int) -> list[WorkerReport]:
         """Every partition is asked, so a process answers through only one."""
