@@ -22,7 +22,10 @@ PLAN, VERDICT = {"instruction": "PLAN"}, {"instruction": "VERDICT"}
 TEST = {"instruction": "TEST", "tools": [TOOL]}
 FAILED, SLOW = "3 tests failed", "Think it over."
 REVISE = VERDICT | {"skip_if": {"step": "check", "starts_with": "PASS", "use": "solve"}}
+SEEING = {"models": ["only", "vision"]}
+SHOT = url_of(picture())
 WORKFLOWS = {
+    "pictured": {"steps": [PLAN, TEST, TEST | SEEING, VERDICT | SEEING]},
     "review": {"steps": [PLAN, TEST, VERDICT]},
     "brief": {"steps": [TEST | {"max_tokens": 10}, VERDICT]},
     "brief_lived": {"steps": [TEST, VERDICT]},
@@ -78,6 +81,7 @@ def workflows(names):
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     models = {"only": {"slots": 64, "side_requests": False}}
+    models["vision"] = models["only"] | {"inputs": ("text", "image"), "listed_only": True}
     with Site(tmp_path_factory.mktemp("site"), answer=reviewer, models=models) as site:
         site.form(workflows=workflows(WORKFLOWS))
         yield site
@@ -116,10 +120,15 @@ class Chat:
         self.history += [{"role": "tool", "tool_call_id": c, "content": result} for c in self.calls]
         return self
 
+    def show(self, url):
+        return self.tell([part(url)])
+
+    def sent(self, model):
+        return [each.body["messages"] for each in chats(self.site.servers[model], self.question)]
+
     def runs(self, instruction):
-        (server,) = self.site.servers.values()
-        sent = [each.body["messages"][-1] for each in chats(server, self.question)]
-        return sum(instruction in json.dumps(last) for last in sent)
+        sent = self.sent("only") + self.sent("vision")
+        return sum(instruction in json.dumps(messages[-1]) for messages in sent)
 
 
 class Response(Chat):
@@ -134,6 +143,9 @@ class Response(Chat):
         self.calls = [item.call_id for item in self.reply.output if item.type == "function_call"]
         self.history += [item.model_dump(exclude_none=True) for item in self.reply.output]
         return self
+
+    def show(self, url):
+        return self.tell([{"type": "input_image", "image_url": url}])
 
     def tell(self, result):
         item = {"type": "function_call_output", "output": result}
@@ -155,6 +167,10 @@ class Message(Chat):
         self.calls = [block.id for block in blocks if block.type == "tool_use"]
         self.history.append({"role": "assistant", "content": blocks})
         return self
+
+    def show(self, url):
+        source = {"type": "base64", "media_type": "image/png", "data": url.partition(",")[2]}
+        return self.tell([{"type": "image", "source": source}])
 
     def tell(self, result):
         block = {"type": "tool_result", "content": result}
@@ -380,12 +396,64 @@ def test_an_answer_that_could_not_hold_its_steps_calls_is_refused(site):
     assert not Chat(site, "array", tool_choice="none").ask().calls
 
 
-def test_a_results_image_is_not_dropped_to_go_on_with_a_job(site):
+@pytest.mark.parametrize("stream", [False, True], ids=["whole", "streamed"])
+@pytest.mark.parametrize("protocol", [Chat, Response, Message])
+def test_a_results_image_goes_on_with_the_job_on_a_model_that_sees_it(site, protocol, stream):
+    chat = protocol(site, "pictured", stream).ask()
+    job_id = chat.reply.id
+    assert chat.show(SHOT).ask().tell(FAILED).ask().text == "Reject."
+    assert (chat.runs("PLAN"), chat.runs("TEST"), chat.runs("VERDICT")) == (1, 2, 1)
+    assert [SHOT in json.dumps(each) for each in chat.sent("only")] == [False, False]
+    label = "From the result of the tool call call_0:"
+    for messages in chat.sent("vision"):
+        shown = messages[3]
+        assert (messages[2]["role"], shown["role"]) == ("tool", "user")
+        assert (shown["content"][0]["text"], shown["content"][1]["image_url"]["url"]) == (
+            label,
+            SHOT,
+        )
+    assert SHOT not in json.dumps(job_of(site, job_id))
+    assert SHOT in json.dumps(job_of(site, f"{job_id}?include=request")["tool_results"])
+
+
+def test_the_same_image_is_a_repeat_and_another_starts_a_new_job(site):
+    chat = Chat(site, "pictured").ask()
+    second = chat.show(SHOT).ask().reply
+    del chat.history[-1]
+    assert chat.ask().reply == second
+    del chat.history[-2:]
+    chat.calls = [chat.history[-1]["tool_calls"][0]["id"]]
+    # The new job's first step may use no model that sees the image in its history.
+    with pytest.raises(openai.UnprocessableEntityError, match=r"steps\[0\]"):
+        chat.show(url_of(picture(colour="blue"))).ask()
+
+
+def test_a_broken_image_is_not_posted(site):
+    chat = Chat(site, "pictured").ask()
+    with pytest.raises(openai.UnprocessableEntityError, match=r"messages\[2\].content\[0\]"):
+        chat.show(url_of(b"junk")).ask()
+    assert "tool_results" not in job_of(site, chat.reply.id)
+
+
+def test_a_stored_response_keeps_a_results_image_for_the_next(site):
+    with openai.OpenAI(base_url=f"{site.url('n1')}/v1", api_key=ACME.token) as client:
+        last = client.responses.create(model="pictured", input="Review it.")
+        job_id = last.id
+        for result in [{"type": "input_image", "image_url": SHOT}], FAILED:
+            told = {"type": "function_call_output", "call_id": last.output[-1].call_id}
+            last = client.responses.create(
+                model="pictured", previous_response_id=last.id, input=[told | {"output": result}]
+            )
+    assert (last.id, last.output_text) == (f"{job_id}-2", "Reject.")
+
+
+def test_a_results_image_that_no_model_can_see_is_refused_and_the_job_waits_on(site):
     chat = Chat(site, "review").ask().tell([part(url_of(picture()))])
-    # No model here takes images, so the new job is refused.
-    with pytest.raises(openai.UnprocessableEntityError, match="inputs"):
+    with pytest.raises(openai.UnprocessableEntityError, match=r"steps\[2\].*inputs"):
         chat.ask()
     assert not chat.runs("VERDICT")
+    chat.history.pop()
+    assert (chat.tell(FAILED).ask().text, chat.runs("PLAN")) == ("Reject.", 1)
 
 
 def test_a_cut_call_is_not_handed_over_and_no_verdict_is_given(site):
@@ -396,11 +464,14 @@ def test_a_cut_call_is_not_handed_over_and_no_verdict_is_given(site):
 
 def test_a_conversation_goes_on_after_every_node_was_killed(site):
     chat = Chat(site, "twice").ask().tell("All pass.").ask()
+    pictured = Chat(site, "pictured").ask().show(SHOT).ask()
     site.kill(*NODES)
     site.start(*NODES)
     site.wait_ready(*NODES)
     assert within(10, lambda: job_of(site, chat.reply.id).get("waiting"))
     assert (chat.tell(FAILED).ask().text, chat.runs("TEST")) == ("Reject.", 2)
+    assert (pictured.tell(FAILED).ask().text, pictured.runs("TEST")) == ("Reject.", 2)
+    assert SHOT in json.dumps(pictured.sent("vision")[-1])
 
 
 @pytest.mark.parametrize("generation", ["", "01", "ff"])

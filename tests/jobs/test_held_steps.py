@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.prompt import Prompt, step_messages
-from keelhaul.jobs.messages import FunctionCall, ToolCall
+from keelhaul.jobs.messages import FunctionCall, ImagePart, ImageUrl, ToolCall
 from keelhaul.jobs.open_calls import ToolResult
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
@@ -162,3 +162,43 @@ def test_in_random_jobs_every_prompt_has_a_result_for_each_call_that_it_follows(
             ids = [f"{step}.{n}" for n in range(rng.choice([0, 0, 1, 2]))]
             started.update(job.commit(step, output(*ids, text=rng.choice(["END", "More."]))))
     assert waits > 50
+
+
+def post_image(job, call_id):
+    return job.answer([ToolResult(call_id, "", (ImagePart(ImageUrl(call_id)),))])
+
+
+def images_in(job, step):
+    turns = [turn for turn in prompt(job, step) if getattr(turn, "has_images", False)]
+    assert all(turn.role == "user" for turn in turns)
+    return [image.image_url.url for turn in turns for image in turn.images]
+
+
+def test_a_results_image_goes_only_to_the_steps_that_see_or_name_its_call():
+    job = begin(
+        {"name": "a", "instruction": "Look."},
+        {"name": "b", "instruction": "Else.", "needs": []},
+        {"instruction": "Judge.", "needs": ["a"]},
+        {"prompt": "Judge {{a}}.", "needs": ["a"]},
+        {"prompt": "Judge {{b}}.", "needs": ["a", "b"]},
+    )
+    job.commit(0, output("x"))
+    job.commit(1, output(text="Done."))
+    sent = msgspec.json.encode(job.request)
+    assert post_image(job, "x") == [2, 3, 4]
+    assert [images_in(job, step) for step in (2, 3, 4)] == [["x"], ["x"], []]
+    needs_to_see = [job.request.sends_images(step) for step in job.request.steps]
+    assert needs_to_see == [False, False, True, True, False]
+    assert job.inputs(3).prompt_chars() > 1000 > job.inputs(4).prompt_chars()
+    assert msgspec.json.encode(job.request) == sent
+
+
+def test_in_a_loop_a_name_stands_for_only_the_latest_rounds_image():
+    again = {"from": "a", "until": {"starts_with": "Approve"}, "max": 3}
+    job = begin({"name": "a", "instruction": "Look."}, {"prompt": "{{a}}?", "repeat": again})
+    for turn, call_id in enumerate("xy"):
+        job.commit(round_id(0, turn), output(call_id))
+        post_image(job, call_id)
+        assert images_in(job, round_id(1, turn)) == [call_id]
+        job.commit(round_id(1, turn), output(text="No."))
+    assert images_in(job, round_id(0, 2)) == ["x", "y"]

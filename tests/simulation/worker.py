@@ -32,6 +32,7 @@ from keelhaul.peers.requests import JobsRequest, ReadArchive
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Failure, Fault, Refusal, Send
 from keelhaul.telemetry.counters import Counters
+from simulation.billing import BillingCheck
 from simulation.event_loop import EventLoop
 
 MODELS = [
@@ -79,6 +80,7 @@ class Worker:
         )
         self.executor.configure(process.now, self.models)
         self.leader = Leader(replica, 0, 1, Counters(), on_bug=_raise, learned=bytes)
+        self._billing = BillingCheck(self._cluster, replica, self.executor, self.leader)
         self.leader.executors.configure(self.models)
         self.leader.executors.connected(LOCAL)
         with self.loop.running():
@@ -108,6 +110,7 @@ class Worker:
 
     def handle(self, event):
         self.leader.handle(self.process.now, event)
+        self._billing.observe(event)
         self.path.handle(event)
 
     def pump(self):

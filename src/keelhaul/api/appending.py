@@ -10,6 +10,7 @@ from keelhaul.api.parsing import decode_body, decode_query
 from keelhaul.api.shapes import AppendQuery
 from keelhaul.api.submitting import all_rounds
 from keelhaul.jobs.bodies import AppendBody, ToolResultsBody
+from keelhaul.jobs.open_calls import ToolResult
 from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import MAX_STEPS_IN_ALL
 
@@ -45,10 +46,11 @@ async def append(call: Call) -> web.Response:
 async def post_results(call: Call) -> web.Response:
     from_step = decode_query(call.http.query, AppendQuery).from_step
     posted = decode_body(await call.body(), ToolResultsBody)
+    results = [ToolResult(each.tool_call_id, each.output) for each in posted.results]
     async with all_rounds(call.taken_s):
         # If a chat started the job, no chat may be waiting for the rest of it.
         await call.service.let_go(call.id, call.tenant)
-        job = await call.service.post_results(call.id, call.tenant, posted.results, from_step)
+        job = await call.service.post_results(call.id, call.tenant, results, from_step)
     return replies.encoded(call.shown(job).json)
 
 

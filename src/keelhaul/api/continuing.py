@@ -11,17 +11,21 @@ from keelhaul.api.call import Call
 from keelhaul.api.call_ids import job_named_by
 from keelhaul.api.chat_request import ChatRequest, decode_chat
 from keelhaul.api.chat_turns import Asked, asked_in
+from keelhaul.api.parsing import check_message_images
 from keelhaul.api.protocols import Fields
 from keelhaul.api.session_headers import SessionHeaders
 from keelhaul.api.submitting import all_rounds, find
 from keelhaul.backends import arguments
+from keelhaul.config.permitted import may_see_images
+from keelhaul.jobs.images import no_model_for_images
 from keelhaul.jobs.messages import Message, ToolCall
 from keelhaul.jobs.open_calls import ToolResult
 from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.repeated_requests import digest_body
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sessions import SessionCall
-from keelhaul.jobs.view import Job, Rendered
+from keelhaul.jobs.view import CompletedStep, Job, Rendered, parts_of
 
 # These say that the job cannot take the results, though a new job may.
 _NOT_THIS_JOB = 404, 409, 413, 422
@@ -77,19 +81,24 @@ async def continued(
             request = msgspec.convert(job.request, JobRequest)
             if not (turns := _turns(job, request.messages or (), chat.messages)):
                 return None
+            check_message_images(chat.messages)
             if key is not None:
                 asked = replace(request, messages=chat.messages, body_digest=body_digest)
                 if job.session is not None:
                     asked = replace(asked, session=SessionCall(job.session))
                 if await find(call, asked, key) is not None:
                     return None
-                # The job must outlast a hang-up, even if the chat that started it had no key.
-                await call.service.let_go(job_id, tenant)
-            posted = await call.service.post_results(job_id, tenant, turns[-1])
+            if (refusal := _refusal_of_images(call, job, request, turns[-1])) is None:
+                if key is not None:
+                    # The job must outlast a hang-up, even if the chat that started it had no key.
+                    await call.service.let_go(job_id, tenant)
+                posted = await call.service.post_results(job_id, tenant, turns[-1])
     except Problem as problem:
         if problem.status in _NOT_THIS_JOB:
             return None
         raise
+    if refusal is not None:
+        raise refusal
     is_live = bool(chat.stream) and chat.live is not False
     return Continued(chat, replace(request, live=is_live), posted, len(turns))
 
@@ -100,12 +109,12 @@ def _turns(
     """The results of each turn. Empty unless the messages add only those to the job's own."""
     if list(map(_meaning, history)) != list(map(_meaning, messages[: len(history)])):
         return []
-    known = {each.tool_call_id: each.output for each in job.tool_results or ()}
+    known = {each.tool_call_id: each for each in job.tool_results or ()}
     turns, rest = list[list[ToolResult]](), messages[len(history) :]
     while rest:
         if (asked := asked_in(job, len(turns))) is None or not (given := _results(asked, rest)):
             return []
-        if any(known.get(each.tool_call_id, each.output) != each.output for each in given):
+        if not all(each.is_like(known.get(each.tool_call_id, each)) for each in given):
             return []
         turns.append(given)
         rest = rest[1 + len(given) :]
@@ -124,13 +133,33 @@ def _results(asked: Asked, messages: Sequence[Message]) -> list[ToolResult]:
         return []
     if _calls(echo.tool_calls or ()) != _calls(list(asked.calls.values())):
         return []
-    # A job stores only text as a result, so a new job must show the model an image.
-    if any(each.has_images for each in answers):
+    given = {each.tool_call_id: each for each in answers if each.role == "tool"}
+    if given.keys() != {call.id for call in asked.calls.values()}:
         return []
-    outputs = {each.tool_call_id: each.text for each in answers if each.role == "tool"}
-    if outputs.keys() != {call.id for call in asked.calls.values()}:
-        return []
-    return [ToolResult(stored_id, outputs[call.id]) for stored_id, call in asked.calls.items()]
+    return [
+        ToolResult(stored_id, given[call.id].text, given[call.id].images)
+        for stored_id, call in asked.calls.items()
+    ]
+
+
+def _refusal_of_images(
+    call: Call, job: Job, request: JobRequest, results: Sequence[ToolResult]
+) -> Problem | None:
+    """Says so if a step would be shown a new image, and may use no model that can see it."""
+    pictured = {each.tool_call_id for each in results if each.images}
+    if not (pictured := pictured - {each.tool_call_id for each in job.tool_results or ()}):
+        return None
+    callers = {
+        index
+        for index, step in enumerate(job.steps)
+        for part in parts_of(step)
+        if isinstance(part, CompletedStep) and any(c.id in pictured for c in part.tool_calls or ())
+    }
+    config = call.service.config
+    for index in JobProgress(request).shown_results_of(callers):
+        if not may_see_images(request.steps[index], config.models, config.models_of(job.tenant)):
+            return no_model_for_images(index)
+    return None
 
 
 def _meaning(message: Message) -> object:

@@ -3,7 +3,7 @@
 import codecs
 import difflib
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 from urllib.parse import unquote_to_bytes
 
@@ -12,7 +12,7 @@ import msgspec.inspect
 
 from keelhaul.api import limits
 from keelhaul.jobs.images import check_images
-from keelhaul.jobs.messages import ImagePart
+from keelhaul.jobs.messages import ImagePart, Message
 from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobFields, JobRequest
@@ -78,18 +78,22 @@ def check_tenant(tenant: str | None) -> None:
         raise invalid("`tenant` cannot be empty. Name one, or leave it out.")
 
 
+def check_message_images(messages: Sequence[Message]) -> None:
+    check_images(
+        [
+            (f"messages[{index}].content[{place}].image_url.url", part.image_url.url)
+            for index, message in enumerate(messages)
+            if isinstance(message.content, tuple)
+            for place, part in enumerate(message.content)
+            if isinstance(part, ImagePart)
+        ]
+    )
+
+
 def check_steps(request: JobFields) -> None:
     """The checks that need no settings."""
     if request.messages:
-        check_images(
-            [
-                (f"messages[{index}].content[{place}].image_url.url", part.image_url.url)
-                for index, message in enumerate(request.messages)
-                if isinstance(message.content, tuple)
-                for place, part in enumerate(message.content)
-                if isinstance(part, ImagePart)
-            ]
-        )
+        check_message_images(request.messages)
     if found := first_objection(request.steps) or first_repeating(
         request.steps, request.input_text
     ):

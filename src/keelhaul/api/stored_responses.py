@@ -23,7 +23,7 @@ from keelhaul.api.responses_reply import Response, ResponsesFormat, response_id
 from keelhaul.api.responses_request import as_chat, has_references, is_reference
 from keelhaul.api.responses_tools import namespaced_names
 from keelhaul.api.submitting import all_rounds
-from keelhaul.jobs.messages import Message
+from keelhaul.jobs.messages import Message, result_message
 from keelhaul.jobs.problem import Problem, conflict, invalid, unavailable
 from keelhaul.jobs.prompt_size import PromptSize
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
@@ -108,12 +108,12 @@ class _Found(NamedTuple):
         job = self.job
         assert job.request is not msgspec.UNSET
         messages: list[Fields] = job.request["messages"][self.stored.has_instructions :]
-        results = {each.tool_call_id: each.output for each in job.tool_results or ()}
+        results = {each.tool_call_id: each for each in job.tool_results or ()}
         for asked in filter(None, [asked_in(job, turn) for turn in range(self.turn)]):
             calls = tuple(asked.calls.values())
             said = Message("assistant", asked.text or None, None, calls, None, asked.reasoning)
             answers = [
-                Message("tool", results[stored_id], tool_call_id=call.id)
+                result_message(call.id, results[stored_id].output, results[stored_id].images)
                 for stored_id, call in asked.calls.items()
             ]
             messages += msgspec.json.decode(msgspec.json.encode([said, *answers]))

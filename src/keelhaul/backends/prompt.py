@@ -11,7 +11,7 @@ from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.joins import Join
 from keelhaul.config.schema import Model
 from keelhaul.jobs.inputs import Inputs
-from keelhaul.jobs.messages import Message, Part, TextPart, ToolCall
+from keelhaul.jobs.messages import Message, Part, TextPart, ToolCall, result_message
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
@@ -138,7 +138,9 @@ def step_messages(prompt: Prompt, dialect: Dialect) -> list[Turn]:
         messages = _default_messages(prompt)
     else:
         text = request.template(step.prompt).expand(prompt.inputs.texts())
-        messages = _with_last_user_text(list(request.messages or ()), text)
+        shown = [part for each in prompt.inputs.images.items() for part in _labelled(*each)]
+        content = (*shown, TextPart(text)) if shown else text
+        messages = _with_last_user_content(list(request.messages or ()), content)
     if request.sends_images(step):
         messages = _without_images_in_results(messages)
     if not dialect.takes_developer:
@@ -177,7 +179,8 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
             )
             for call in calls:
                 answer = _GAP.join(answers[index][call.id])
-                messages.append(Message("tool", answer, tool_call_id=call.id))
+                images = prompt.inputs.images.get(call.id, ())
+                messages.append(result_message(call.id, answer, images))
             texts = []
         elif result.finish_reason != SKIPPED and index not in placed:
             texts.append(result.output)
@@ -202,12 +205,18 @@ def _add_user_text(messages: list[Turn], texts: list[str]) -> None:
         messages.append(_Text("user", text))
 
 
-def _with_last_user_text(messages: list[Turn], text: str) -> list[Turn]:
+def _with_last_user_content(messages: list[Turn], content: str | tuple[Part, ...]) -> list[Turn]:
     for index, message in reversed(list(enumerate(messages))):
         if isinstance(message, Message) and message.role == "user":
-            messages[index] = replace(message, content=text)
+            messages[index] = replace(message, content=content)
             return messages
-    return [*messages, _Text("user", text)]
+    turn = _Text("user", content) if isinstance(content, str) else Message("user", content)
+    return [*messages, turn]
+
+
+def _labelled(call_id: str | None, images: Sequence[Part]) -> list[Part]:
+    """Without the label, an image would speak as the user."""
+    return [TextPart(f"From the result of the tool call {call_id}:"), *images]
 
 
 def _without_images_in_results(messages: list[Turn]) -> list[Turn]:
@@ -216,9 +225,7 @@ def _without_images_in_results(messages: list[Turn]) -> list[Turn]:
     moved: list[Part] = []
     for turn in messages:
         if isinstance(turn, Message) and turn.role == "tool" and turn.has_images:
-            # Without this, an image would speak as the user.
-            moved.append(TextPart(f"From the result of the tool call {turn.tool_call_id}:"))
-            moved += [part for part in _parts(turn) if not isinstance(part, TextPart)]
+            moved += _labelled(turn.tool_call_id, turn.images)
             turn = replace(turn, content=turn.text or "The result is an image, which follows.")
         elif moved and turn.role != "tool":
             if turn.role == "user":

@@ -307,6 +307,7 @@ class RunningJob:
             request = with_append(request, record)
         elif isinstance(record, Answered) and calls is not None and record.after == calls.turns:
             self.unstarted += self.progress.answer(unpack_tool_results(record.body))
+            request = self.request
         else:
             return
         self.history.append(Entry(0, 0.0, record))

@@ -11,7 +11,7 @@ from msgspec import UNSET, Meta
 from msgspec.structs import force_setattr
 
 from keelhaul.jobs.messages import FunctionCall, ImagePart, ImageUrl, Message, TextPart, ToolCall
-from keelhaul.jobs.open_calls import ToolResult
+from keelhaul.jobs.open_calls import TextResult
 from keelhaul.jobs.request import (
     DEFAULT_KIND,
     MAX_ITEMS,
@@ -202,7 +202,7 @@ class TrialBody(Trial, frozen=True, forbid_unknown_fields=True):
     pass
 
 
-class ToolResultBody(ToolResult, frozen=True, forbid_unknown_fields=True):
+class ToolResultBody(TextResult, frozen=True, forbid_unknown_fields=True):
     pass
 
 

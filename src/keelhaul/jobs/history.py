@@ -218,7 +218,10 @@ class JobState:
             job.tool_calls = (not ended and awaited_calls(progress)) or msgspec.UNSET
             if self.error is not None and progress.awaits_results:
                 job.unanswered_calls = awaited_calls(progress)
-            job.tool_results = list(progress.calls.posted.values()) or msgspec.UNSET
+            job.tool_results = [
+                each if with_request or not each.images else replace(each, images=())
+                for each in progress.calls.posted.values()
+            ] or msgspec.UNSET
         if with_request:
             add_item_texts(progress, job.steps, first)
             submitted = self.submitted

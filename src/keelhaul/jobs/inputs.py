@@ -9,6 +9,7 @@ from keelhaul.jobs import repeats, template
 from keelhaul.jobs.conditions import holds
 from keelhaul.jobs.items import Items
 from keelhaul.jobs.json_outputs import JsonOutputs
+from keelhaul.jobs.messages import ImagePart
 from keelhaul.jobs.prompt_size import PromptSize
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
@@ -44,6 +45,13 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
     call_objection: str | None = None
     # Its job's, if it has a `skip_if` whose `use` can stand in for it.
     parsed: JsonOutputs | None = None
+    # By the call's id: those of the posted results that its prompt holds.
+    images: Mapping[str, Sequence[ImagePart]] = {}
+
+    @property
+    def image_chars(self) -> int:
+        """What the images of tools' results weigh in its prompt."""
+        return sum([image.chars for images in self.images.values() for image in images])
 
     @property
     def item(self) -> str | None:
@@ -56,6 +64,9 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
 
     def prompt_chars(self) -> int:
         """About the size of its prompt."""
+        return self._chars_without_results_images() + (self.image_chars if self.images else 0)
+
+    def _chars_without_results_images(self) -> int:
         size = PromptSize.of(self.request, self.step)
         if size.quotes is None:
             return (

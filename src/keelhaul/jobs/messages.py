@@ -94,6 +94,11 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
         parts = self.content
         return isinstance(parts, tuple) and any(isinstance(part, ImagePart) for part in parts)
 
+    @property
+    def images(self) -> tuple[ImagePart, ...]:
+        parts = self.content if isinstance(self.content, tuple) else ()
+        return tuple([part for part in parts if isinstance(part, ImagePart)])
+
     def without_images(self) -> "Message":
         if not isinstance(self.content, tuple):
             return self
@@ -120,6 +125,11 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
         parts = self.content if isinstance(self.content, tuple) else ()
         images = sum([part.chars for part in parts if not isinstance(part, TextPart)])
         return images + indentation_chars(self.text)
+
+
+def result_message(call_id: str, text: str, images: Sequence[ImagePart]) -> Message:
+    parts: list[Part] = [TextPart(text)] if text else []
+    return Message("tool", (*parts, *images) if images else text, tool_call_id=call_id)
 
 
 def indentation_chars(text: str) -> int:

@@ -9,17 +9,27 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.messages import ImagePart, ToolCall
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.step_ids import StepId, index_of
 
 
-class ToolResult(msgspec.Struct, frozen=True):
+class TextResult(msgspec.Struct, frozen=True):
     tool_call_id: str
     output: str
 
 
-class PostedResult(ToolResult, frozen=True):
+class ToolResult(TextResult, frozen=True, omit_defaults=True):
+    # Only a chat can bring any, and a job shows them only with its request.
+    images: tuple[ImagePart, ...] = ()
+
+    def is_like(self, other: "ToolResult") -> bool:
+        """A client's images are of a stricter type than stored ones, so `==` would not do."""
+        own, others = ([part.identity for part in each.images] for each in (self, other))
+        return self.output == other.output and own == others
+
+
+class PostedResult(ToolResult, frozen=True, kw_only=True):
     # Which of the job's posts held it, counted from 1.
     turn: int
 
@@ -47,7 +57,9 @@ class OpenCalls:
         self.turns += 1
         for result in results:
             call_id = result.tool_call_id
-            self.posted[call_id] = PostedResult(call_id, result.output, self.turns)
+            self.posted[call_id] = PostedResult(
+                call_id, result.output, result.images, turn=self.turns
+            )
             for calls in self._unposted.values():
                 calls.pop(call_id, None)
 

@@ -23,7 +23,7 @@ def checked_post(job: JobState, results: Sequence[ToolResult]) -> Answered | Non
             raise invalid(f"`{field}.output` passes the size limit of {limit}.")
         if (known := calls.posted.get(call_id) or new.get(call_id)) is None:
             new[call_id] = result
-        elif known.output != result.output:
+        elif not known.is_like(result):
             raise conflict(f"The call of `{field}` has another result.")
     if calls is None or not new:
         return None

@@ -1,10 +1,10 @@
 """Which of a job's steps are committed, which may run, and what each of those sees."""
 
 import itertools
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from keelhaul.jobs import template
 from keelhaul.jobs.conditions import holds
@@ -12,9 +12,9 @@ from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.inputs import Inputs, ToolAnswer
 from keelhaul.jobs.items import Items, items_of
 from keelhaul.jobs.json_outputs import JsonOutputs
-from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.messages import ImagePart, ToolCall
 from keelhaul.jobs.open_calls import OpenCalls, ToolResult
-from keelhaul.jobs.request import MAX_PARTS, JobRequest, StepRequest
+from keelhaul.jobs.request import MAX_PARTS, JobRequest, StepRequest, StepShownImages
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.step_ids import StepId, index_of, item_id, item_of, round_id, round_of
 from keelhaul.jobs.steps import Objection
@@ -22,6 +22,7 @@ from keelhaul.jobs.tool_results import ToolResults
 
 _NO_REQUEST = JobRequest()
 _NO_NAMES: Mapping[str, str] = {}
+_NO_IMAGES: Mapping[str, Sequence[ImagePart]] = {}
 
 
 class JobProgress:
@@ -199,6 +200,7 @@ class JobProgress:
             self._items[index] if asked.for_each is not None else None,
             None if asked.tool_call_id is None else self._tool_results().objection(index),
             self._parsed if self._has_a_stand_in(asked) else None,
+            self._images(step, seen) if type(asked) is StepShownImages else _NO_IMAGES,
         )
 
     def skipped_result(self, step: StepId) -> StepResult:
@@ -277,11 +279,31 @@ class JobProgress:
         then = round_id(index + 1, turn) if index + 1 in loop else round_id(loop[0], turn + 1)
         return self._start(then)
 
-    def answer(self, results: Iterable[ToolResult]) -> list[StepId]:
-        """Take the results of one post. Returns what has become ready."""
+    def answer(self, results: Sequence[ToolResult]) -> list[StepId]:
+        """Take the results of one post, which may change `request`. Returns what is newly ready."""
         assert self.calls is not None, "results are committed only for calls that were"
         self.calls.post(results)
+        pictured = [each.tool_call_id for each in results if each.images]
+        if callers := {index_of(step) for each in pictured for step in self._callers[each]}:
+            steps = list(self.request.steps)
+            for index in self.shown_results_of(callers):
+                steps[index] = StepShownImages(*astuple(steps[index]))
+            self.request = replace(self.request, steps=tuple(steps))
         return self._start_held()
+
+    def shown_results_of(self, callers: Collection[int]) -> list[int]:
+        """The steps whose prompts hold the results of the calls that these steps make."""
+        steps = self.request.steps
+        return [
+            index
+            for index, step in enumerate(steps)
+            if step.output is None
+            and any(
+                self._sees(index) >> caller & 1
+                and (step.prompt is None or steps[caller].name in self._quoted_by(step))
+                for caller in callers
+            )
+        ]
 
     def has_call(self, call_id: str) -> bool:
         return call_id in self._callers
@@ -349,6 +371,20 @@ class JobProgress:
                 answers.append(ToolAnswer(places[step], posted.tool_call_id, len(earlier)))
                 earlier.append(StepResult(posted.output, "", None, 0, "stop", 0))
         return earlier, answers
+
+    def _images(self, step: StepId, seen: Sequence[StepId]) -> dict[str, Sequence[ImagePart]]:
+        """A `prompt` holds those of the steps that it names, from the latest round of each."""
+        assert self.calls is not None
+        steps = self.request.steps
+        if (asked := steps[index_of(step)]).prompt is not None:
+            names = self._quoted_by(asked)
+            latest = {(index_of(each), item_of(each)): each for each in seen}
+            seen = [each for each in latest.values() if steps[index_of(each)].name in names]
+        results = [result for each in seen for result in self.calls.results_for(self.outputs[each])]
+        return {result.tool_call_id: result.images for result in results if result.images}
+
+    def _quoted_by(self, step: StepRequest) -> Collection[str]:
+        return self.request.template(step.prompt or "").quotes
 
     def _text(self, index: int, result: StepResult) -> str:
         """What the step's name stands for, if this is its latest result."""

@@ -132,6 +132,13 @@ class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.names_models or bool(self.sampling and extra_options(self.sampling))
 
 
+class StepShownImages(StepRequest, frozen=True):
+    """What `JobProgress` makes of a step once a tool's result that it sees has an image.
+
+    It has no field of its own, so it is stored and shown as the step that the client sent.
+    """
+
+
 class _Named(Protocol):
     @property
     def name(self) -> str | None: ...
@@ -211,6 +218,8 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
 
     def sends_images(self, step: StepRequest) -> bool:
         """Whether the prompt of a step, which may be one to append, holds any."""
+        if type(step) is StepShownImages:
+            return True
         if self.messages is None or step.output is not None:
             return False
         in_any, in_kept = self._has_images

@@ -214,7 +214,8 @@ def _likely_to_fit(now: float, step: Step, models: Sequence[ModelState]) -> MaxT
 
 def _uncounted(now: float, step: Step, models: Sequence[ModelState]) -> MaxTokens:
     """Those that have its usual room if its images and indentation count for nothing."""
-    if not (doubtful := step.job.task.request.doubtful_chars(step.request)):
+    task = step.job.task
+    if not (doubtful := task.request.doubtful_chars(step.request) + task.inputs.image_chars):
         return {}
     chars, usual = step.prompt_chars - doubtful, min(step.tokens, step.wanted_tokens)
     roomy = [
