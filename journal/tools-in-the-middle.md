@@ -39,6 +39,19 @@ for the call into 40 characters, which is the most that OpenAI takes in a histor
 - A request was first compared with the job that its workflow would now make. A tester (a model) showed that this dropped a tag or `store: false` that only the later request had, so an erasure missed the tool's result, and that a repeat after an edit of the workflow started another job.
   The job now keeps a digest of the client's own options. The tester also showed that one hang-up cancelled a job for which another request waited, so each later request has a lease of its own.
 
+## Results that hold images
+
+At first such a result started a new job, whose first step could call the tool again without end. Now `Answered` holds the images, and the router must learn in mid-job that some steps need a model that sees them.
+
+| option | outcome |
+| --- | --- |
+| Mark the whole job | A step that is pinned to a model without vision would fail, though it never sees the image. |
+| Give each of the ten callers of `JobRequest.sends_images` the job's progress | Any caller that was missed would send an image to the wrong model. |
+| `JobProgress.answer` marks the steps that will be shown the image | Chosen. The mark is a subclass with no field, so no client can set it and nothing stored changes. An executor already starts afresh with its router when a job's request changes, as for an append. |
+
+My first comparison of a repeated result used `==`, and a client's parts are of a stricter type than stored ones. So the turn after an image started a new job. A test with two turns showed that.
+The router's guess at a cached prefix ignores these images, which can cost time but no answer.
+
 ## Under faults
 
 The simulator's `tools` workload posts results one by one, again and from rivals, while nodes fail. 1,600 schedules on one, three and five nodes kept every property. With the leader's check of the version taken out, the 27th schedule broke one.
@@ -47,4 +60,16 @@ The simulator's `tools` workload posts results one by one, again and from rivals
 
 A parallel step that nothing needs, and that is not the answer, may still end the job with a call that a chat's caller never sees. No answer rests on it.
 
-A result with an image starts a new job. To continue the old one, the record would have to hold the image, and the router would have to learn in mid-job that later steps need a model that sees it. Today it reads that from the request alone (`JobRequest.sends_images`).
+### The key of a request that continues a job
+
+That key is looked up but not stored, so the same key with another body gets a new job where it should get 422. A true repeat is safe, since it finds its job by the call's id.
+A key's only record is its job's `Accepted`, in the partition that the key hashes to, and the continued job is usually in another. These are the options:
+
+| option | outcome |
+| --- | --- |
+| Put the key in the `Answered` record | A later request with that key asks the key's own partition, which knows nothing of it. |
+| Submit an empty job under the key | It needs no new record, but it would show in listings, the feed of ended jobs and the reports, and would expire before a job that waits long. |
+| A record that holds the key's hash, the body's digest and the job's id, in the key's partition | This is the design to build. |
+
+That record must be committed before the results are posted, so that of two rival bodies only one posts. A submit that finds it compares digests, and answers 422 or continues the job. If that job can no longer take the results, the new job replaces the record.
+It needs a row in the archive, so that it outlasts checkpoints, is found after a repartition and expires. Erasing the job must leave the key at `key_ended`. That touches the disk format and every lookup of a key, so it needs the simulator first.

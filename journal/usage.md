@@ -18,9 +18,25 @@ A page is written whole, so the leader paces its commits by the page's size. Pro
 
 Discarded work is the difference of two sums: all requests as they end, and outputs as they are committed. That needs no record of which attempt won.
 
+## Who counts a committed step
+
+At first the executor counted an answer on hearing that it was committed. It does not hear that if the lead changes with the output in flight, or if the job has moved. Five planned restarts under load left 3 of 5,129 answers among the discarded.
+
+| option | outcome |
+| --- | --- |
+| The leader counts as it applies the record | It has the same gap. A leader that hands over stops serving before its last entries commit, and its successor begins to serve only after them. The simulator's planted bug "only a leader bills" is this design. |
+| The record carries its bill, and every replica keeps totals | It alone would be exact through a crash. But the totals would enter checkpoints, recovery and repartitioning, and every record would grow. It was not built. |
+| The process that proposed the entry counts it, whatever its role is by then | Chosen (`leader/billing.py`). An entry has one proposer, so nothing is counted twice. |
+
+The executor sends the bill beside the output, so the leader unpacks nothing and no stored format changes. The proposer remembers the entry's term and index, and asks the log's lineage whether that position was committed.
+Watching for the record itself would miss a replica that was cut off and then took a checkpoint, which the simulator reached within 60 schedules.
+A process now counts steps that its siblings ran, so a stop has one more meeting of a node's processes, before their last reports.
+
+The simulator now checks in every schedule that each process has counted exactly the committed outputs of the terms that it led. On three real nodes with two partitions, nine planned restarts under load gave 4,592 answers for 4,592 committed steps, and equal output tokens.
+The price is that a request and its commit may be counted by different processes, so a crash can lose one and keep the other.
+
 ## What is left
 
 The aim was one ledger for usage, quotas and money. This is its committed half for tokens. Quotas still replicate their own window (`telemetry/token_window.py`), and money has its own document.
 The next step is to put the quotas' minute into these batches, with the estimates for open requests that it has today, and to delete that window.
-An executor counts an answer on hearing that it is committed, and may not hear that if the leader changes. Counting as the leader applies the record would close that gap, but the leader would have to unpack every output.
 A crashed process's open paid requests are in the money ledger at their worst case, but not in a tenant's `worst_case_cost`.
