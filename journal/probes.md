@@ -50,6 +50,17 @@ A study had three servers refuse tools with 400 and one take them. The router gu
 With the mock mended, its test passes now that the default limit is the whole context, since the guess stays above the answer. The guess is still shared. I tried sparing the server that had not refused, and also sharing only what that server had refused itself.
 Each let a server that did have the limit become `failing`, so neither was kept.
 
+What remains harms only live steps. On the scripted pool, four servers ran 15 jobs in turn, once with each server as the one that takes tools:
+
+| tokens in the answer | other steps that failed, of 60 | live steps that failed, of 60 |
+| --- | --- | --- |
+| 5,000 | 0 | 6 |
+| 20,000 | 0 | 20 |
+
+A step that is not live is run again when the guess cuts it. A live one has sent its text, and ends in `unusable_output`.
+The guess comes after two refusals, so it can cut the step that made it, and sharing it less would not be enough. A refusal costs a live step only an attempt, so such a step should offer its whole limit to more servers before it guesses.
+It should also ignore a guess on a server that has never refused anything, and that server's first refusal should confirm the guess without counting against its health. Neither is built. Both compete for the step's eight attempts, which a search for a real limit needs too.
+
 ## On a real llama.cpp
 
 Two servers ran a one-layer model with random weights, one with a chat template that holds tools and one without. The probes depend on the server and its template, and not on the weights.
