@@ -32,7 +32,7 @@ The executor sends the bill beside the output, so the leader unpacks nothing and
 Watching for the record itself would miss a replica that was cut off and then took a checkpoint, which the simulator reached within 60 schedules.
 A process now counts steps that its siblings ran, so a stop has one more meeting of a node's processes, before their last reports.
 
-The simulator now checks in every schedule that each process has counted exactly the committed outputs of the terms that it led. On three real nodes with two partitions, nine planned restarts under load gave 4,592 answers for 4,592 committed steps, and equal output tokens.
+The simulator now checks in every schedule that each process has counted exactly the committed outputs of the terms that it led. On three real nodes with two partitions, nine planned restarts under load gave 4,592 answers for 4,592 committed steps, and equal output tokens. The earlier code lost 3 of 4,279 over seven restarts of the same load. Eleven pauses, cuts and restarts under mixed load gave 1,247 of 1,247.
 The price is that a request and its commit may be counted by different processes, so a crash can lose one and keep the other.
 
 ## What is left
