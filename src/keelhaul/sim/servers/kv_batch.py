@@ -1,6 +1,7 @@
 """The timing of a server with KV memory: `keelhaul.sim.kv` on the event loop's clock."""
 
 import asyncio
+import itertools
 from dataclasses import dataclass
 
 from keelhaul.sim.kv import Request, Scheduler, Serving
@@ -24,6 +25,8 @@ class KvBatch:
         self._sending: dict[Request, _Sending] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = 0.0
+        # The keys of whole blocks are never negative.
+        self._own_keys = itertools.count(-1, -1)
 
     @property
     def running(self) -> int:
@@ -32,7 +35,7 @@ class KvBatch:
     def add(self, generation: Generation, interval: int | None = None) -> None:
         prompt, keys = generation.prompt, generation.prompt.block_keys()
         # The last block is not whole, so no other prompt can share it.
-        rest = id(generation), prompt.tokens - BLOCK_TOKENS * len(keys)
+        rest = next(self._own_keys), prompt.tokens - BLOCK_TOKENS * len(keys)
         segments = [*[(key, BLOCK_TOKENS) for key in keys], rest]
         request = Request(segments, generation.tokens, generation.reasoning_tokens, prompt.adapter)
         self._requests[generation] = request
