@@ -23,12 +23,29 @@ A probe is not enough, since a server can be restarted with other flags. The rea
 | option | verdict |
 | --- | --- |
 | Leave the stem's last tokens out, and require them again | Proves nothing about a sampled answer. |
-| Ask for usage in every chunk | Only vLLM and SGLang can, and we would not know what count to expect. |
+| Ask for usage in every chunk | At first refused, since we would not know what count to expect. Built later: see below. |
 | Refuse a reply that begins as the stem does | Free, but catches only greedy answers. Kept as a last guard. |
 | Repeat the probe before each continuation | Misses a template that treats this conversation differently. |
-| **Count the real prompt alone, and with one known token** | Built. A third count, with the real stem, gives its exact length for `max_tokens` and usage. |
+| **Count the real prompt alone, and with one known token** | Built. The stem is counted too, which gives its exact length for `max_tokens` and usage. |
 
 The counts cost three short requests, which a prefix cache makes cheap. They go one at a time, so they need no slot but the attempt's. Running them beside the real request would be quicker, but on a full server they would wait for it to end.
+
+### Those counts were not enough
+
+They come from other requests than the one whose text is shown. A test put a server that cannot continue behind the same address as one that can, and tried each order of the two. It found two holes.
+
+- If only the real request strayed, the client read a second opening, and got an error at the end. We had known that, and had only documented it.
+- If the count of the real stem strayed too, both had the same surplus of closing tokens. The last check then passed, and **the spliced text was returned as a sound answer**. We had wrongly thought that the end always caught it.
+
+| option | verdict |
+| --- | --- |
+| Ask vLLM to `echo` the stem | Not tried. It would show what the server was sent, and not how its template ended the turn. |
+| Send the checks and the real request on one connection | Not tried. An HTTP balancer chooses a server for each request. |
+| Hold every continuation until its end | Safe, but each continued chat would pause for the whole rest of its answer. Kept for servers that count late. |
+| **Hold it until its own count has come, and ask for that early** | Built. vLLM's and SGLang's source put usage in each chunk for `continuous_usage_stats`. A real llama.cpp sent `timings` with its first token for `timings_per_token`, and `cache_n + prompt_n` was its `prompt_tokens`, with and without a cached prompt. |
+| **Count the stem as a closed turn** | Built, at the price of a fourth short request. Every server closes an earlier turn, so no choice of server can inflate the count that is expected. |
+
+A tokenizer may split the stem's end differently before the tokens that close a turn. The counts then disagree and a sound continuation is refused, which is the safe side.
 
 ## When to probe
 
@@ -71,6 +88,6 @@ Two llama.cpp servers ran SmolLM2-135M at 16 bits behind three nodes. Two greedy
 - Steps with tools that have shown only text, reasoning, and formats.
 - Handing a flowing stream over in a planned stop. `Attempt.next_stem` is only set at a pause or a failure.
 - Only the servers that the executor holds are tried. If those cannot continue, one that another executor holds is not asked.
-- The mock servers of `keelhaul chaos` fail the probe, so its checks have yet to see a continued step.
+- A continuation with a wrong count costs the step an attempt, though another server at that address might do.
 - A keyed chat that runs in its client's own process has only one copy of its text.
 - A stem that a watcher has only in part, cut at a piece's limit of 16,384 characters, is not reported, since it may end inside a token.

@@ -1,6 +1,7 @@
 """An attempt continues another's text only where that is sure to be right."""
 
 import asyncio
+import itertools
 import math
 
 import pytest
@@ -13,6 +14,7 @@ from support.scripted_server import (
     delta,
     event,
     framed,
+    is_probe,
     reply,
     until,
 )
@@ -103,7 +105,7 @@ async def test_a_server_that_changes_after_its_probe_is_found_out(harness):
     async with serving(model := ToyModel()) as server:
         attempts = [send(harness, server.url, stem_of(7))[0] for _ in range(5)]
         assert all([is_whole((await harness.outcome(each)).text, 30) for each in attempts])
-        assert (len(server.probes), len(server.requests)) == (3, 5 * 4)
+        assert (len(server.probes), len(server.requests)) == (3, 5 * 5)
         model.continues = False
         attempt, shown = send(harness, server.url, stem_of(7))
         await harness.outcome(attempt)
@@ -116,10 +118,55 @@ async def test_a_reply_that_starts_again_is_not_passed_on(harness):
     assert outcome[0] is Fault.UNUSABLE and not shown
 
 
-async def test_a_reply_whose_count_shows_a_closed_turn_is_no_answer(harness):
-    """Its opening differs from the stem's, so only its end can show that."""
-    _, outcome, _ = await run(harness, ToyModel(cheats=True), stem_of(7))
-    assert outcome[0] is Fault.UNUSABLE
+@pytest.mark.parametrize("counts_early", [None, "vllm", "llama.cpp"])
+async def test_a_reply_whose_count_shows_a_closed_turn_is_no_answer(harness, counts_early):
+    """Its opening differs from the stem's, so only its count can show that."""
+    model = ToyModel(cheats=True, counts_early=counts_early, gap_s=0.001)
+    attempt, outcome, shown = await run(harness, model, stem_of(7))
+    assert outcome[0] is Fault.UNUSABLE and not shown and attempt.next_stem is None
+
+
+@pytest.mark.parametrize("stem", [stem_of(7), Stem(stem_of(7).text + ".\n", "small")])
+@pytest.mark.parametrize("trims", [False, True])
+async def test_no_order_of_unlike_servers_behind_one_address_gives_wrong_text(harness, stem, trims):
+    """From some request on, or for just one or two, the server is one that starts again."""
+    sound, unable = ToyModel(trims=trims), ToyModel(trims=trims, continues=False)
+    strays, asked = set(), []
+
+    def balance(request):
+        if request.method == "POST" and not is_probe(request.body):
+            asked.append(request)
+            return (unable if len(asked) - 1 in strays else sound)(request)
+        return sound(request)
+
+    places = range(12)
+    orders = [*(places[first:] for first in places), *itertools.combinations(places, 2)]
+    async with serving(balance) as server:
+        for strays in [*orders, ()]:
+            asked.clear()
+            attempt, shown = send(harness, server.url, stem)
+            outcome = await harness.outcome(attempt)
+            for text in filter(None, ["".join(shown), getattr(outcome, "text", "")]):
+                assert text.startswith(stem.text), strays
+                assert is_whole(text.replace(".\n\n", " n7x0 n8x0\n"), 30), (strays, text)
+    assert unable.answered and len(asked) <= len(places)
+    assert shown or (trims and stem.text.endswith("\n"))
+
+
+@pytest.mark.parametrize("counts_early", ["vllm", "llama.cpp"])
+async def test_text_flows_as_soon_as_its_own_request_has_been_counted(harness, counts_early):
+    pause = (model := ToyModel(counts_early=counts_early)).pause_at(15)
+    async with serving(model) as server:
+        attempt, shown = send(harness, server.url, stem_of(7))
+        await until(lambda: is_whole("".join(shown), 15))
+        pause.set()
+        answer = await harness.outcome(attempt)
+    assert is_whole(answer.text, 30) and (answer.prompt_tokens, answer.output_tokens) == (6, 30)
+
+
+async def test_text_that_was_never_counted_is_neither_shown_nor_continued(harness):
+    attempt, outcome, shown = await run(harness, ToyModel(stops_at=20), stem_of(7))
+    assert outcome[0] is Fault.DISCONNECTED and not shown and attempt.next_stem is None
 
 
 async def test_white_space_at_the_cut_is_written_again_by_the_model(harness):

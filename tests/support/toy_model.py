@@ -53,6 +53,8 @@ class ToyModel:
     trims: bool = False
     # Whether it closes the turn only for the request whose text would be used.
     cheats: bool = False
+    # Whose way of counting the prompt in every chunk it has, if asked: "vllm" or "llama.cpp".
+    counts_early: str | None = None
     gap_s: float = 0.0
     # Answers to users stop before this place. They end with `then`, or go on once that is set.
     stops_at: int | None = None
@@ -82,9 +84,17 @@ class ToyModel:
             self.answered.append(body)
         writer = 0 if body.get("temperature") == 0 else next(_requests)
         end = min(self.length, start + body["max_tokens"])
-        return self._stream(range(start, end), writer, read, is_real, stops and is_real)
+        counts = self._early_counts(body, read)
+        return self._stream(range(start, end), writer, read, counts, is_real, stops and is_real)
 
-    def _stream(self, places, writer, read, is_real, stops):
+    def _early_counts(self, body, read):
+        if self.counts_early == "vllm" and body["stream_options"].get("continuous_usage_stats"):
+            return {"usage": {"prompt_tokens": read}}
+        if self.counts_early == "llama.cpp" and body.get("timings_per_token"):
+            return {"timings": {"cache_n": 2, "prompt_n": read - 2}}
+        return {}
+
+    def _stream(self, places, writer, read, counts, is_real, stops):
         yield HEAD
         for place in places:
             if stops and place == self.stops_at:
@@ -98,7 +108,7 @@ class ToyModel:
             choice = {"delta": {"content": token(place, writer)}}
             if self.logprob is not None:
                 choice["logprobs"] = {"content": [{"logprob": self.logprob}]}
-            yield framed(event({"choices": [choice]}))
+            yield framed(event({"choices": [choice], **counts}))
             if self.gap_s and is_real:
                 yield self.gap_s
         ending = finish("stop" if places.stop == self.length else "length")

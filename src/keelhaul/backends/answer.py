@@ -26,7 +26,7 @@ from keelhaul.backends.prompt import Prompt
 from keelhaul.backends.reasoning import USUAL_TAG
 from keelhaul.backends.reply_ids import ReplyIds
 from keelhaul.backends.tool_calls import ToolCalls
-from keelhaul.backends.usage import Usage, count
+from keelhaul.backends.usage import Usage, count, prompt_in_timings
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.prompt_size import estimate_tokens
@@ -50,6 +50,8 @@ _NO_ENDINGS = ("null", "none")
 _LOOP_CHECK_GROWTH = 1.5
 # Enough for a stream's opening, its reasoning and its content. Some have no two events alike.
 _ENVELOPE_TRIES = 6
+# A continuation that is held back for want of a count is not read again once it has this many.
+_OPENING_PIECES = 64
 
 
 UNFINISHED = "the stream ended without a finish_reason"
@@ -174,9 +176,12 @@ class Answer:
     def _check_join(self, join: Join, *, is_whole: bool) -> None:
         if self._reasoning or self._calls is not None:
             raise doubt("the server did not take the rest of the text for text")
-        if self._is_join_in_doubt:
+        if not self._is_join_in_doubt:
+            return
+        read = Usage.of(self._usage).prompt or prompt_in_timings(self._timings)
+        if read is not None or len(self._pieces) < _OPENING_PIECES:
             reply = "".join(self._pieces[1:])
-            self._is_join_in_doubt = not join.is_sound(reply, is_whole=is_whole)
+            self._is_join_in_doubt = not join.is_sound(reply, read, is_whole=is_whole)
 
     def stem(self) -> Stem | None:
         """The text so far, unless the model has written anything else."""

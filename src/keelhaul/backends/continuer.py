@@ -14,7 +14,7 @@ from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.joins import Join
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.probes import Probes, reply_in
-from keelhaul.backends.prompt import Prompt, chat_body
+from keelhaul.backends.prompt import Prompt, chat_body, closed_turn_body
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Attempt, Fault, Stem
 
@@ -52,10 +52,20 @@ class Continuer:
             raise
 
     async def _count(
-        self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect, text: str
+        self,
+        attempt: Attempt,
+        prompt: Prompt,
+        model: Model,
+        dialect: Dialect,
+        text: str,
+        *,
+        is_closed: bool = False,
     ) -> int:
-        join = Join(Stem(text, model.name), text, 0, 0) if text else None
-        body = chat_body(replace(prompt, max_tokens=1, join=join), model, dialect)
+        if is_closed:
+            body = closed_turn_body(prompt, model, dialect, text)
+        else:
+            join = Join(Stem(text, model.name), text, 0, 0) if text else None
+            body = chat_body(replace(prompt, max_tokens=1, join=join), model, dialect)
         chats = route("POST", model.address(attempt.server), "/chat/completions", model.api_key)
         may_send = functools.partial(self._may_send, attempt)
         try:

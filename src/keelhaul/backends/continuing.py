@@ -3,10 +3,13 @@
 A server that ignores the request's fields answers 200 and starts again. Its count of the prompt's
 tokens gives it away: one that continues adds the stem and nothing else, while one that closes the
 assistant's turn adds the tokens that close it.
+
+Each request may reach another server, so nothing here proves that the real one will be continued.
+These checks pass over a server that would fail, and find the count that the real one must show.
 """
 
 import re
-from collections.abc import Awaitable, Callable
+from typing import Protocol
 
 from keelhaul.backends.joins import Join, Unrepeated
 from keelhaul.backends.probes import Asker, Question, fresh_message
@@ -29,6 +32,14 @@ _TO_LAST_WORD = re.compile(r".*[^\W_]", re.DOTALL)
 
 class CannotContinue(Exception):
     """Says why. It shows no fault of the server's."""
+
+
+class Count(Protocol):
+    async def __call__(self, text: str, *, is_closed: bool = False) -> int:
+        """The server's count of the step's own prompt, followed by any text of the assistant's.
+
+        The text is one to continue, or with `is_closed`, an earlier turn of the chat.
+        """
 
 
 def may_continue(prompt: Prompt, model: Model) -> bool:
@@ -61,12 +72,9 @@ async def _probe(asker: Asker) -> str | None:
 CONTINUES = Question("continues a text", _probe)
 
 
-async def check(
-    count: Callable[[str], Awaitable[int]], stem: Stem, token: str, *, backs_off: bool
-) -> Join:
+async def check(count: Count, stem: Stem, token: str, *, backs_off: bool) -> Join:
     """A server may have changed since its probe, and its template may treat this prompt otherwise.
 
-    `count` gives the server's count of the step's own prompt, with a text to continue or with none.
     `token` is the probe's verdict. With `backs_off`, a stem that ends in white space is sent only
     up to its last word, since a server may read that end as other tokens than it wrote.
     """
@@ -79,8 +87,11 @@ async def check(
     if given[-1].isspace() and not token[-1].isspace():
         if backs_off and (words := _TO_LAST_WORD.match(given)):
             given = words[0]
-        elif await count(token + "\n") <= plain + 1:
-            raise Unrepeated  # The template trims a message, so there is no other way.
-    if (tokens := await count(given) - plain) < 1:
+        elif await count(token + "\n") != plain + 2:
+            raise Unrepeated  # The template may trim a message, so there is no other way.
+    # A closed turn counts the same whether or not the server can continue. Had an open one reached
+    # a server that cannot, its count would vouch for a real request that went the same way.
+    tokens = 1 + await count(given, is_closed=True) - await count(token, is_closed=True)
+    if tokens < 1:
         raise CannotContinue("it left out the text that it was to continue")
     return Join(stem, given, tokens, plain)

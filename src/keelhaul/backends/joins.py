@@ -24,11 +24,14 @@ class Join(NamedTuple):
     tokens: int
     prompt_tokens: int
 
-    def is_sound(self, reply: str, *, is_whole: bool) -> bool:
-        """Whether the reply goes on from the stem. False if it is too short to tell yet.
+    def is_sound(self, reply: str, read: int | None, *, is_whole: bool) -> bool:
+        """Whether the reply goes on from the stem. False if it is too early to tell.
 
-        Raises AttemptError if it does not, or if that is in doubt.
+        `read` is the reply's own count of its prompt, once it has given one. Only that can show
+        that a sampled reply has not started again. Raises AttemptError if the reply is unsound.
         """
+        if read is not None:
+            self._require_count(read)
         owed = self.stem.text[len(self.given) :]
         if not reply.startswith(owed):
             if owed.startswith(reply) and not is_whole:
@@ -37,13 +40,16 @@ class Join(NamedTuple):
         opening, start = self.stem.text.lstrip()[:_OPENING_CHARS], reply.lstrip()
         if start.startswith(opening):
             raise doubt("the reply began the text again, and did not continue it")
-        return is_whole or not opening.startswith(start)
+        return read is not None and (is_whole or not opening.startswith(start))
 
     def as_one_request(self, usage: Usage) -> Usage:
         """The counts of a request that had written the stem itself."""
-        if usage.prompt != self.prompt_tokens + self.tokens:
-            raise doubt("the server read the text that it was to continue differently this time")
+        self._require_count(usage.prompt)
         return usage._replace(prompt=self.prompt_tokens, output=self.tokens + (usage.output or 0))
+
+    def _require_count(self, read: int | None) -> None:
+        if read != self.prompt_tokens + self.tokens:
+            raise doubt("the server's count of the prompt did not show that it continued the text")
 
 
 def doubt(message: str) -> AttemptError:

@@ -26,6 +26,10 @@ _GAP = "\n\n"
 # This is one token in every vocabulary, however often it is repeated.
 _FILLER = " the"
 _USAGE = {"include_usage": True}
+# These ask for the prompt's count with the first text: of vLLM and SGLang, and of llama.cpp.
+_EARLY_USAGE = _USAGE | {"continuous_usage_stats": True}
+_EARLY_TIMINGS = {"timings_per_token": True}
+_NEXT_TURN = "Go on."
 _encode = msgspec.json.Encoder().encode
 
 
@@ -85,14 +89,23 @@ def chat_body(prompt: Prompt, model: Model, dialect: Dialect, interval: int | No
     if prompt.join is not None:
         body["messages"].append(_Text("assistant", prompt.join.given))
         body[dialect.limit_name] -= prompt.join.tokens
-        body |= CONTINUING
+        body |= CONTINUING | _EARLY_TIMINGS
     if dialect.takes_stream_options:
-        body["stream_options"] = _USAGE
+        body["stream_options"] = _USAGE if prompt.join is None else _EARLY_USAGE
     if interval is not None:
         body["stream_interval"] = interval
     if (model.quality == "logprobs" or prompt.is_for_judge) and dialect.takes_logprobs:
         # llama.cpp sends 20 alternatives a token if this is left out, and no logprobs if it is 0.
         body.update(logprobs=True, top_logprobs=1)
+    return _encode(body)
+
+
+def closed_turn_body(prompt: Prompt, model: Model, dialect: Dialect, text: str) -> bytes:
+    """Asks for one token of a chat in which `text` was the answer, and the user spoke again."""
+    turns = [*step_messages(prompt, dialect), _Text("assistant", text), _Text("user", _NEXT_TURN)]
+    body = _body(prompt, model, turns, dialect) | {dialect.limit_name: 1, "stream": True}
+    if dialect.takes_stream_options:
+        body["stream_options"] = _USAGE
     return _encode(body)
 
 

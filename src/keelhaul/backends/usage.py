@@ -94,5 +94,13 @@ def _counted_apart(prompt: int, read: int, written: int, excess: int) -> int:
     return written if read + written > prompt else 0
 
 
+def prompt_in_timings(timings: object) -> int | None:
+    """llama.cpp counts the prompt in two parts: what its cache held, and the rest."""
+    if not isinstance(timings, dict):
+        return None
+    cached, rest = count(timings.get("cache_n")), count(timings.get("prompt_n"))
+    return None if cached is None or rest is None else cached + rest
+
+
 def count(value: object) -> int | None:
     return value if type(value) is int and 0 <= value < _MOST_BELIEVED_TOKENS else None

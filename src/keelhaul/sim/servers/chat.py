@@ -78,10 +78,13 @@ class Prompt:
     # A prompt shares nothing in a cache with those of other adapters, or with another salt.
     adapter: str | None = None
     salt: str | None = None
+    # A part of `text` that counts for just as many tokens as it would as a stem.
+    last_answer: str = ""
 
     @property
     def tokens(self) -> int:
-        return count_tokens(self.tools) + count_tokens(self.text) + count_tokens(self.stem)
+        parts = self.tools, self.text[len(self.last_answer) :], self.last_answer, self.stem
+        return sum(map(count_tokens, parts))
 
     def block_keys(self) -> list[int]:
         scope = f"{self.adapter} {self.salt}" if self.adapter or self.salt else ""

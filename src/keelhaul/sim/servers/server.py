@@ -147,14 +147,15 @@ class ModelServer:
         if refusal := self._refuse(connection, chat, prompt.tokens, fault):
             self._record(arrival, refusal, "")
             return
-        result = self._answer(chat, prompt)
+        result, options = self._answer(chat, prompt), chat.stream_options or {}
         stream = Stream(
             connection,
             result,
             model=prompt.adapter or self._model.name,
             prompt=prompt,
             hides_reasoning=bool(self._serving and self._serving.hides_reasoning),
-            with_usage=bool(chat.stream_options and chat.stream_options.get("include_usage")),
+            with_usage=bool(options.get("include_usage")),
+            counts_early=bool(options.get("continuous_usage_stats")),
             tool=chat.tool_to_call(wants_to=result.calls_tool),
             fault=fault,
             on_end=self._end,
@@ -172,6 +173,7 @@ class ModelServer:
             stem,
             chat.model if chat.model in self._adapters else None,
             chat.cache_salt,
+            texts[-2] if self._continues and len(texts) > 2 else "",
         )
 
     def _answer(self, chat: Chat, prompt: Prompt) -> Answer:

@@ -33,6 +33,7 @@ class Stream:
         prompt: Prompt,
         hides_reasoning: bool,
         with_usage: bool,
+        counts_early: bool,
         tool: str,
         fault: str | None,
         on_end: Callable[["Stream", str], None],
@@ -44,6 +45,7 @@ class Stream:
         self.first_token: float | None = None
         self._chunks = wire.Chunks(random.getrandbits(64), model)
         self._with_usage = with_usage and fault != "no_usage"
+        self._early_count = prompt.tokens if counts_early and self._with_usage else None
         self._tool, self._fault = tool, fault
         self._on_end = on_end
         self._lost = False
@@ -108,7 +110,7 @@ class Stream:
 
     def _events_until(self, end: int) -> bytes:
         start, self._sent_chars = self._sent_chars, end
-        data = b"" if start else self._chunks.role()
+        data = b"" if start else self._chunks.role(self._early_count)
         if self._fault == "garbage" and start <= len(self._text) // 2 < end:
             return data + wire.event(b'{"choices":[{"delta":{"content":"\xff')
         if start < self._thinking_chars:

@@ -56,8 +56,9 @@ class Chunks:
             b'{"id":"chatcmpl-%016x","object":"chat.completion.chunk","created":%d,"model":%b,'
         ) % (completion_id, time.time(), _encode(model))
 
-    def role(self) -> bytes:
-        return self._choice(b'"role":"assistant","content":""', b"null")
+    def role(self, prompt_tokens: int | None = None) -> bytes:
+        usage = b',"usage":{"prompt_tokens":%d}' % prompt_tokens if prompt_tokens else b""
+        return self._choice(b'"role":"assistant","content":""', b"null", usage)
 
     def text(self, field: bytes, text: str) -> bytes:
         return self._choice(b'"%b":%b' % (field, _encode(text)), b"null")
