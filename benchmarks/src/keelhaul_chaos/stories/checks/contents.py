@@ -14,6 +14,7 @@ from keelhaul_chaos.stories.plans import MODELS
 from keelhaul_chaos.stories.record import BUSY, Call, Json, Request
 
 TELLTALE = re.compile(r"<[RT]\d+>|\[\[.*?\]\]|racer\d|Result \d|A note on")
+SAME_IN_A_JOIN = ("mark", "step", "model", "messages")
 TYPES = {"boolean": bool, "string": str, "number": float}
 PLACEHOLDER = re.compile(r"\{\{\{\{|\{\{(\w+)\}\}")
 
@@ -65,6 +66,22 @@ def outputs_are_replies(h: History) -> Iterator[str]:
             yield f"{job} says truncated: {job.latest['truncated']}, against its steps"
 
 
+@covers("P4")
+def stems(h: History) -> Iterator[str]:
+    """A request's text includes its stem, so this accounts for the rest of a joined output."""
+    for request in (request for request in h.record.requests if request.stem):
+        source, sent = h.reply_in({"output": request.stem}), h.record.submissions[request.mark].job
+        where = f"request {request.n}, for step {request.step} of {request.mark},"
+        if not sent.get("live"):
+            yield f"{where} has a stem, though its job is not live"
+        elif not source or source.n >= request.n or not source.text.startswith(request.stem):
+            yield f"{where} has a stem that no earlier request wrote: {request.stem!r}"
+        elif any(getattr(source, name) != getattr(request, name) for name in SAME_IN_A_JOIN):
+            yield f"{where} continues request {source.n}, of another step, prompt or model"
+        elif not source.text[len(request.stem) :].startswith(" ") and source.text != request.stem:
+            yield f"{where} has a stem that ends inside a token: {request.stem!r}"
+
+
 def flaw_in(sent: Json, step: Json, reply: Request) -> str | None:
     if reply.outcome not in ("whole", "wrong_model"):  # `other_models` judges the second.
         return f"the reply was not whole ({reply.outcome})"
@@ -79,12 +96,20 @@ def flaw_in(sent: Json, step: Json, reply: Request) -> str | None:
     return None
 
 
+def writers_of(h: History, text: str) -> Iterator[Request]:
+    """The request that ended the text, and then those that wrote its stem."""
+    while (reply := h.reply_in({"output": text})) is not None:
+        yield reply
+        text = reply.stem if len(reply.stem) < len(text) else ""
+
+
 @covers("P7")
 def other_models(h: History) -> Iterator[str]:
     """A server's first reply since the last reload gives its name for its model."""
     reloads = [f.end for f in h.record.faults if f.kind == "reload"]
     for job in (job for job in h.jobs if job.latest):
-        for reply in filter(None, map(h.reply_in, committed_parts(job.latest).values())):
+        outputs = [part.get("output") or "" for part in committed_parts(job.latest).values()]
+        for reply in (reply for output in outputs for reply in writers_of(h, output)):
             if reply.outcome != "wrong_model":
                 continue
             since = max((time for time in reloads if time < reply.end + 2), default=0)
