@@ -44,8 +44,9 @@ class Stage:
         self.asked += 1
         if self.draws.random() < self.loss:
             raise unavailable("Lost.")
-        await self.leading.serve(subscribe)
+        reply = await self.leading.serve(subscribe)
         self.deliver()
+        return reply
 
     def deliver(self):
         while self.executor.attachments[0].drafts:
@@ -111,6 +112,18 @@ async def test_a_slow_watcher_holds_little_and_then_catches_up(stage):
     assert len(watcher._unread.text) < 2 * MOST_CHARS_A_PIECE
     assert await read(watcher, len(text)) == text
     assert await read(stage.watch(job), len(text)) == text
+
+
+async def test_a_subscription_that_is_ahead_of_its_jobs_shard_is_soon_repeated(stage, monkeypatch):
+    job, replica = stage.partition.submit(), stage.partition.replica
+    with monkeypatch.context() as taking_over:
+        # The leader serves the shard that subscriptions are sent to, and not yet the job's.
+        taking_over.setattr(stage.leading, "_check", lambda *_: None)
+        taking_over.setattr(stage.leading, "_accepted", lambda *_: None)
+        taking_over.setattr(type(replica), "serves", lambda *_: False)
+        stage.watch(job)
+        await until(lambda: stage.asked)
+    await until(lambda: stage.audience(job))
 
 
 async def test_text_that_a_fail_over_lost_is_asked_for_again_in_the_new_term(stage):

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import secrets
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
@@ -214,15 +215,21 @@ class DraftFeed:
             self._renewing.cancel()
 
     async def _keep_subscribed(self) -> None:
-        way = self._way()
+        way, again_at = self._way(), math.inf
         while True:
             if way != (way := self._way()):
                 self._renew_all()
             if not (due := self._take_due()):
-                await self._urgent.wait(None, _RENEWAL_GRAIN_S)
+                if self._loop.time() < again_at:
+                    await self._urgent.wait(None, _RENEWAL_GRAIN_S)
+                else:
+                    again_at = math.inf
+                    self._renew_all()
                 continue
             try:
-                await self._ask(Subscribe([each.wanted(way[0]) for each in due]))
+                if await self._ask(Subscribe([each.wanted(way[0]) for each in due])) is False:
+                    # By the next renewal, a job's new executor would have started its step again.
+                    again_at = min(again_at, self._loop.time() + _RETRY_S)
             except Problem:
                 await asyncio.sleep(_RETRY_S)
                 self._renew_all()
