@@ -79,15 +79,32 @@ A late claim no longer takes a watched job from the executor that has it. After 
 
 In 400 seeds, 28 chats were still superseded, beside 1,004 whole ones. The traces showed announcements that had not reached their watchers. Repeating them at each tick left 7, beside 1,021. A watcher that cannot be reached for 1 s still loses its stream.
 
+Tracing the superseded chats of a later run gave three causes. None gave wrong text.
+
+| cause | seeds | what was done |
+| --- | --- | --- |
+| A subscription reached a new leader before that served the job's shard. It was dropped with no word, and renewed only after 3 s. | 164 | The leader now says so, and the watcher asks again after 0.2 s. |
+| The watcher's own machine lagged by seconds. | 50, 116 | Nothing. This is the limit of 1 s. |
+| Another machine lagged, and a subscription went unanswered for 6 s during the change of leader. A process sends one at a time, so all its watchers were late. | 116, 397 | Nothing yet. A subscription could be given up when the leader changes. |
+
+With that one fix, seeds 0 to 399 supersede 7 chats beside 1,012 whole ones, all in the three seeds with a lagging machine.
+
+## In the chaos checks
+
+The mock servers continue a text with words of their own, so a joined output names both of its requests. Its last request must be whole, and each stem must be the start of an earlier request's text for the same step, prompt and model.
+One run each of `servers`, `live-chats` and `continued-chats` committed 1, 11 and 9 joined outputs, and broke no promise. Two continuations were made to start again, and neither reached a client.
+In `continued-chats`, where 15% of requests go wrong, 16 streams were superseded. In five of them a count had failed, and the step then started again.
+
 ## On real servers
 
-Two llama.cpp servers ran SmolLM2-135M at 16 bits behind three nodes. Two greedy answers of 90 tokens each went through a killed server, a stopped one, a paused executor and a killed one. All eight were the same as unbroken answers, with the same usage.
+Two llama.cpp servers ran SmolLM2-135M at 16 bits behind three nodes. Two greedy answers of 90 tokens each went through a killed server, a stopped one, a paused executor and a killed one. All eight were the same as unbroken answers, with the same usage. That held again once stems were counted as closed turns and text waited for its own count.
 
 ## Left for later
 
 - Steps with tools that have shown only text, reasoning, and formats.
 - Handing a flowing stream over in a planned stop. `Attempt.next_stem` is only set at a pause or a failure.
 - Only the servers that the executor holds are tried. If those cannot continue, one that another executor holds is not asked.
+- A count that meets a passing error rules its server out for that stem, and is not tried again.
 - A continuation with a wrong count costs the step an attempt, though another server at that address might do.
 - A keyed chat that runs in its client's own process has only one copy of its text.
 - A stem that a watcher has only in part, cut at a piece's limit of 16,384 characters, is not reported, since it may end inside a token.
