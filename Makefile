@@ -7,7 +7,7 @@ INSTALLED := $(VENV)/.installed
 UV := $(or $(shell command -v uv),.venv/tools/bin/uv)
 
 KINDS := test-unit test-simulation test-cluster
-.PHONY: demo test test-slow $(KINDS) test-upgrade test-heavy test-busy test-idle test-controls
+.PHONY: demo test test-slow $(KINDS) test-upgrade test-heavy test-busy test-idle test-alone test-controls
 .PHONY: lint format model-check simulate install
 .DEFAULT_GOAL := demo
 
@@ -30,10 +30,14 @@ test-upgrade: install
 	$(ON_THREE_CORES) -m 'upgrade and not control' $(ARGS)
 
 test-heavy: test-busy test-idle
+	$(MAKE) test-alone
+
+test-alone: install
+	$(BIN)/pytest -m 'alone and not control' $(ARGS) || [ $$? = 5 ]
 
 # Exit code 5 means that ARGS chose none of that half's tests.
 test-busy: install
-	$(ON_THREE_CORES) -m 'heavy and not idle and not control' $(ARGS) || [ $$? = 5 ]
+	$(ON_THREE_CORES) -m 'heavy and not (idle or alone or control)' $(ARGS) || [ $$? = 5 ]
 
 test-idle: install
 	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m 'idle and not control' $(ARGS) || [ $$? = 5 ]

@@ -27,3 +27,6 @@ Other work shared the cores, and more of it in the later runs. The slowest list 
 In one later run on a crowded machine, lists were also refused while they waited for room ("too many lists to make"). Another order of service would not help: each of 24 callers waits for about 24 lists, whichever goes first. What is left is to make a list from the bucket cheaper, which has not been tried.
 
 **Tests.** `tests/bucket/test_busy_node_refuses_old_jobs.py`, and `test_lists_under_way_claim_only_their_pages_and_outlast_the_first_limit`.
+
+**The test needs its core to itself.** It failed twice beside other work, with a few refusals of kinds that its mark does not excuse. On quiet cores, 0.7.0 and 0.8.0 each passed twice and met only this bug once.
+With ten busy programs in place of six, both releases gave the other refusals in three runs of three. So the test is unchanged, and now runs after the others.

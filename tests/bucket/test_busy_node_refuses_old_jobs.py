@@ -22,7 +22,7 @@ from keelhaul.config.schema import Cluster
 from keelhaul.local.processes import KEELHAUL
 from keelhaul_chaos.seaweed import running_seaweed
 
-pytestmark = [pytest.mark.heavy, NEEDS_WEED]
+pytestmark = [pytest.mark.heavy, pytest.mark.alone, NEEDS_WEED]
 CLUSTER = Cluster(workers=1, partitions=4, retention_s=3600)
 SPIN = "import time\nuntil = time.time() + 40\nwhile time.time() < until: pass"
 BUSY_PROGRAMS, LISTERS, READERS = 6, 24, 16
