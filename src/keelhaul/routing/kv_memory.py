@@ -25,8 +25,12 @@ ROOMIEST = 8
 REVISION_S = 0.7
 # Each round's weight in the share of time that servers spend reading.
 READING_RATE = 0.05
+# While all of a model's servers are idle, it forgets this part of a flood's slowness each round.
+RESTING_RATE = 0.01
 # A stream is flowing if it was heard this lately. One paused stream may have any cause.
 FLOWING_S, LEAST_PAUSED = 1.5, 2
+# Before a silent request counts as queued, it is allowed this many of the usual fixed delays.
+OVERDUE = 4.0
 # The time for which memory is held is a mean over requests that would fill this many servers.
 TURNOVER_SERVERS = 3.0
 
@@ -35,6 +39,9 @@ def note_start(state: RouterState, now: float, run: Run) -> None:
     """Call before the request is among its server's."""
     server, step, model = run.host, run.step, run.choice.model
     memory, prefix, pinned_chars = server.memory, step.job.prefix, 0
+    run.is_alone = not server.runs
+    if len(server.runs) == 1:
+        next(iter(server.runs)).is_alone = False
     if prefix is not None:
         pinned_chars = _pin(state, run, prefix)
     new_chars = max(step.prompt_chars - run.cached_chars, 0.0)
@@ -130,24 +137,30 @@ def tick(state: RouterState, now: float, number: int) -> None:
 
 
 def _look_over(state: RouterState, now: float, model: ModelState) -> None:
-    working = reading = 0
+    working = reading = resting = 0
     for server in model.servers:
         if server.counted_slots:
             state.read_gauges(now, server)
             working, reading = working + 1, reading + (server.reading_until > now)
+            # Only a server that does not state its memory can have been sent more than fits.
+            resting += not server.runs and server.memory.stated_tokens == math.inf
         if server.reading_until > now + QUICK_READING_S:
             unread = [run.read_by for run in server.runs if run.first_heard_at is None]
             server.reading_until = max(unread, default=now)
         if server.runs and now >= server.memory.revise_at:
             _revise(now, server)
             server.memory.revise_at = now + REVISION_S * (1 if memory_fit.is_tight(server) else 4)
+    if resting and not model.is_paid:
+        model.speed.rest(RESTING_RATE * resting / working)
     model.reading_share += READING_RATE * (reading / (working or 1) - model.reading_share)
 
 
 def measure(state: RouterState, model: ModelState) -> None:
     """Call when the model's servers, their slots or their gauges have changed."""
     prefill, least = model.speed.prefill, math.inf
-    guess = prefill.capacity.tokens if prefill.is_cached else math.inf
+    guess = (
+        prefill.capacity.tokens if prefill.is_cached or prefill.capacity.has_queued else math.inf
+    )
     for server in model.servers:
         memory, published = server.memory, server.gauges.kv_tokens
         if published is not None and published < max(LEAST_TOKENS, server.most_prompt_tokens):
@@ -198,16 +211,19 @@ def _revise(now: float, server: Server) -> None:
         memory.background_tokens += held * run.task.is_background
         tokens, token_seconds = tokens + held, token_seconds + held * (now - run.started_at)
     memory.age_s = token_seconds / max(tokens, 1.0)
+    memory.reading_s = sum([run.read_by - run.started_at - run.behind_s for run in server.runs])
     memory.evict()
 
 
 def _watch_for_preemption(now: float, server: Server) -> None:
-    """A server that has run out of memory pauses its latest streams, and goes on with the rest."""
-    speed, chars, paused, flowing = server.model.speed, 0.0, 0, 0
+    """A server that has run out of memory goes on with its older streams, and holds up the rest."""
+    speed, chars, paused, flowing, queued = server.model.speed, 0.0, 0, 0, 0
     for run in server.runs:
-        if run.last_heard_at is None or run.is_being_judged:
+        if run.is_being_judged:
             continue
-        if now - run.last_heard_at < FLOWING_S:
+        if run.last_heard_at is None:
+            queued += _is_overdue(now, run)
+        elif now - run.last_heard_at < FLOWING_S:
             flowing += 1
             chars += run.step.prompt_chars - run.shared_chars + run.streamed_chars
         elif now - run.last_heard_at > SILENCE_S:
@@ -215,6 +231,17 @@ def _watch_for_preemption(now: float, server: Server) -> None:
     if flowing > paused:
         tokens = chars / speed.prompt_chars_per_token
         speed.prefill.capacity.observe_running(tokens, is_full=paused >= LEAST_PAUSED)
+        if queued:
+            speed.prefill.capacity.observe_queue()
+
+
+def _is_overdue(now: float, run: Run) -> bool:
+    """Whether it has been silent for too long to be read or to reason unseen."""
+    speed = run.choice.model.speed
+    if not speed.samples or speed.unseen_tokens >= 1:
+        return False
+    doubt_s = SILENCE_S + run.read_by - run.started_at + OVERDUE * max(speed.prefill.fixed_s, 0.0)
+    return now > run.read_by + doubt_s
 
 
 def _held_tokens(run: Run) -> float:

@@ -404,9 +404,15 @@ class Dispatcher:
             if step in model.held_back or not model.held_back:
                 break
         freed, model.freed = model.freed, {}
-        for line in [server.memory.line for server in freed]:
+        for server in freed:
+            line = server.memory.line
+            if not server.counted_slots or server.model is not model:
+                # Its memory will not come free for them, so they choose again.
+                for step in [step for step in line if step in model.held_back]:
+                    self.postpone(step, now)
+                continue
             for step in heapq.nsmallest(QUEUE_LOOKAHEAD, line, key=line.__getitem__):
-                # The server may have passed to another model.
+                # Steps of the model that it has passed from may still be in the line.
                 if step in line and step in model.held_back:
                     self._take_slot(now, step, model.held_back[step][0])
 

@@ -55,6 +55,8 @@ class Memory:
         self.background_tokens = 0.0
         # The mean age of the running requests, each weighted by its memory.
         self.age_s = 0.0
+        # The time to read all their prompts, one at a time.
+        self.reading_s = 0.0
         # When to count their outputs again.
         self.revise_at = 0.0
         # What its conversations are expected to add to their prompts soon.

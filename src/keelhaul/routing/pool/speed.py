@@ -1,5 +1,7 @@
 """How fast one model's servers are, as measured from here."""
 
+import math
+
 import msgspec
 
 from keelhaul.routing.pool.prefill import Prefill
@@ -11,6 +13,9 @@ HALF_TRUSTED = 5
 SETTING_UP_S = 0.5
 # Hardly any model server is quicker, so a flood is limited even before one has shown its speed.
 LEAST_UNMEASURED_S = 0.1
+# An output of this many tokens shows a server's pace. One that ran alone moves the idle pace this
+# part of the way.
+PACED_TOKENS, ALONE_RATE = 50, 0.5
 
 
 class Speed(msgspec.Struct):
@@ -24,6 +29,8 @@ class Speed(msgspec.Struct):
     longest_unfinished_s: float = 0.0
     prefill_s: float = 0.0
     prefill: Prefill = msgspec.field(default_factory=Prefill)
+    # The time for a token on a server that runs nothing else.
+    idle_token_s: float = math.inf
     # The longest pause within a stream.
     pause_s: float = 0.0
     output_chars: float = 400.0
@@ -79,6 +86,23 @@ class Speed(msgspec.Struct):
         self.decode_s += rate * (max(decode_s, 1e-6) - self.decode_s)
         self.prefill_s += rate * (prefill_s - self.prefill_s)
         self.pause_s += rate * (pause_s - self.pause_s)
+
+    def observe_pace(self, tokens: int, decode_s: float, *, is_alone: bool) -> None:
+        """Company only slows a request, so any other than a lone one gives an upper bound."""
+        if tokens < PACED_TOKENS:
+            return
+        if (token_s := max(decode_s, 1e-6) / tokens) < self.idle_token_s:
+            self.idle_token_s = token_s
+        elif is_alone:
+            self.idle_token_s += ALONE_RATE * (token_s - self.idle_token_s)
+
+    def rest(self, rate: float) -> None:
+        """Forgets this part of the slowness that load has caused.
+
+        A model that looks slow gets no requests, and so nothing else would show that it has gone.
+        """
+        self.decode_s += rate * min(self.idle_token_s * self.tokens - self.decode_s, 0.0)
+        self.prefill.delay_s *= 1 - rate
 
     def observe_unfinished(
         self, age_s: float, prefill_s: float, decode_s: float, chars: int

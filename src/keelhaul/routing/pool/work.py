@@ -340,6 +340,8 @@ class Run(Attempt):
     tokens_since: float | None = None
     # For how long its server should be reading other prompts, and when it should have read this.
     behind_s: float = 0.0
+    # Whether its server has had no other request of this router's since it began.
+    is_alone: bool = False
     read_by: float = 0.0
     # The last of the segments that it holds in its server's memory, how much of those was held
     # already by other requests, and the rest of its prompt.

@@ -50,6 +50,7 @@ def measure(now: float, run: Run, completion: Completion, woke_at: float, teache
         prefill_s, tokens = first_s - thinking_s, completion.output_tokens
         decode_s = now - run.started_at - prefill_s
         speed.observe(prefill_s, tokens, chars, decode_s, run.longest_pause_s, unseen)
+        speed.observe_pace(tokens, decode_s, is_alone=run.is_alone)
         is_reported = completion.cached_tokens is not None
         _learn_hits(run, cached, prefill_s, is_reported=is_reported)
         share = min(cached / (run.matched_chars or 1), 1.0)

@@ -39,7 +39,7 @@ def refusal(job: RoutedJob, state: RouterState) -> Refusal | None:
     largest = max([model.roomiest[0].memory.whole_tokens for model in models])
     has_room = wanted < need or wanted / size + SIZE_BIAS * need / largest <= FULL
     is_coping = any(m.reading_share < BUSY_READING and not m.held_back for m in models)
-    if has_room or is_coping or _is_known(job, state):
+    if has_room or is_coping or any(map(_has_untried_room, models)) or _is_known(job, state):
         # The next count is a moment away, and many may come before it.
         models[0].wanted_tokens += need
         return None
@@ -69,6 +69,11 @@ def _models_short_of_memory(job: RoutedJob, state: RouterState) -> list[ModelSta
     permitted = fitting.permitted_models(job, job.task.index, state.models)
     models = [model for model in permitted if model.slots and not model.is_paid]
     return models if all(model.roomiest for model in models) else []
+
+
+def _has_untried_room(model: ModelState) -> bool:
+    """Whether a server is idle whose size is only a guess."""
+    return any(not s.runs and s.memory.stated_tokens == math.inf for s in model.open)
 
 
 def _is_known(job: RoutedJob, state: RouterState) -> bool:

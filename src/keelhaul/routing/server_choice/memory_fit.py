@@ -81,8 +81,9 @@ def wait_s(server: Server, need: float, ahead: list[float]) -> float:
         return 0.0
     if lacking <= memory.background_tokens:
         return LEAST_TURNOVER_S
-    # Before any request has ended, each is taken to be half done.
-    turnover_s = max(server.model.turnover_s, 2 * memory.age_s, LEAST_TURNOVER_S)
+    # Before any request has ended, each is taken to be half done. Nor can the memory be filled
+    # again faster than the server reads prompts.
+    turnover_s = max(server.model.turnover_s, 2 * memory.age_s, memory.reading_s, LEAST_TURNOVER_S)
     # Memory comes free in pieces of about the step's own size.
     return turnover_s * (lacking + need / 2) / max(used, need, memory.tokens / 2)
 
@@ -110,7 +111,9 @@ def crowding_tokens(
     before = (wanted + memory.growth_tokens) / size
     if conversation is not None:
         added += conversation.growth_chars / choice.model.speed.prompt_chars_per_token
-    return size * (_crowding(before + added / size, width) - _crowding(before, width))
+    crowded = size * (_crowding(before + added / size, width) - _crowding(before, width))
+    # A guess may be far too small, and only a step that goes there can show that.
+    return crowded if memory.stated_tokens < math.inf else min(crowded, max(wanted, 0.0))
 
 
 def _crowding(fill: float, width: float) -> float:

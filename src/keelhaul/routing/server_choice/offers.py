@@ -118,6 +118,8 @@ def cached_char_s(model: ModelState) -> float:
 
 
 def _add_wait(now: float, step: Step, choice: Choice, server: Server, offer: Offer) -> None:
+    if server.memory.stated_tokens == math.inf:
+        return
     offer.need_tokens = memory_fit.need_tokens(step, choice, offer.match.running)
     wait_s = memory_fit.wait_s(server, offer.need_tokens, memory_fit.needs_ahead(step, server))
     if wait_s := wait_s or _wait_to_read_s(now, step.prompt_chars - offer.match.cached, server):
