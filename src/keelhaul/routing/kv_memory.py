@@ -41,7 +41,7 @@ def note_start(state: RouterState, now: float, run: Run) -> None:
     memory, prefix, pinned_chars = server.memory, step.job.prefix, 0
     run.is_alone = not server.runs
     if len(server.runs) == 1:
-        next(iter(server.runs)).is_alone = False
+        _end_solitude(now, next(iter(server.runs)))
     if prefix is not None:
         pinned_chars = _pin(state, run, prefix)
     new_chars = max(step.prompt_chars - run.cached_chars, 0.0)
@@ -70,6 +70,15 @@ def note_start(state: RouterState, now: float, run: Run) -> None:
             for each in model.servers:
                 state.read_gauges(now, each)
         model.had_large_at = now
+
+
+def _end_solitude(now: float, run: Run) -> None:
+    """Learns the pace that a lone request has had so far, since another is about to join it."""
+    speed = run.choice.model.speed
+    if run.is_alone and run.first_heard_at is not None and not run.is_being_judged:
+        tokens = run.streamed_chars / speed.chars_per_token
+        speed.observe_pace(tokens, now - run.first_heard_at, is_alone=True)
+    run.is_alone = False
 
 
 def _pin(state: RouterState, run: Run, prefix: Prefix) -> int:
@@ -161,10 +170,10 @@ def measure(state: RouterState, model: ModelState) -> None:
     guess = (
         prefill.capacity.tokens if prefill.is_cached or prefill.capacity.has_queued else math.inf
     )
+    if sizes := {s: _published(s) for s in model.servers if s.gauges.read_at > -math.inf}:
+        model.speed.kv_tokens = min(filter(None, sizes.values()), default=None)
     for server in model.servers:
-        memory, published = server.memory, server.gauges.kv_tokens
-        if published is not None and published < max(LEAST_TOKENS, server.most_prompt_tokens):
-            published = None
+        memory, published = server.memory, sizes.get(server, model.speed.kv_tokens)
         memory.stated_tokens = model.config.kv_tokens or published or math.inf
         share = min(max(server.slots, 1) / model.config.slots, 1.0)
         # A guess rests on this router's own requests, so it is already for its share.
@@ -178,6 +187,11 @@ def measure(state: RouterState, model: ModelState) -> None:
     model.roomiest = heapq.nsmallest(ROOMIEST, servers, key=fills.__getitem__)
     model.memory_tokens = sum([server.memory.tokens for server in servers])
     model.wanted_tokens = sum([server.memory.tokens * fill for server, fill in fills.items()])
+
+
+def _published(server: Server) -> int | None:
+    tokens = server.gauges.kv_tokens
+    return tokens if (tokens or 0) >= max(LEAST_TOKENS, server.most_prompt_tokens) else None
 
 
 def prompt_tokens(server: Server) -> int:

@@ -460,6 +460,7 @@ class PolicyRouter:
                 self.policy.adopt_prices(levels)
                 for model in self.state.models:
                     model.speed = speeds.get(model.name, model.speed)
+                    kv_memory.measure(self.state, model)
             self.state.predictor.absorb(learned)
 
     def save(self) -> bytes:

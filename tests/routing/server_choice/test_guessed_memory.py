@@ -48,11 +48,11 @@ def test_a_model_that_a_flood_slowed_is_used_again_unless_it_stays_slow(pace_aft
     assert pool.is_idle()
     set_pace(pool, pace_after)
     tasks = []
-    for _ in range(150):
+    for _ in range(200):
         tasks.append(pool.prompt(5000, deadline_s=20))
         pool.run(2)
     sent = [each.model for each in pool.sent if each.task in tasks[-50:] and each.reason == "first"]
-    assert sent.count("large") > 40 if is_used else sent.count("large") < 10
+    assert sent.count("large") == (50 if is_used else 0)
 
 
 def test_a_guess_that_is_far_too_small_keeps_no_step_from_an_idle_model():

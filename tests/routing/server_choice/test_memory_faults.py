@@ -4,7 +4,7 @@ import random
 from collections import Counter
 
 import pytest
-from support.memory_pool import ROOMY, MemoryPool, check_accounts, text, warm
+from support.memory_pool import KV_TOKENS, ROOMY, MemoryPool, check_accounts, one_model, text, warm
 from support.scripted_pool import models
 
 from keelhaul.jobs.request import StepRequest
@@ -111,3 +111,15 @@ def test_faults_strand_no_step_that_waits_for_memory_and_leak_no_claim(seed):
         memory = server.memory
         assert memory.wanted_tokens == memory.growth_chars == memory.passing_tokens == 0
         assert memory.used_tokens == memory.background_tokens == 0
+
+
+def test_a_router_that_takes_over_knows_the_size_before_it_has_read_any_gauge():
+    holder, heir = warm(MemoryPool(one_model(2))), MemoryPool(one_model(2))
+    heir.router.hold(heir.now, heir.models, {})
+    heir.router.absorb(heir.now, holder.router.share(holder.now))
+    heir.router.hold(heir.now, heir.models, dict.fromkeys(heir.servers, 32))
+    # The moved jobs all arrive before any reading can.
+    heir.router.gauged = lambda *reading: None
+    tasks = [heir.prompt(40_000, deadline_s=600) for _ in range(12)]
+    heir.run(30)
+    assert set(tasks) == set(heir.completed) and heir.most_held <= KV_TOKENS

@@ -13,9 +13,9 @@ HALF_TRUSTED = 5
 SETTING_UP_S = 0.5
 # Hardly any model server is quicker, so a flood is limited even before one has shown its speed.
 LEAST_UNMEASURED_S = 0.1
-# An output of this many tokens shows a server's pace. One that ran alone moves the idle pace this
-# part of the way.
-PACED_TOKENS, ALONE_RATE = 50, 0.5
+# A stream of this many tokens, or of these seconds, shows a server's pace. One that ran alone moves
+# the idle pace this part of the way.
+PACED_TOKENS, PACED_S, ALONE_RATE = 50, 1.0, 0.5
 
 
 class Speed(msgspec.Struct):
@@ -37,6 +37,9 @@ class Speed(msgspec.Struct):
     # The part of `tokens` that is reasoning which the servers do not stream.
     unseen_tokens: float = 0.0
     prompt_chars_per_token: float = 4.0
+    # The least KV memory that its servers publish. It is here so that a router which takes over
+    # has it before its own readings come.
+    kv_tokens: int | None = None
     # The number of finished requests, each weighted by how typical it is likely to be.
     experience: float = 0.0
 
@@ -87,9 +90,9 @@ class Speed(msgspec.Struct):
         self.prefill_s += rate * (prefill_s - self.prefill_s)
         self.pause_s += rate * (pause_s - self.pause_s)
 
-    def observe_pace(self, tokens: int, decode_s: float, *, is_alone: bool) -> None:
+    def observe_pace(self, tokens: float, decode_s: float, *, is_alone: bool) -> None:
         """Company only slows a request, so any other than a lone one gives an upper bound."""
-        if tokens < PACED_TOKENS:
+        if tokens < (1 if decode_s >= PACED_S else PACED_TOKENS):
             return
         if (token_s := max(decode_s, 1e-6) / tokens) < self.idle_token_s:
             self.idle_token_s = token_s
