@@ -5,16 +5,18 @@ from dataclasses import replace
 import aiohttp
 import msgspec
 import pytest
+from aiohttp import test_utils, web
 
 from keelhaul.sim.servers.pool import LocalPool
 from keelhaul_bench.agents import traffic
 from keelhaul_bench.agents.schedule import Arrival
 from keelhaul_bench.agents.trial import rule_named
 from keelhaul_bench.agents.worlds import agent_world
-from keelhaul_bench.cluster.agent_clients import Clients, Servers
+from keelhaul_bench.cluster.agent_clients import CallFailed, Clients, Nodes, Servers
 from keelhaul_bench.cluster.agents import pool_of
 from keelhaul_bench.cluster.figures import WrongResult
 from keelhaul_bench.cluster.setup import Setup
+from keelhaul_bench.routing.arrivals import Fate
 
 WORLD, SPEED = agent_world(1, 6), 1000
 
@@ -70,3 +72,17 @@ async def test_every_answer_of_sound_servers_is_checked_and_passes(pool, kind):
 async def test_a_spoiled_answer_stops_the_run(pool, target, flaw):
     with pytest.raises(WrongResult, match=flaw):
         await answers_checked(pool, sample(traffic.SESSIONS, 1), target)
+
+
+@pytest.mark.parametrize("call", [Nodes.chat, Nodes.job])
+async def test_a_full_pools_503_counts_as_a_refusal(call):
+    async def refuse(request):
+        return web.json_response({"code": "busy"}, status=503, headers={"Retry-After": "10"})
+
+    app = web.Application()
+    app.router.add_post("/{path:.*}", refuse)
+    async with test_utils.TestServer(app) as server, aiohttp.ClientSession() as http:
+        nodes = Nodes([str(server.make_url(""))], SPEED)
+        with pytest.raises(CallFailed) as caught:
+            await call(nodes, http, sample(traffic.SHORT, 1)[0].request)
+    assert (caught.value.fate, caught.value.retry_after_s) == (Fate.REFUSED, 10)

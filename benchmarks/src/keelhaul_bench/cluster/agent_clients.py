@@ -33,7 +33,7 @@ from keelhaul_bench.cluster.figures import WrongResult
 from keelhaul_bench.routing.arrivals import Fate
 
 _JSON = {"Content-Type": "application/json"}
-_NOT_FOUND, _BUSY, _TRY_ANOTHER_NODE = 404, 429, (503, 504)
+_NOT_FOUND, _TOO_MANY, _TRY_ANOTHER_NODE = 404, 429, (503, 504)
 _AGAIN_S, _CANCEL_S = 0.02, 5.0
 
 
@@ -100,8 +100,13 @@ class Reply:
                 self.first_text_at = self.first_text_at or time.monotonic()
 
 
+async def _is_busy(response: aiohttp.ClientResponse) -> bool:
+    """A full pool refuses with 503, as does a node that has no leader, so only the code tells."""
+    return response.status == _TOO_MANY or (not response.ok and b'"busy"' in await response.read())
+
+
 async def _require_success(response: aiohttp.ClientResponse) -> None:
-    if response.status == _BUSY:
+    if await _is_busy(response):
         raise CallFailed(Fate.REFUSED, "busy", float(response.headers.get("Retry-After", 1)))
     if not response.ok:
         raise CallFailed(Fate.FAILED, f"{response.status} {(await response.text())[:120]}")
@@ -172,7 +177,7 @@ class Nodes(Target):
                 async with http.request(verb, f"{next(self._urls)}/v1/jobs{path}", **sent) as reply:
                     if reply.status == _NOT_FOUND:
                         raise WrongResult("A job was acknowledged and then lost.")
-                    if reply.status not in _TRY_ANOTHER_NODE:
+                    if reply.status not in _TRY_ANOTHER_NODE or await _is_busy(reply):
                         await _require_success(reply)
                         return msgspec.json.decode(await reply.read(), type=SeenJob)
             await asyncio.sleep(_AGAIN_S)
