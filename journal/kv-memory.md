@@ -45,7 +45,7 @@ A copy of 0.7.0 logged a cause for each of 134 moves in 951 later turns.
 - **Steps that wait for memory have a queue of their own,** and a place in one server's line. In the
   queue for slots, eight long steps would have hidden every short one behind them.
 - **A size that is only guessed steers, but holds no step back.** A wrong guess then costs some
-  quality, and never idles a server.
+  quality.
 
 ## What was tried
 
@@ -116,15 +116,112 @@ Most of that is the tree, which is walked for every model at each step whose pro
 A real llama.cpp gave its size through `/props`. vLLM's and SGLang's names were checked against their
 source and against pages that others have published, but neither server was run.
 
+## A flood left a silent model idle
+
+In open world 14, whose servers publish nothing, the first minute's sessions overfilled the strongest
+model. Its measured time for a token rose from 15 to 112 ms. It then got no requests, so nothing
+corrected that, and it stood idle for 793 s. The cause was a stale speed, and no guess of its size.
+
+Three smaller faults did let a guess hold work back. A guess that was far
+too small priced an empty server as crowded. A guess switched on the rule that keeps one server clear
+of long prompts. A guess could also refuse a conversation while a server was idle.
+
+The figures are the sessions' expected misses in percent, on one seed, with `cached_tokens` withheld.
+Each row adds to those above it. The ten worlds are the first open ones that publish nothing.
+
+| change | world 13 | 14 | 19 | 32 | ten worlds | world 14's longest idle time |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 3.8 | 3.8 | 28.9 | 24.9 | 16.3 | 793 s |
+| Idle servers forget a flood's slowness, and those three faults are mended | 14.3 | 17.5 | 32.6 | 25.4 | 19.3 | 45 s |
+| A request that is left unread while others stream shows the size | 13.6 | 12.6 | 14.6 | 22.8 | | 27 s |
+| The guess drifts at most 8% above what was seen to fit | 15.1 | 7.8 | | 16.3 | | 27 s |
+| One hit raises the guess by at most 8% | 5.5 | 7.8 | 17.5 | 16.3 | 14.5 | 27 s |
+| With the pace of lone requests measured as below | 5.5 | 10.4 | 17.5 | 15.8 | 14.8 | 22 s |
+
+- **Forgetting alone made things worse,** as it had before, because the model was flooded again. The
+  guess was the weak part. In a flood, timing took misses for hits, and one such hit raised a guess
+  from 0.7 to 1.5 million tokens. The most that flowing streams had held was within 3% of the truth.
+- **World 14 still does better with its strongest model idle.** That model is slow and hardly better,
+  and the sessions state no deadline, so some of them run late on it. With the better guess and no
+  forgetting, the world missed 1.7%, and the model was idle for 291 s. Forgetting was kept, because
+  without it any world can lose a model for as long as chance decides.
+- **The last request of a flood is not a lone one.** Taking it for one made the flood's pace the idle
+  pace. A request now counts as lone only until another joins it, and its pace is read at that moment.
+  So a model that really has become slow is tried once more, and then left alone.
+- **Unseen reasoning looked like a queue.** In world 2's mix it gave a guess of 36,000 tokens for
+  950,000, and misses rose from 14.2 to 19.7%. Now only a long prompt that no later request has
+  overtaken counts, and such a guess is dropped once usage shows unseen reasoning. That gave 13.9%.
+
+With `cached_tokens` reported, nine worlds of sessions missed 17.4% before and 17.5% after, eight of
+the mix 17.4 and 17.3%, and six of reasoning 24.6% both times. On six worlds each, the misses of the
+rows with scores, without scores and with caches were 1.001, 1.002 and 0.999 times what they had been.
+
+## Faults while steps wait for memory
+
+`tests/routing/server_choice/test_memory_faults.py` kills and hangs servers, moves slots, and drops
+waiting jobs, at random. No claim leaked and every job ended, but one seed in six found a fault.
+**Steps stayed in a dead server's line,** since only the first eight were looked at again. They now
+all choose again at once.
+
+On three real nodes, about 220 jobs with prompts of 20,000 tokens met four servers of 100,000. While
+over 90 steps waited, a server died and another froze, jobs were cancelled and timed out, a node was
+killed, and another was stopped. **The router that took over sent each server 5.6 to 6 times its
+memory,** because the moved jobs came before its first readings. Routers now share the published size
+along with their speeds. In the next run no server was seen to hold over 88,000 tokens. All 201 jobs
+that were not cancelled or timed out completed with sound outputs, and nothing stayed reserved.
+The API does not show claims, so only the virtual clock checks those.
+
+## A cold pool
+
+Eight scripted servers of 500,000 tokens read 10,000 a second, and were offered five prompts of
+100,000 a second. A job may be expected to queue for 30 s.
+
+| the time for which memory is taken to be held | admitted in 20 s | their longest wait |
+| --- | --- | --- |
+| That of ended requests, or twice the age of running ones | 90 | 75 s |
+| The running requests' predicted times, until enough have ended | 90 | 75 s |
+| The time to read all their prompts, until enough have ended | 84 | 74 s |
+| Never less than the time to read all their prompts (chosen) | 76 | 55 s |
+
+The first requests to end are those that were read first, so they mislead. The longest wait settles
+at about 40 s. Where long outputs hold the memory, the change gained nothing (56 s, and now 64 s).
+
+## Why sessions missed more on real processes
+
+In open world 1, 29 and 31% of our 55 sessions missed on real processes, against 15% on the virtual
+clock. To separate chance from routing, each turn's model was recorded, and the answers were drawn
+again 150 times. One draw has a standard deviation of 1.5 sessions.
+
+| run | sessions that were wrong | mean of the draws | turns on the weakest model, of 1,201 |
+| --- | --- | --- | --- |
+| Virtual clock, the published seed | 8 | 10.1 | 159 |
+| Five other seeds for the router | 9 to 11 | 10.9 to 12.0 | 118 to 162 |
+| Six seeds, with the world five times as fast, as in the real runs | 9 to 10 | 10.4 to 11.8 | 156 to 187 |
+| Real processes, twice | 14, 11 | 13.3, 12.0 | 236, 208 |
+| Either rule, on the virtual clock | 10 | 12.5 | 379 |
+
+- **Most of the gap is chance.** The virtual clock makes the same draws in every run, and they are
+  kind to all routers here. Its published seed was also the best of six. Real servers draw afresh.
+- **About 1.5 sessions, or 3 points, may be real.** Both real runs sent more turns to the weakest
+  model than any virtual one, and more of each model's memory was wanted. Running five times as
+  fast explains part of that, and the rest is not explained. The two earlier runs, with 16 and 17
+  misses, recorded no models and stay high even so.
+- **Several routers were not the cause.** One process made every decision in both runs.
+- **Sessions with a header get weaker models on both clocks.** In the busy part of three runs, 22 to
+  41% of their turns ran on the strongest model, against 70 to 75% of the turns with no header.
+
+The real clients had a fault of their own, which these runs did not meet. They took a full pool's
+503 for a node's failure, so they repeated a refused job until it was admitted.
+
 ## What is left
 
 - On reasoning alone, the rule that keeps sessions on one server had fewer misses in two open worlds
   of eight, before the number of requests counted in a server's load. On short jobs it had fewer in
   three, most of all where deadlines are tight and not stated.
-- In a cold pool nothing has ended yet, so the wait for memory is underestimated. A flood of long
-  prompts is then admitted for about 20 s, and waits three times as long as it should.
-- Timing shows a silent server's size only with prompts that take over a second to read, and only
-  once one has been found cached. A model that is flooded before that can be left idle for long.
+- A cold pool still admits too many requests whose outputs are long, since no speed is known yet.
+- Requests that are left unread show nothing where a model hides its reasoning. Streams that a
+  server's own limit on requests holds up can make the guess too small, until hits raise it.
+- A cluster that restarts as a whole has no router to hand on the size, and may overfill its servers once.
 - Other clients' use of a server's memory is not read from its gauges.
 - A headerless turn bids as a whole job, and a session's turn as a small part of one. So the first
   kind wins the strong model's last room.

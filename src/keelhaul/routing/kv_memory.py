@@ -5,7 +5,7 @@ import math
 from bisect import bisect_left
 
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
-from keelhaul.routing.pool.capacity import TELLING_CHARS
+from keelhaul.routing.pool.capacity import TELLING_CHARS, Capacity
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefill import QUICK_READING_S
 from keelhaul.routing.pool.prefixes import EDGES
@@ -237,11 +237,17 @@ def _watch_for_preemption(now: float, server: Server) -> None:
             continue
         if run.last_heard_at is None:
             queued += _is_overdue(now, run)
-        elif now - run.last_heard_at < FLOWING_S:
+            continue
+        # Servers begin requests in order, so the silent ones before this were not in a queue.
+        queued = 0
+        if now - run.last_heard_at < FLOWING_S:
             flowing += 1
             chars += run.step.prompt_chars - run.shared_chars + run.streamed_chars
         elif now - run.last_heard_at > SILENCE_S:
             paused += 1
+    if speed.unseen_tokens >= 1 and speed.prefill.capacity.has_queued:
+        # What looked like a queue may have been the first unseen reasoning.
+        speed.prefill.capacity = Capacity()
     if flowing > paused:
         tokens = chars / speed.prompt_chars_per_token
         speed.prefill.capacity.observe_running(tokens, is_full=paused >= LEAST_PAUSED)
@@ -250,9 +256,9 @@ def _watch_for_preemption(now: float, server: Server) -> None:
 
 
 def _is_overdue(now: float, run: Run) -> bool:
-    """Whether it has been silent for too long to be read or to reason unseen."""
+    """Whether a long prompt has gone unanswered for far longer than reading it could take."""
     speed = run.choice.model.speed
-    if not speed.samples or speed.unseen_tokens >= 1:
+    if not speed.samples or speed.unseen_tokens >= 1 or run.step.prompt_chars < TELLING_CHARS:
         return False
     doubt_s = SILENCE_S + run.read_by - run.started_at + OVERDUE * max(speed.prefill.fixed_s, 0.0)
     return now > run.read_by + doubt_s

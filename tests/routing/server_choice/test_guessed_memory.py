@@ -76,6 +76,16 @@ def test_a_guess_keeps_no_server_clear_while_long_prompts_wait():
         assert pool.router.model_loads(pool.now)[0].waiting == 0
 
 
+def test_a_guess_refuses_no_conversation_while_a_server_is_idle():
+    pool = warm(MemoryPool(one_model(2), Gauges()))
+    guess(pool, 20_000)
+    (model,) = pool.router.state.models
+    model.reading_share, model.wanted_tokens = 0.5, 2 * model.memory_tokens
+    step = StepRequest(tools=({"type": "function", "function": {"name": "act"}},))
+    admitted = [pool.prompt(30_000, step=step, workflow="agent") is not None for _ in range(3)]
+    assert admitted == [True, True, False]
+
+
 def test_requests_that_a_server_leaves_unread_show_its_size():
     pool = warm(QueueingPool(one_model(1), Gauges(), reports=False))
     memory = pool.router.state.servers["only-0"].memory
@@ -89,6 +99,26 @@ def test_requests_that_a_server_leaves_unread_show_its_size():
         pool.prompt(22_000, deadline_s=800)
     pool.run(30)
     assert memory.tokens == pytest.approx(KV_TOKENS, rel=0.15)
+
+
+@pytest.mark.parametrize("sign", ["a later request streams", "usage shows reasoning"])
+def test_unseen_reasoning_is_not_taken_for_a_full_memory(sign):
+    pool = warm(MemoryPool(one_model(1), Gauges()))
+    server = pool.router.state.servers["only-0"]
+    pool.length = lambda attempt: 6000
+    pool.prompt(40_000, deadline_s=800)
+    thinker, stream = pool.prompt(20_000, deadline_s=800), pool._stream
+    pool._stream = lambda host, attempt, each: (
+        attempt.task is thinker or stream(host, attempt, each)
+    )
+    if sign == "a later request streams":
+        pool.prompt(100, deadline_s=800)
+    pool.run(20)
+    if sign == "usage shows reasoning":
+        assert server.memory.tokens < KV_TOKENS
+        server.model.speed.unseen_tokens = 50
+        pool.run(5)
+    assert server.memory.tokens == math.inf
 
 
 def test_one_misjudged_hit_hardly_raises_the_guess():
