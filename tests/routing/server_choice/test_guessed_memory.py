@@ -101,7 +101,7 @@ def test_requests_that_a_server_leaves_unread_show_its_size():
     assert memory.tokens == pytest.approx(KV_TOKENS, rel=0.15)
 
 
-@pytest.mark.parametrize("sign", ["a later request streams", "usage shows reasoning"])
+@pytest.mark.parametrize("sign", ["later requests stream", "usage shows reasoning"])
 def test_unseen_reasoning_is_not_taken_for_a_full_memory(sign):
     pool = warm(MemoryPool(one_model(1), Gauges()))
     server = pool.router.state.servers["only-0"]
@@ -111,9 +111,7 @@ def test_unseen_reasoning_is_not_taken_for_a_full_memory(sign):
     pool._stream = lambda host, attempt, each: (
         attempt.task is thinker or stream(host, attempt, each)
     )
-    if sign == "a later request streams":
-        pool.prompt(100, deadline_s=800)
-    pool.run(20)
+    pool.run(20, jobs_per_s=1 if sign == "later requests stream" else 0, deadline_s=800)
     if sign == "usage shows reasoning":
         assert server.memory.tokens < KV_TOKENS
         server.model.speed.unseen_tokens = 50
