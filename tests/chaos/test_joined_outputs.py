@@ -9,9 +9,10 @@ from keelhaul_chaos.stories.record import Call, Record, Request, Submission
 STEM, REST = "<R0> w11 w22", " <C1> w33 end1."
 FIRST = Request(0, "a", "small", "J1", 0, [], 1, 2, 2, text=STEM + " w99", outcome="died")
 SECOND = replace(FIRST, n=1, stem=STEM, text=STEM + REST, finish="stop", outcome="whole")
+LATER = replace(SECOND, start=3, last_sent=4, end=4)
 
 
-def broken_checks(output=None, first=FIRST, second=SECOND, live=True):
+def record_of(output=None, first=FIRST, second=SECOND, live=True):
     step = {"status": "completed", "finish_reason": "stop", "model": "small"}
     view = {"id": "job_1", "version": 1, "status": "completed", "truncated": False}
     view |= {"metadata": {"mark": "J1"}, "steps": [step | {"output": output or second.text}]}
@@ -19,6 +20,11 @@ def broken_checks(output=None, first=FIRST, second=SECOND, live=True):
     submit.sent, submit.views = {"mark": "J1"}, [(9, 0)]
     record = Record("servers", 1, calls=[submit], views=[view], requests=[first, second])
     record.submissions["J1"] = Submission("J1", "a", None, {"steps": [{}], "live": live})
+    return record
+
+
+def broken_checks(**case):
+    record = record_of(**case)
     return [name for name in ("outputs_are_replies", "stems") if checks.violations(record, name)]
 
 
@@ -65,3 +71,28 @@ def test_any_other_text_is_noticed(case):
 )
 def test_so_is_any_other_stem(case):
     assert broken_checks(**case) == ["stems"]
+
+
+@pytest.mark.parametrize("outcome", ["filtered", "loop"])
+def test_so_is_a_stem_whose_sender_saw_it_spoiled(outcome):
+    assert broken_checks(first=replace(FIRST, outcome=outcome), second=LATER) == ["stems"]
+    assert not broken_checks(second=LATER)
+
+
+def test_two_jobs_of_one_submission_may_not_share_a_stem():
+    record = record_of()
+    third = replace(SECOND, n=2, text=STEM + " <C2> end2.")
+    view = record.views[0] | {"id": "job_2"}
+    view["steps"] = [view["steps"][0] | {"output": third.text}]
+    record.requests.append(third)
+    record.views.append(view)
+    record.calls.append(replace(record.calls[0], n=1, job="job_2", views=[(9, 1)]))
+    assert "another job holds too" in str(checks.violations(record, "outputs_are_replies"))
+
+
+@pytest.mark.parametrize("options", ["{}", '{"top_k": 5}'])
+def test_the_writer_of_a_stem_needs_the_steps_options_too(options):
+    first, second = replace(FIRST, options=options), replace(SECOND, options='{"top_k": 5}')
+    record = record_of(first=first, second=second)
+    record.submissions["J1"].job["steps"] = [{"sampling": {"top_k": 5}}]
+    assert bool(checks.violations(record, "options_arrive")) == (options == "{}")

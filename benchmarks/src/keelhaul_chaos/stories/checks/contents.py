@@ -57,7 +57,9 @@ def outputs_are_replies(h: History) -> Iterator[str]:
                     yield f"{where} does not hold the text that it was given"
             elif not (reply := h.reply_in(step)) or (reply.mark, reply.step) != (job.mark, index):
                 yield f"{where} holds no reply to its own prompt"
-            elif users.setdefault(reply.n, job.id) != job.id:
+            elif any(
+                users.setdefault(r.n, job.id) != job.id for r in writers_of(h, step["output"])
+            ):
                 yield f"{where} holds a reply that another job holds too"
             elif flaw := flaw_in(sent, step, reply):
                 yield f"{where}, from request {reply.n}: {flaw}"
@@ -80,6 +82,18 @@ def stems(h: History) -> Iterator[str]:
             yield f"{where} continues request {source.n}, of another step, prompt or model"
         elif not source.text[len(request.stem) :].startswith(" ") and source.text != request.stem:
             yield f"{where} has a stem that ends inside a token: {request.stem!r}"
+        elif was_seen_to_be_spoiled(h, source, request):
+            yield f"{where} continues request {source.n}, whose text is unusable ({source.outcome})"
+
+
+def was_seen_to_be_spoiled(h: History, source: Request, request: Request) -> bool:
+    """A fault may leave a stem behind before its sender has seen what is wrong with the text."""
+    return (
+        source.outcome in ("filtered", "loop")
+        and source.sender == request.sender
+        and source.end < request.start
+        and not h.timeline.during(source.start, request.start)
+    )
 
 
 def flaw_in(sent: Json, step: Json, reply: Request) -> str | None:
@@ -150,7 +164,7 @@ def options_arrive(h: History) -> Iterator[str]:
     """A format's members keep their order, since a model writes them in that order."""
     for job in (job for job in h.jobs if job.latest and len(h.jobs_of[job.mark]) == 1):
         for index, (sent, step) in enumerate(zip(job.steps, committed(job.latest), strict=False)):
-            if step["status"] == "completed" and (reply := h.reply_in(step)):
+            for reply in writers_of(h, step["output"]) if step["status"] == "completed" else ():
                 wanted = {"response_format": sent.get("response_format")} | sent.get("sampling", {})
                 got = json.loads(reply.options)
                 if wrong := [k for k in wanted if json.dumps(wanted[k]) != json.dumps(got.get(k))]:
