@@ -31,7 +31,7 @@ Clients of two tenants sent jobs, chats with tools, and live streams in all thre
 | A live stream failed if its server died while its executor was stopping: 6 of 12 streams, against none of 60 otherwise. | The executor had given up its slots on the other servers. | Fixed. The step moves with its stem. |
 | On llama.cpp, a continued greedy answer gained a third line break after a stem that ended in two. | Probably the stem's end was split into other tokens. | Fixed. The model writes that white space again. |
 | A chat with no key ran for 12 s after its node was killed, and for 22 s over two restarts. | Each change of leader gave it a whole new lease. | The lease is shorter after a hand-over, and the manual says that the wait starts again. |
-| Usage lost 3 of 5,129 answers over five planned restarts, and none without faults. | The executor counts a step when it hears of the commit, which it can miss. | Not fixed. [The manual](../docs/usage.md) says so. |
+| Usage lost 3 of 5,129 answers over five planned restarts, and none without faults. | The executor counts a step when it hears of the commit, which it can miss. | Fixed later. The leader counts it, as [the second check](#a-second-check-after-the-last-fixes) confirmed. |
 
 Each fix was checked on a running cluster. With the shorter lease, the latest cancellation over two restarts came after 7.4 s. Four of the nine finds are in chats that continue a job, where a request shares a job that another request made. The rules for keys, tags and hang-ups had each assumed that a request owns its job.
 
@@ -61,3 +61,31 @@ Five streams at runners ended in the documented `outcome_unknown` while every no
 - Links that fail in one direction only, broken links between two quiet followers, and more than five nodes.
 - A proxy's repeats of a continuing chat, a restore of one node under the roster, and the limit of 400,000 sessions.
 - Reranking, and embeddings under load or faults.
+
+## A second check, after the last fixes
+
+Another tester (a model) repeated the check after five more changes: usage counted by the leader, images in tools' results, continuations that wait for their own count, repeated subscriptions, and the routing by KV memory. It found no broken promise.
+
+The mocks gained three things. Two servers in three reported usage with each chunk, as vLLM does, and the third only at its end. In two runs, some continuations started again with the count of a closed turn, as behind a balancer. And a step's text was marked wrong unless its prompt held exactly the images of its tools' results, in order.
+
+| run, once each | size | result |
+| --- | --- | --- |
+| Mixed load on four partitions and a runner, with kills, pauses, a cut and planned stops | 1,734 jobs, 22 joins | Clean. |
+| Live streams and chats with images, under such faults. The servers broke off 15% of their replies. | 995 jobs, 76 joins, 734 prompts with images | Clean. None of 31 continuations that started again reached a client. |
+| Usage over seven planned restarts | 6,105 answers | Exact, so the loss in the first table is fixed. |
+| Usage over four pauses and two cuts | 2,190 answers | Exact. |
+| Random graphs with tools; and a server that dies while a node stops | 419 jobs and 600 workflows; 36 streams | Clean. |
+| Mixed load with `kv_tokens`, images and nine faults, on `11bb86f5` | 1,406 jobs, 27 joins | Clean. |
+
+Only the last run had the new routing. In the three runs with crashes, usage lacked 67 of 2,997, 46 of 1,768 and 17 of 2,387 answers, after three, two and three crashes. That is within the 3 s for each that [the manual](../docs/usage.md#how-exact-it-is) allows.
+llama.cpp's early count, servers that publish gauges, and a guessed KV size were not tried.
+
+### The tests that changed
+
+| change | is it as strict as before? |
+| --- | --- |
+| The stories' check of joined outputs | Yes for an output with no stem. For a stem it had three gaps, which made-up records showed: the stem could come from a reply that looped or was filtered, from another job of the same submission, or from a request with the wrong options. Each now has a check and a test. The first is judged only if no fault came between the two requests. |
+| `quotas` leaves the one-token counts out of its lower bound | Yes. The manual says that they are not charged, and no story's step asks for one token. They stay in the upper bound, so the stories would not notice if they were charged. |
+| `test_no_servers_in_a_planned_stop.py` | Yes. Only the set-up changed, and the test still asserts that the intended node holds the jobs. |
+| `test_busy_node_refuses_old_jobs.py` runs alone | Its load, limits and assertions are the same, and `make test-heavy` still runs it. But other tests no longer add to its load, so its conditions are milder. The refusals that it met beside them [remain in the product](bugs/C125-busy-node-refuses-old-jobs.md). |
+| The other changed tests | Yes. They add cases or assertions, or follow a documented change: a fifth request for each join, and an image that now continues a job. |
