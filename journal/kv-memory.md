@@ -225,3 +225,7 @@ The real clients had a fault of their own, which these runs did not meet. They t
 - Other clients' use of a server's memory is not read from its gauges.
 - A headerless turn bids as a whole job, and a session's turn as a small part of one. So the first
   kind wins the strong model's last room.
+
+## On the held-out worlds, after those fixes
+
+The router of `11bb86f5` missed 12.9% of sessions, 16.8% of reasoning, 23.1% of short jobs and 16.5% of the mix. That is 0.35 ± 0.10 of 0.7.0's on sessions, and 0.70 ± 0.06 of the best rival's on the mix. Both are within the error of the manual's figures.

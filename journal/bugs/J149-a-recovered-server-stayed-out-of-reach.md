@@ -15,3 +15,7 @@
 **Limit.** Until an upgrade from 0.6.0 is finalized, no slots are traded. A partition borrows only while its own servers are `down` or `failing`, which one job alone does not bring about (see J79).
 
 **Tests.** `tests/executor/test_recovered_servers.py`, `tests/executor/test_recovered_server_stays_out_of_reach.py` and `tests/leader/test_lending.py`.
+
+**A second cause.** The test on real processes failed once, with a job still waiting after 60 s. The step kept retrying servers that refused it but were not yet `failing`, and a step that has failed was never sent to test a server that is.
+On the virtual clock, 4 of 600 seeds were still waiting after 100 s, both in 0.7.0 and since. A step that every server in service has turned away now tests the `failing` ones that only refuse work. The worst of the 600 seeds takes 52 s.
+A `failing` server can still be traded away before its test is due, which is probably that tail.

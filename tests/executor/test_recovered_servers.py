@@ -1,5 +1,7 @@
 """After an outage of all servers, a waiting step finds the one that works, whoever holds it."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition, pool
@@ -37,4 +39,19 @@ def test_a_waiting_step_finds_the_server_that_has_recovered(runners, slots, jobs
     serve(partition, 5 * back, None)
     # That is one try for each server, at the longest back-off.
     serve(partition, 6 * SERVERS, partition.models[0].servers[back])
+    assert partition.state(job).status == "completed" and not partition.bugs
+
+
+@pytest.mark.parametrize("seed", [192, 367, 495, 595])
+def test_it_also_tests_the_failing_servers_while_another_only_refuses_it(seed):
+    partition = ScriptedPartition(pool((SERVERS, 2)))
+    partition._random.setstate(Random(seed).getstate())
+    for _ in range(3):
+        partition.add_executor()
+    records = [replace(partition.record(deadline_s=600), timeout_s=600) for _ in range(13)]
+    job, *others = [partition.leader.offer(partition.now, 0, record) for record in records]
+    serve(partition, 6, None)
+    for other in others:
+        partition.leader.fail(partition.now, other, "cancelled", "")
+    serve(partition, 60, partition.models[0].servers[seed % SERVERS])
     assert partition.state(job).status == "completed" and not partition.bugs

@@ -40,6 +40,10 @@ class Canaries:
         elif self.servers and not (step.history.setbacks or step.runs):
             models = [model for model in allowed if model is choice.model or not model.slots]
             servers = [server for server in self.servers if server.model in models]
+        elif self.servers and not step.runs and _has_met_only_refusals(step, choice.model):
+            # One step cannot trip a breaker soon, so it would go on trying those that refuse it.
+            servers = [each for each in self.servers if _is_due_again(now, each, choice.model)]
+            servers.sort(key=lambda each: each.breaker.canary_at)
         else:
             return None
         for server in servers:
@@ -72,6 +76,21 @@ class Canaries:
         if server.breaker.worked_at >= self._paid_trials[server.url].first_at:
             del self._paid_trials[server.url]
         return self._paid_trials[server.url].is_due(now, step)
+
+
+def _has_met_only_refusals(step: Step, model: ModelState) -> bool:
+    """Whether each of the model's servers in service has refused it, and served nobody since."""
+    return all(
+        server in step.history.avoided and server.breaker.strikes and server.breaker.is_busy
+        for server in model.servers
+        if server.counted_slots
+    )
+
+
+def _is_due_again(now: float, server: Server, model: ModelState) -> bool:
+    """Whether it is out of service for refusing work, which costs the step no attempt to test."""
+    is_due = server.breaker.tripped and now >= server.breaker.canary_at
+    return is_due and server.model is model and server.breaker.is_busy and server.down_at is None
 
 
 def _is_costly_to_try(server: Server) -> bool:
