@@ -1,32 +1,42 @@
-"""offer.py CONFIG RATE DURATION_S SEED START_AT OUT [URL...]: one machine's part of the load.
+"""Offers one machine's part of a load. To raise the load later, run it again beside itself.
 
-It begins at the Unix time START_AT, and calls the URLs, or else the nodes. OUT always holds counts
-and histograms for each 10 s of offers so far, which, unlike percentiles, add up over machines.
-At the end it prints the causes of refusals, failures and repeated requests.
+RESULT, a .npz file, always holds counts and histograms for each 10 s so far. Unlike percentiles,
+those add up over machines.
 """
 
+import asyncio
 import json
 import os
-import sys
 import time
+from collections import Counter
 from pathlib import Path
 
+import click
 import numpy as np
 
 from keelhaul.config.addresses import api_url
 from keelhaul.config.load import load_config
 from keelhaul.sim.load.ledger import Event
+from keelhaul.sim.load.nodes import Nodes
 from keelhaul.sim.load.run import LoadPlan, LoadRun
+from keelhaul.sim.load.verdict import decode_job
 
 INTERVAL_S = 10
 # Each bucket is 2% wider than the last.
 EDGES_S = np.concatenate([[0], 0.0001 * 1.02 ** np.arange(830)])
 TIMED = "offered", "acknowledged_jobs", "acknowledged_chats", "streamed", "busy", "completed"
+TRAFFIC = {
+    "small": {},
+    "real": {"input_chars": 4000, "most_input_chars": 100_000, "chats": 0.3},
+    "agents": {"agents": "auto"},
+    "agents-named": {"agents": "named"},
+}
+READS_AT_ONCE = 32
 
 
 def is_sampled(job):
-    """Whether step gaps are measured in the job with this digest. It may be an array of them."""
-    return job % 64 == 0
+    """Whether the phases of the job with this digest are measured. It may be an array of them."""
+    return (job % 256 == 0) & (job != 0)
 
 
 def counters(rows, intervals):
@@ -46,31 +56,71 @@ def counters(rows, intervals):
             interval[of] * len(EDGES_S) + bucket, minlength=intervals * len(EDGES_S)
         )
         arrays[f"{name}_times"] = cells.reshape(intervals, -1)
-    sample = rows[picked["notified"] & is_sampled(rows["job"])]
-    return arrays | {"sample": np.column_stack([sample["job"], sample["slot_waits"]])}
+    is_told = (picked["notified"] | picked["acknowledged"]) & ~rows["live"]
+    sample = rows[is_told & is_sampled(rows["job"])]
+    return {"counts": np.array(list(arrays)), "sample": sample} | arrays
 
 
-def main(config_path, rate, duration_s, seed, start_at, out, *urls):
-    config = load_config(Path(config_path))
-    plan = LoadPlan(
-        urls=[*urls] or [api_url(config, node) for node in config.nodes],
-        token=config.keys[0].token,
-        jobs_per_s=float(rate),
-        duration_s=float(duration_s),
-        seed=int(seed),
-        processes=len(os.sched_getaffinity(0)),
-    )
-    intervals = int(plan.duration_s // INTERVAL_S)
-    time.sleep(max(0, float(start_at) - time.time()))
+async def read_unfinished(plan, job_ids):
+    """Counts what the cluster says of the jobs that had not ended when their clients left."""
+    nodes, found = Nodes(plan), Counter()
+
+    async def read_some():
+        while job_ids:
+            path, state = f"/v1/jobs/{job_ids.pop()}", "unread"
+            for _ in range(5):
+                try:
+                    async with asyncio.timeout(5), nodes.next().request("GET", path) as reply:
+                        body = await reply.read()
+                except Exception:
+                    continue
+                if reply.status in (200, 404):
+                    state = decode_job(body).status if reply.ok else "LOST"
+                    break
+            found[f"unfinished, and then {state}"] += 1
+
+    await asyncio.gather(*(read_some() for _ in range(READS_AT_ONCE)))
+    await nodes.close()
+    return found
+
+
+@click.command(help=__doc__)
+@click.argument("config", type=click.Path(exists=True, path_type=Path))
+@click.argument("result", type=click.Path(path_type=Path))
+@click.argument("urls", nargs=-1)
+@click.option("--traffic", type=click.Choice(list(TRAFFIC)), default="small")
+@click.option("--rate", "jobs_per_s", type=float, required=True, help="Offers a second.")
+@click.option("--duration", "duration_s", type=int, required=True)
+@click.option("--drain", "drain_s", default=920.0, help="The longest wait after the last offer.")
+@click.option("--seed", type=int, required=True, help="Give each run another.")
+@click.option(
+    "--start-at", default=0.0, help="A Unix time. Runs should be a multiple of 10 s apart."
+)
+@click.option("--processes", default=len(os.sched_getaffinity(0)))
+def main(config, result, urls, traffic, start_at, **fields):
+    config = load_config(config)
+    urls = [*urls] or [api_url(config, node) for node in config.nodes]
+    fields |= TRAFFIC[traffic] | {"token": config.keys[0].token, "read_again": 0.02}
+    plan = LoadPlan(urls=urls, **fields)
+    intervals, notes = int(plan.duration_s // INTERVAL_S), []
+    time.sleep(max(0, start_at - time.time()))
     with LoadRun(plan) as run:
         began = time.time() - run.elapsed_s
+
+        def save(**more):
+            seen = run.notes()
+            sizes = {"prompt_chars": seen.prompt_chars, "repeated_chars": seen.repeated_chars}
+            notes.append({"at": time.time(), "causes": seen.causes | more} | sizes)
+            told = json.dumps({"notes": notes, "examples": seen.examples, "urls": urls})
+            draft = result.with_name(f"{result.name}.draft")
+            with draft.open("wb") as file:
+                np.savez_compressed(file, began=began, told=told, **counters(run.rows(), intervals))
+            draft.replace(result)
+
         for _ in run.ticks(INTERVAL_S):
-            np.savez_compressed(f"{out}.draft.npz", began=began, **counters(run.rows(), intervals))
-            Path(f"{out}.draft.npz").replace(out)
-        report = run.report()
-        np.savez_compressed(out, began=began, **counters(run.rows(), intervals))
-    print(json.dumps({"causes": report.causes, "examples": report.examples}))
+            save()
+        save(**asyncio.run(read_unfinished(plan, run.notes().unfinished)))
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()

@@ -1,7 +1,7 @@
-"""summarize.py LOAD_NAME EDGES FOLDER...: figures for the spans between EDGES, such as 0,60,600.
+"""summarize.py EDGES FOLDER...: figures for the spans between EDGES, such as -30,0,60,600.
 
-Each folder is one machine's, with what it has of LOAD_NAME.npz, watch.jsonl, sample.gz, node.log,
-pool.log and probe.jsonl.
+Times count from the first offer, in multiples of 10 s. Each folder is one machine's, with what it
+has of offer.py's results, watch.jsonl, sample.gz, node.log, runner.log and probe.jsonl.
 """
 
 import gzip
@@ -16,86 +16,112 @@ import msgspec
 import numpy as np
 from offer import EDGES_S, INTERVAL_S
 
+from keelhaul.sim.load.ledger import Event
 from keelhaul.sim.servers.record import Exchange
-from keelhaul_bench.cluster.steps import with_free_slot
+from keelhaul_bench.cluster.phases import split
 
 COUNTS = "offered acknowledged busy rejected unanswered completed failed unfinished lost broken"
+TIMES = {
+    "acknowledged_jobs": "jobs' acknowledgement",
+    "acknowledged_chats": "chats' status",
+    "streamed": "chats' first text",
+    "completed": "whole job",
+    "offered": "generator's lag",
+}
+SHOWN_LINES = 10
 
 
-def percentiles(histogram, factor=1000):
-    """The upper edges of the buckets that hold the median, p99 and the maximum."""
-    if not histogram.any():
-        return None
-    buckets = np.searchsorted(histogram.cumsum(), np.array([0.5, 0.99, 1]) * histogram.sum())
-    return "/".join(f"{edge * factor:.1f}" for edge in EDGES_S[buckets + 1])
+def spread(values, places=2):
+    return "/".join(f"{each:.{places}f}" for each in np.percentile(values, (50, 90, 100)))
 
 
 def print_load(loads, start, end):
-    span = slice(start // INTERVAL_S, end // INTERVAL_S)
-    total = {
-        name: sum(load[name][span].sum(axis=0) for load in loads)
-        for name in loads[0]
-        if name not in ("began", "sample")
-    }
+    total = defaultdict(int)
+    for load in loads:
+        first, last = (max(0, round((at - load["began"]) / INTERVAL_S)) for at in (start, end))
+        for name in load["counts"]:
+            total[name] += load[name][first:last].sum(axis=0)
+    if not total["offered"]:
+        return
     print("  " + ", ".join(f"{name} {total[name]}" for name in COUNTS.split() if total[name]))
     print(
         f"  admitted {total['acknowledged'] / (end - start):.0f} a second,",
-        f"refused {1 - total['acknowledged'] / max(1, total['offered']):.2%},",
-        f"miss {1 - total['good'] / max(1, total['offered']):.2%},",
-        f"late {1 - total['on_time'] / max(1, total['completed']):.2%},",
-        f"ack ms {percentiles(total['acknowledged_jobs_times'])},",
-        f"chats {total['acknowledged_chats']},",
-        f"their status ms {percentiles(total['acknowledged_chats_times'])},",
-        f"their first text ms {percentiles(total['streamed_times'])},",
-        f"lag ms {percentiles(total['offered_times'])},",
-        f"job s {percentiles(total['completed_times'], 1)}",
+        f"{total['acknowledged_chats']} of them chats,",
+        f"refused {1 - total['acknowledged'] / total['offered']:.2%},",
+        f"miss {1 - total['good'] / total['offered']:.2%},",
+        f"late {1 - total['on_time'] / max(1, total['completed']):.2%}",
     )
+    for name, title in TIMES.items():
+        if (histogram := total[f"{name}_times"]).any():
+            ranks = np.array([0.5, 0.9, 0.99, 1]) * histogram.sum()
+            edges = EDGES_S[np.searchsorted(histogram.cumsum(), ranks) + 1]
+            print(f"  {title}, p50/p90/p99/last s:", "/".join(f"{edge:.3f}" for edge in edges))
 
 
-def step_gaps(folders):
-    """(step, when, seconds) from its last token to the next request, where one clock saw both."""
-    steps = defaultdict(list)
-    for folder in folders:
-        if (folder / "sample.gz").exists():
-            for line in gzip.decompress((folder / "sample.gz").read_bytes()).splitlines():
-                seen = msgspec.json.decode(line, type=Exchange)
-                steps[seen.job, seen.step].append((seen, folder))
-    for (job, step), requests in steps.items():
-        asked, asked_at = min(requests, key=lambda request: request[0].started)
-        answers = [
-            (seen, folder)
-            for seen, folder in steps.get((job, step - 1), ())
-            if seen.outcome in ("stop", "length") and seen.ended <= asked.started
-        ]
-        # A step of several attempts may rightly wait after its last answer.
-        if answers and len(steps[job, step - 1]) == 1:
-            answer, answered_at = max(answers, key=lambda request: request[0].ended)
-            if answered_at == asked_at:
-                yield (job, step - 1), answer.ended, asked.started - answer.ended
+def print_notes(loads, start, end):
+    """These count when they happened, and not when their job was offered."""
+    causes, sizes = Counter(), Counter()
+    for load in loads:
+        for edge, sign in (start, -1), (end, 1):
+            due = [each for each in load["told"]["notes"] if each["at"] < edge + INTERVAL_S / 2]
+            for note in due[-1:]:
+                causes.update({cause: sign * count for cause, count in note["causes"].items()})
+                sizes.update(
+                    {name: sign * note[name] for name in ("prompt_chars", "repeated_chars")}
+                )
+    for cause, count in (+causes).most_common(SHOWN_LINES):
+        print(f"    {count} {cause[:160]}")
+    if sizes["prompt_chars"]:
+        print(f"  an ideal cache would hold {sizes['repeated_chars'] / sizes['prompt_chars']:.1%}")
 
 
-def print_gaps(gaps, slot_waits):
-    for name, of in ("step", [*gaps.values()]), ("free-slot", with_free_slot(gaps, slot_waits)):
-        if of:
-            figures = (1000 * np.percentile(of, (50, 90, 99))).round(1)
-            print(f"  {name} gap ms, p50 p90 p99 of {len(of)}: {figures}")
+def read_requests(folders):
+    requests = defaultdict(list)
+    for path in (folder / "sample.gz" for folder in folders if (folder / "sample.gz").exists()):
+        for line in gzip.decompress(path.read_bytes()).splitlines():
+            seen = msgspec.json.decode(line, type=Exchange)
+            requests[int(seen.job, 16)].append(seen)
+    return requests
 
 
-def json_lines(folders, name):
-    for path in (folder / name for folder in folders if (folder / name).exists()):
-        yield from (
-            json.loads(line) for line in path.read_text().split("\n")[:-1] if line[:1] == "{"
-        )
+def print_phases(loads, requests, start, end):
+    """Of the sampled jobs. Machines' clocks differ, which blurs the short phases."""
+    phases, acknowledgements = defaultdict(list), defaultdict(list)
+    for load in loads:
+        for row in load["sample"]:
+            due_at, job = load["began"] + float(row["due_s"]), int(row["job"])
+            if not start <= due_at < end:
+                continue
+            if row["event"] == Event.ACKNOWLEDGED:
+                acknowledgements[row["node"]].append(row["after_s"])
+            elif job in requests:
+                timeline = split(requests[job], due_at, due_at + float(row["after_s"]))
+                more = {"whole": timeline.whole_s, "least": timeline.least_s}
+                for phase, seconds in (timeline.seconds | more).items():
+                    phases[phase].append(seconds)
+    if acknowledgements:
+        medians = [np.median(each) for each in acknowledgements.values()]
+        print(f"  machines' median acknowledgement, p50/p90/last s: {spread(medians, 3)}")
+    for phase, of in phases.items():
+        figures = "/".join(f"{each:.3f}" for each in np.percentile(of, (50, 90, 99, 100)))
+        print(f"  {phase}, p50/p90/p99/last s: {figures}, mean {np.mean(of):.3f} of {len(of)}")
 
 
-def print_moves(log, start, end):
-    causes = Counter(
-        line["cause"]
-        for line in log
-        if line["message"] == "took over a shard"
-        and start <= datetime.fromisoformat(line["time"]).timestamp() < end
-    )
-    print(f"  shards taken over: {dict(causes) or 0}")
+def json_lines(path):
+    lines = path.read_text().split("\n")[:-1] if path.exists() else ()
+    return [json.loads(line) for line in lines if line[:1] == "{"]
+
+
+def read_log(folder):
+    lines = json_lines(folder / "node.log") + json_lines(folder / "runner.log")
+    return [line | {"at": datetime.fromisoformat(line["time"]).timestamp()} for line in lines]
+
+
+def print_logged(logs, start, end):
+    lines = [line for log in logs for line in log if start <= line["at"] < end]
+    counts = Counter(f"{line['message'][:90]} {str(line.get('cause', ''))[:60]}" for line in lines)
+    for text, count in counts.most_common(SHOWN_LINES):
+        print(f"    logged {count}: {text}")
 
 
 def print_probes(probes, start, end):
@@ -107,71 +133,94 @@ def print_probes(probes, start, end):
         print(f"  {len(times)} probes of {outcome}, slowest {max(times):.2f} s")
 
 
-def use_between(readings, start, end):
-    within = [reading for reading in readings if start <= reading["at"] <= end]
-    if len(within) < 2:
-        return None
-    first, last = within[0], within[-1]
+def leaders(log, at):
+    shards = Counter()
+    for line in (line for line in log if line["at"] <= at):
+        message = line["message"]
+        shards[str(line.get("pid"))] += (message == "took over a shard") - (
+            message == "gave up a shard"
+        )
+    return +shards
 
+
+def machine_use(first, last):
     def rate(read):
         return (read(last) - read(first)) / (last["at"] - first["at"])
 
-    def rates(table):
-        throughout = first[table].keys() & last[table].keys()
-        return [rate(lambda r, key=key: r[table][key]) for key in throughout] or [0]
-
-    ours = rates("ours")
     busy = "user", "nice", "system", "irq", "softirq"
-    nics = first["network"].keys() - {"lo"}
+    others = first["others"].keys() & last["others"].keys()
+    segments = max(1, rate(lambda r: r["tcp"]["OutSegs"]))
     return {
         "cores": rate(lambda r: sum(r["machine"][kind] for kind in busy)),
         "stolen": rate(lambda r: r["machine"]["steal"]),
-        "ours": sum(ours),
-        "hottest": max(ours),
-        "longest wait for a core": max(rates("waited")),
-        "hottest other": max(rates("others")),
-        "loop ms": np.median([reading["loop_ms"] for reading in within]),
-        "resent %": 100
-        * rate(lambda r: r["segments"]["resent"])
-        / max(1, rate(lambda r: r["segments"]["sent"])),
-        "MiB": max(reading["resident"] for reading in within) / 2**20,
-        "GB": (max(reading["stored"] for reading in within) - readings[0]["stored"]) / 1e9,
-        "disk MB/s": max(rate(lambda r, d=disk: r["written"][d][0]) for disk in first["written"])
-        / 1e6,
-        "net MB/s": max(rate(lambda r, n=nic: sum(r["network"][n][:2])) for nic in nics) / 1e6,
+        "busiest other": max((rate(lambda r, n=n: r["others"][n]) for n in others), default=0),
+        "loop ms": last["loop_ms"],
+        "resent %": 100 * rate(lambda r: r["tcp"]["RetransSegs"]) / segments,
+        "connections": last["tcp"]["CurrEstab"],
+        "GiB": sum(each[4] for each in last["ours"].values()) / 1024,
+        "stored GB": last["stored"] / 1e9,
+        **{f"{n} MB/s": rate(lambda r, n=n: r[n]) / 1e6 for n in ("written", "sent", "received")},
     }
 
 
-def print_use(machines, start, end):
-    for role, readings in machines.items():
-        uses = [use for each in readings if (use := use_between(each, start, end))]
-        columns = {name: [use[name] for use in uses] for name in (uses[0] if uses else ())}
-        figures = (f"{n} {np.median(of):.2f}/{max(of):.2f}" for n, of in columns.items())
-        print(f"  {len(uses)} {role}, median/most: {', '.join(figures)}")
-
-
-def main(load_name, edges, *names):
-    folders = [Path(name) for name in names]
-    paths = [folder / f"{load_name}.npz" for folder in folders]
-    loads = [dict(np.load(path)) for path in paths if path.exists()]
-    began = np.mean([load["began"] for load in loads])
-    print(f"began {began:.1f}, {np.ptp([load['began'] for load in loads]):.1f} s apart")
-    machines = defaultdict(list)
-    for folder in folders:
-        role = next(
-            (r for r in ("node", "runner", "pool") if (folder / f"{r}.log").exists()), "load"
+def print_use(watches, logs, start, end):
+    machines, processes, served = defaultdict(list), defaultdict(list), Counter()
+    for readings, log in zip(watches, logs, strict=True):
+        if len(within := [each for each in readings if start <= each["at"] <= end]) < 2:
+            continue
+        first, last = within[0], within[-1]
+        seconds, leading = last["at"] - first["at"], leaders(log, (start + end) / 2)
+        kinds = {each[0] for each in last["ours"].values()}
+        machines[" and ".join(sorted(kinds)) or "empty"].append(machine_use(first, last))
+        for pid in first["ours"].keys() & last["ours"].keys():
+            (kind, *after), (_, *before) = last["ours"][pid], first["ours"][pid]
+            shares = np.subtract(after[:3], before[:3]) / seconds
+            processes["leader" if pid in leading else kind].append(shares)
+        served.update({n: (last["served"][n] - at) / seconds for n, at in first["served"].items()})
+    for kind, of in sorted(processes.items()):
+        user, system, waited = np.transpose(of)
+        print(
+            f"  {len(of)} {kind} processes: {sum(user + system):.1f} cores,",
+            f"{sum(system):.1f} in the kernel; each, p50/p90/most: {spread(user + system)},",
+            f"waiting for a core {spread(waited)}",
         )
-        machines[role].append(list(json_lines([folder], "watch.jsonl")))
-    log, probes = (list(json_lines(folders, name)) for name in ("node.log", "probe.jsonl"))
-    gaps = list(step_gaps(folders))
-    slot_waits = {job: waits for load in loads for job, waits in load["sample"].tolist()}
+    for kind, uses in sorted(machines.items()):
+        columns = {name: [use[name] for use in uses] for name in uses[0]}
+        figures = (f"{name} {np.median(of):.1f}/{max(of):.1f}" for name, of in columns.items())
+        print(f"  {len(uses)} {kind} machines, median/most: {', '.join(figures)}")
+    if served:
+        names = "requests", "finished", "closed", "probes", "connections", "tokens"
+        print("  servers, a second:", ", ".join(f"{name} {served[name]:.0f}" for name in names))
+    if served["prompt_tokens"]:
+        print(
+            f"  slots in use {served['slot_s']:.0f},",
+            f"prompts of {served['prompt_tokens'] / served['finished']:.0f} tokens,",
+            f"{served['cached_tokens'] / served['prompt_tokens']:.1%} cached",
+        )
+
+
+def main(edges, *names):
+    folders = [Path(name) for name in names]
+    loads = [dict(np.load(path)) for folder in folders for path in folder.glob("*.npz")]
+    for load in loads:
+        load["told"] = json.loads(str(load["told"]))
+        for example in load["told"]["examples"]:
+            print(f"BROKEN PROMISE: {example}")
+    watches = [json_lines(folder / "watch.jsonl") for folder in folders]
+    starts = [load["began"] for load in loads] or [each[0]["at"] for each in watches if each]
+    began = float(min(starts))
+    print(f"began at {began:.1f}")
+    logs, requests = [read_log(folder) for folder in folders], read_requests(folders)
+    probes = [line for folder in folders for line in json_lines(folder / "probe.jsonl")]
     for start, end in itertools.pairwise(map(int, edges.split(","))):
         print(f"{start} to {end} s")
-        print_load(loads, start, end)
-        print_gaps({step: gap for step, at, gap in gaps if start <= at - began < end}, slot_waits)
-        print_moves(log, began + start, began + end)
-        print_probes(probes, began + start, began + end)
-        print_use(machines, began + start, began + end)
+        span = began + start, began + end
+        print_load(loads, *span)
+        print_notes(loads, *span)
+        print_phases(loads, requests, *span)
+        print_logged(logs, *span)
+        print_probes(probes, *span)
+        print_use(watches, logs, *span)
 
 
 if __name__ == "__main__":

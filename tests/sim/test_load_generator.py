@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import socket
 import time
+from collections import Counter
 from contextlib import asynccontextmanager
 
 import msgspec
@@ -34,6 +35,7 @@ class StandIn:
     def __init__(self, fates):
         self.fates = itertools.cycle(fates)
         self.jobs = {}
+        self.reads = Counter()
 
     async def submit(self, http):
         request = msgspec.json.decode(await http.read(), type=JobRequest)
@@ -52,7 +54,8 @@ class StandIn:
 
     async def read(self, http):
         request, fate = self.jobs[http.match_info["id"]]
-        if fate == "lost":
+        self.reads[http.match_info["id"]] += 1
+        if fate == "lost" or (fate == "lost later" and self.reads[http.match_info["id"]] > 1):
             return web.json_response({"code": "not_found"}, status=404)
         if fate == "unfinished":
             await asyncio.Event().wait()
@@ -123,6 +126,17 @@ async def test_every_fate_is_counted_as_what_it_was(follow):
     assert not report.kept_promises and "not found" in " ".join(report.examples)
 
 
+@pytest.mark.parametrize("fate", ["fine", "lost later"])
+async def test_a_job_that_is_lost_after_its_end_is_found_by_reading_it_again(tmp_path, fate):
+    async with serving(StandIn([fate])) as urls:
+        plan = LoadPlan(urls=urls[1:], jobs_per_s=1, duration_s=1, speed=1000, read_again=1.0)
+        nodes, ledger = Nodes(plan), Ledger(tmp_path, 0)
+        await Customer(plan, nodes, ledger, time.monotonic()).offer(next(plan.requests(0)), 0)
+        await nodes.close()
+    assert ledger.notes.causes.get("read again: it was kept", 0) == (fate == "fine")
+    assert len(ledger.notes.examples) == (fate == "lost later")
+
+
 async def cut_short(tmp_path, scheduler, is_under_way, **shape):
     """Ends the run once one offer is under way. Returns its events and the causes."""
     async with serving(scheduler) as urls:
@@ -136,7 +150,7 @@ async def cut_short(tmp_path, scheduler, is_under_way, **shape):
         offer.cancel()
         await asyncio.wait([offer])
         await nodes.close()
-    ledger.close()
+    ledger.flush()
     return list(read_rows(tmp_path)["event"]), ledger.notes.causes
 
 
@@ -179,7 +193,7 @@ async def test_a_job_outlives_a_name_look_up_that_was_broken_off(tmp_path, monke
         customer = Customer(plan, nodes, ledger, time.monotonic())
         await asyncio.wait([asyncio.create_task(customer.offer(next(plan.requests(0)), 0))])
         await nodes.close()
-    ledger.close()
+    ledger.flush()
     assert read_rows(tmp_path)["event"][-1] == Event.COMPLETED
 
 

@@ -11,8 +11,13 @@ from keelhaul.sim.load.verdict import SeenError, SeenJob, SeenStep
 from keelhaul.sim.world import World, markers
 
 
+class _Call(msgspec.Struct, gc=False):
+    id: str | None = None
+
+
 class _Delta(msgspec.Struct, gc=False):
     content: str | None = None
+    tool_calls: list[_Call] | None = None
 
 
 class _Choice(msgspec.Struct, gc=False):
@@ -40,6 +45,7 @@ def chat_body(request: JobRequest) -> bytes:
 class SeenChat:
     id: str = ""
     pieces: list[str] = field(default_factory=list)
+    call_ids: list[str] = field(default_factory=list)
     error: SeenError | None = None
     # On the monotonic clock.
     first_text_at: float | None = None
@@ -52,7 +58,8 @@ class SeenChat:
             *events, rest = (rest + data).split(b"\n\n")
             now, count, is_done = time.monotonic(), len(self.pieces), b"data: [DONE]" in events
             for event in events[:-1] if is_done else events:
-                self._add(_decode(event.removeprefix(b"data:")))
+                if not event.startswith(b":"):
+                    self._add(_decode(event.removeprefix(b"data:")))
             if len(self.pieces) > count:
                 self.first_text_at = self.first_text_at or now
                 self.longest_pause_s = max(self.longest_pause_s, now - (self.last_text_at or now))
@@ -64,7 +71,9 @@ class SeenChat:
 
     def _add(self, chunk: _Chunk) -> None:
         self.id, self.error = self.id or chunk.id, chunk.error
-        self.pieces += [each.delta.content for each in chunk.choices if each.delta.content]
+        for delta in (each.delta for each in chunk.choices):
+            self.pieces += [delta.content] if delta.content else []
+            self.call_ids += [call.id for call in delta.tool_calls or () if call.id]
 
     def as_job(self, world: World) -> SeenJob:
         if self.error is not None:

@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.jobs.request import JobRequest
+from keelhaul.sim.load.agents import Agents
 from keelhaul.sim.load.chat import SeenChat, chat_body
 from keelhaul.sim.load.feed import Feed
 from keelhaul.sim.load.ledger import Event, Ledger
@@ -23,6 +24,7 @@ from keelhaul.sim.load.nodes import NodeLink, Nodes
 from keelhaul.sim.load.plan import LoadPlan
 from keelhaul.sim.load.verdict import SeenError, SeenJob, SeenStep, decode_job, grade_job
 from keelhaul.sim.servers.record import digest
+from keelhaul.sim.world import Grade
 from keelhaul.sim.world.images import as_read
 
 # A node answers within 10 s plus the request's own wait.
@@ -35,6 +37,7 @@ _SUBMIT_PATIENCE_S = 60.0
 # Causes are counted by their text, so it gives a wait only as one of these ranges.
 _WAITS_S = 1, 3, 12, 30
 _BATCH_AT_ONCE = 64
+_READ_AGAIN_S = 20.0
 NEVER_SENT = "unanswered: never sent, since the generator fell behind"
 
 _Seen = TypeVar("_Seen", SeenJob, SeenChat)
@@ -66,7 +69,10 @@ class Customer:
         ledger: Ledger,
         started_at: float,
         feed: Feed | None = None,
+        agents: Agents | None = None,
     ) -> None:
+        self._agents, self._read_again_share = agents, plan.read_again
+        self._read_again_s = _READ_AGAIN_S / plan.speed
         self._feed, self._labelled, self._is_patient = feed, plan.labelled, plan.background
         # A batch is submitted a few jobs at a time, however far that falls behind its rate.
         self._submitting = asyncio.Semaphore(_BATCH_AT_ONCE) if plan.background else nullcontext()
@@ -79,9 +85,14 @@ class Customer:
 
     async def offer(self, request: JobRequest, due_s: float) -> None:
         """When cancelled, notes the job as unanswered or unfinished."""
+        if self._agents is not None:
+            await self._take_turn(self._agents, replace(request, deadline_s=None), due_s)
+            return
         self._note(Event.OFFERED, due_s)
         if request.live and request.session is None:
-            await self._chat(request, due_s)
+            if chat := await self._chat(chat_body(request), request, due_s):
+                self._grade(request, ended_chat := chat.as_job(self._world), due_s)
+                await self._read_again(ended_chat)
             return
         event, node, is_sent = Event.UNANSWERED, None, False
         if self._feed is not None:
@@ -110,12 +121,44 @@ class Customer:
                 ended = await self._finish_session(request, ended, due_s)
         except asyncio.CancelledError:
             self._note(Event.UNFINISHED, due_s)
+            self._ledger.notes.unfinished.append(job.id)
             raise
         if ended is not None:
             is_right = self._grade(request, ended, due_s)
             self._ledger.notes.count_in_trial(ended.trial, ended=1, right=is_right)
             if random.random() < self._labelled:
                 await self._label(ended, is_right)
+            await self._read_again(ended)
+
+    async def _take_turn(self, agents: Agents, request: JobRequest, due_s: float) -> None:
+        if (agent := agents.next(request)) is None:
+            self._ledger.notes.count("not offered: every agent was waiting for an answer")
+            return
+        self._note(Event.OFFERED, due_s)
+        if (chat := await self._chat(agent.body(), request, due_s)) is None:
+            agents.give_back(agent, None)
+            return
+        job, grade = chat.as_job(self._world), agent.grade(self._world, chat)
+        self._note_end(request, job, grade, due_s)
+        if grade.right:
+            self._ledger.notes.prompt_chars += agent.prompt_chars
+            self._ledger.notes.repeated_chars += agent.repeated_chars
+        agents.give_back(agent, chat if grade.right else None)
+        await self._read_again(job)
+
+    async def _read_again(self, job: SeenJob) -> None:
+        """A failure is always read again, since a stream may fail while its job goes on."""
+        share = self._read_again_share
+        if not (share and job.id and (job.error or random.random() < share)):
+            return
+        await asyncio.sleep(self._read_again_s)
+        again, _ = await self._await_end(job.id, None)
+        if again is None or (job.error is None and again.output != job.output):
+            what = "was then not found" if again is None else "then had another output"
+            self._ledger.notes.tell(f"{job.id} ended, and {what}")
+            self._ledger.notes.count(f"read again: {what}")
+        else:
+            self._ledger.notes.count("read again: it was kept")
 
     async def _submit_job(
         self, request: JobRequest, done: list[SeenStep]
@@ -192,7 +235,7 @@ class Customer:
             return None
         return first
 
-    async def _chat(self, request: JobRequest, due_s: float) -> None:
+    async def _chat(self, body: bytes, request: JobRequest, due_s: float) -> SeenChat | None:
         """A stream's status is its acknowledgement, since that follows the job's commit."""
         event, job = Event.UNANSWERED, int(digest(request.input), 16)
         chat, streams = None, list[SeenChat]()
@@ -205,7 +248,7 @@ class Customer:
             return streams[-1].read(reply)
 
         try:
-            event, chat, _ = await self._submit(_CHATS, chat_body(request), _EVENTS_TIMEOUT, read)
+            event, chat, _ = await self._submit(_CHATS, body, _EVENTS_TIMEOUT, read)
         finally:
             after_s = self._since(due_s)
             if not streams:
@@ -213,16 +256,20 @@ class Customer:
             elif event is Event.BUSY:
                 self._ledger.notes.tell(f"{streams[0].id} was acknowledged, and its repeat refused")
                 note(Event.LOST, due_s, after_s)
+            elif len(ids := {each.id for each in streams if each.id}) > 1:
+                self._ledger.notes.tell(f"One chat was acknowledged as {' and '.join(ids)}")
+                note(Event.LOST, due_s, after_s)
+                chat = None
             elif chat is None:
                 self._ledger.notes.count(_unfinished(streams[-1], after_s))
                 note(Event.UNFINISHED, due_s, after_s)
         if chat is None:
-            return
+            return None
         if chat.first_text_at is not None:
             first_s, pause_s = chat.first_text_at - self._started_at - due_s, chat.longest_pause_s
             self._ledger.add(Event.STREAMED, due_s, first_s, job=job, live=True, pause_s=pause_s)
         self._ledger.add(Event.NOTIFIED, due_s, after_s, job=job, live=True)
-        self._grade(request, chat.as_job(self._world), due_s)
+        return chat
 
     async def _watch(
         self, job: SeenJob, home: NodeLink | None, input_digest: str, due_s: float
@@ -356,9 +403,12 @@ class Customer:
         await asyncio.sleep(random.uniform(0, min(1.0, 0.05 * 2 ** min(tries, 5))))
 
     def _grade(self, request: JobRequest, job: SeenJob, due_s: float) -> bool:
-        after_s = self._since(due_s)
         grade = grade_job(self._world, request, job, None if request.live else self._model_ids)
-        event = Event.COMPLETED
+        self._note_end(request, job, grade, due_s)
+        return grade.right
+
+    def _note_end(self, request: JobRequest, job: SeenJob, grade: Grade, due_s: float) -> None:
+        event, after_s = Event.COMPLETED, self._since(due_s)
         if grade.violation:
             event = Event.BROKEN
             self._ledger.notes.tell(f"{job.id}: {grade.violation}")
@@ -368,7 +418,6 @@ class Customer:
         on_time = request.deadline_s is None or after_s <= request.deadline_s
         outcome = len(job.committed), grade.right, on_time
         self._ledger.add(event, due_s, after_s, *outcome, deadline_s=request.deadline_s)
-        return grade.right
 
     def _note(self, event: Event, due_s: float) -> None:
         self._ledger.add(event, due_s, self._since(due_s))

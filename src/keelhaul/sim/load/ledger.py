@@ -65,6 +65,11 @@ class Notes(msgspec.Struct):
     examples: list[str] = []
     # By trial, or "" for none: the jobs that `ended`, were `right`, `labelled` and `correct`.
     trials: dict[str, dict[str, int]] = {}
+    # Of agents' answered calls: their prompts, and the part that an ideal cache would have held.
+    prompt_chars: int = 0
+    repeated_chars: int = 0
+    # The ids of the jobs that still ran at the end.
+    unfinished: list[str] = []
 
     def count_in_trial(self, trial: str | None, **counts: int) -> None:
         totals = self.trials.setdefault(trial or "", {})
@@ -111,10 +116,9 @@ class Ledger:
         with self._path.open("ab") as file:
             file.write(np.array(self._pending, ROW).tobytes())
         self._pending.clear()
-
-    def close(self) -> None:
-        self.flush()
-        self._path.with_suffix(".notes").write_bytes(msgspec.json.encode(self.notes))
+        draft = self._path.with_suffix(".draft")
+        draft.write_bytes(msgspec.json.encode(self.notes))
+        draft.replace(self._path.with_suffix(".notes"))
 
 
 def read_rows(folder: Path) -> Rows:
@@ -132,6 +136,9 @@ def read_notes(folder: Path) -> Notes:
     examples = [example for part in parts for example in part.examples]
     notes = Notes(dict(causes.most_common()), examples[:_EXAMPLES_KEPT])
     for part in parts:
+        notes.prompt_chars += part.prompt_chars
+        notes.repeated_chars += part.repeated_chars
+        notes.unfinished += part.unfinished
         for trial, counts in part.trials.items():
             notes.count_in_trial(trial, **counts)
     return notes

@@ -21,6 +21,8 @@ _JOBS_PER_S_A_PROCESS = 400
 _CONNECTIONS_A_PROCESS = 4000
 _USUAL_JOB_S = 20
 _MOST_PROCESSES = 64
+# From one of an agent's calls to its next.
+_AGENT_PERIOD_S = 10
 BACKGROUND_TENANT = "batch"
 IMAGE_BYTES = 300_000
 
@@ -74,6 +76,11 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     stretch: float = 1.0
     # Whether a job skips a revision after a check that passes.
     skips: bool = False
+    # Every offer is then a streamed call of a coding agent, of about 400 KB. Its session leaves the
+    # model to the router, or names one.
+    agents: Literal["auto", "named"] | None = None
+    # The share of ended jobs that are read once more, some seconds later.
+    read_again: float = 0.0
 
     def world(self) -> World:
         return WORLDS[self.world_name].faster(self.speed)
@@ -82,6 +89,9 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
         in_flight = self.jobs_per_s * self.waiters * _USUAL_JOB_S / self.speed
         needed = max(self.jobs_per_s / _JOBS_PER_S_A_PROCESS, in_flight / _CONNECTIONS_A_PROCESS)
         return self.processes or min(math.ceil(needed), _MOST_PROCESSES)
+
+    def sessions_a_process(self) -> int:
+        return math.ceil(self.jobs_per_s * _AGENT_PERIOD_S / self.speed / self.process_count())
 
     def arrivals(self, process: int) -> Iterator[float]:
         """One process's share of a Poisson stream, in seconds from the start."""

@@ -12,7 +12,7 @@ import msgspec
 
 from keelhaul.local.processes import PYTHON_MODULE, Child, StartError
 from keelhaul.sim.load import worker
-from keelhaul.sim.load.ledger import Ledger, Rows, read_notes, read_rows
+from keelhaul.sim.load.ledger import Ledger, Notes, Rows, read_notes, read_rows
 from keelhaul.sim.load.plan import LoadPlan
 from keelhaul.sim.load.report import Report, Summary, build_report, summarize
 
@@ -73,13 +73,16 @@ class LoadRun:
     def rows(self) -> Rows:
         return read_rows(self._folder)
 
+    def notes(self) -> Notes:
+        return read_notes(self._folder)
+
     def so_far(self) -> Summary:
         return summarize(self.rows())
 
     def report(self) -> Report:
         """Waits for the end."""
         self.wait_until(math.inf)
-        return build_report(self.plan, self.rows(), read_notes(self._folder))
+        return build_report(self.plan, self.rows(), self.notes())
 
 
 def run_load(plan: LoadPlan) -> Report:

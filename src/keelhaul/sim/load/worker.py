@@ -11,6 +11,7 @@ import msgspec
 import uvloop
 
 from keelhaul.eventloop.garbage import collect_garbage
+from keelhaul.sim.load.agents import Agents
 from keelhaul.sim.load.customer import NEVER_SENT, Customer
 from keelhaul.sim.load.feed import Feed
 from keelhaul.sim.load.ledger import Event, Ledger
@@ -27,6 +28,7 @@ _LATE_OFFERS_AT_ONCE = 256
 async def generate(folder: Path, process: int) -> None:
     plan = msgspec.json.decode((folder / PLAN_FILE).read_bytes(), type=LoadPlan)
     ledger, nodes = Ledger(folder, process), Nodes(plan)
+    agents = Agents(plan, process) if plan.agents else None
     # With thousands of jobs in flight, the usual collections would show up as the nodes' latency.
     collector = asyncio.create_task(collect_garbage())
     flusher = asyncio.create_task(_keep_flushing(ledger))
@@ -36,7 +38,7 @@ async def generate(folder: Path, process: int) -> None:
     tenant = BACKGROUND_TENANT if plan.background else None
     feed = Feed(nodes, ledger, f"load {uuid.uuid4()}", tenant) if plan.follow == "feed" else None
     follower = asyncio.create_task(feed.follow() if feed else asyncio.sleep(0))
-    customer = Customer(plan, nodes, ledger, started_at, feed)
+    customer = Customer(plan, nodes, ledger, started_at, feed, agents)
     arrivals = plan.arrivals(process)
     with suppress(TimeoutError):
         limit_s = started_at + plan.duration_s + plan.drain_s - time.monotonic()
@@ -57,7 +59,7 @@ async def generate(folder: Path, process: int) -> None:
     follower.cancel()
     flusher.cancel()
     collector.cancel()
-    ledger.close()
+    ledger.flush()
     await nodes.close()
 
 
