@@ -50,16 +50,14 @@ A study had three servers refuse tools with 400 and one take them. The router gu
 With the mock mended, its test passes now that the default limit is the whole context, since the guess stays above the answer. The guess is still shared. I tried sparing the server that had not refused, and also sharing only what that server had refused itself.
 Each let a server that did have the limit become `failing`, so neither was kept.
 
-What remains harms only live steps. On the scripted pool, four servers ran 15 jobs in turn, once with each server as the one that takes tools:
+That left live steps. On the scripted pool, four servers ran 15 jobs in turn, once with each server as the one that takes tools. With answers of 5,000 and 20,000 tokens, 6 and 20 of 60 live steps failed, and no others.
+A step that is not live is run again when the guess cuts it, but a live one has sent its text. The guess comes after two refusals, so it can cut the step that made it, and sharing it less would not be enough.
 
-| tokens in the answer | other steps that failed, of 60 | live steps that failed, of 60 |
-| --- | --- | --- |
-| 5,000 | 0 | 6 |
-| 20,000 | 0 | 20 |
+Now **a live step sends a guess only to a server that has refused that step more** (`fitting.max_tokens_on`). Any other server is offered the whole limit. Such a server's refusal costs no attempt and no health, so the search for a real limit keeps its eight.
+After eight such refusals, or at once if the server already has a guess, the step goes back to the server that has just refused. In 12 runs like the above, with answers of 1,500 to 20,000 tokens, every run lost jobs before and none does now. A limit that all of 1, 4 or 30 servers have is still found.
 
-A step that is not live is run again when the guess cuts it. A live one has sent its text, and ends in `unusable_output`.
-The guess comes after two refusals, so it can cut the step that made it, and sharing it less would not be enough. A refusal costs a live step only an attempt, so such a step should offer its whole limit to more servers before it guesses.
-It should also ignore a guess on a server that has never refused anything, and that server's first refusal should confirm the guess without counting against its health. Neither is built. Both compete for the step's eight attempts, which a search for a real limit needs too.
+A server that has refused one step more and then taken the guess has proved it, and later live steps keep to that. Without the proof, 20 live steps on such a server took 41 requests.
+A live step can still be cut on such a server, since the search steps down by quarters: a limit of 1,000 is taken for 256.
 
 ## On a real llama.cpp
 

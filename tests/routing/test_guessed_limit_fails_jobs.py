@@ -58,3 +58,30 @@ def test_jobs_complete_whether_or_not_refusals_were_about_the_limit(seed, needed
         pool.submit(text="x y " * (10 + number))
         pool.run(8)
     assert len(pool.completed) == 10, pool.messages
+
+
+def live_and_other_jobs(servers, seed, needed, is_refused):
+    pool = ScriptedPool(models(servers, names=("only",), contexts=[131_072]), seed)
+    pool.length = lambda _: needed
+    pool.fault = lambda sent: Fault.REJECTED if is_refused(sent) else None
+    for server in pool.servers.values():
+        server.tokens_per_s = 20_000
+    for number in range(15):
+        # Steps that are not live leave their guesses behind for the others.
+        pool.submit(text="x y " * (10 + number), live=bool((number + seed) % 3))
+        pool.run(12)
+    return pool
+
+
+@pytest.mark.parametrize("needed", [1500, 5000, 20_000])
+@pytest.mark.parametrize("seed", range(4))
+def test_a_live_step_is_not_cut_at_a_guess_that_came_from_other_servers(seed, needed):
+    pool = live_and_other_jobs(4, seed, needed, lambda sent: sent.server != f"only-{seed}")
+    assert len(pool.completed) == 15, pool.messages
+
+
+@pytest.mark.parametrize("servers", [1, 4, 30])
+@pytest.mark.parametrize("seed", range(3))
+def test_live_steps_still_find_a_limit_that_every_server_has(seed, servers):
+    pool = live_and_other_jobs(servers, seed, 700, lambda sent: sent.max_tokens > 2000)
+    assert len(pool.completed) == 15, pool.messages

@@ -86,7 +86,8 @@ class Retries:
                 self._dispatcher.retry(now, step)
             return
         gave_up = f"Gave up after {step.history.spent + 1} failed attempts. {said}"
-        if fault is Fault.REJECTED and fitting.guess_at_limit(run):
+        is_free = fault is Fault.REJECTED and fitting.defers_guess(run)
+        if is_free or (fault is Fault.REJECTED and fitting.guess_at_limit(run)):
             # The few attempts that it has must also find any server that does take it.
             step.history.avoided[run.host] = math.inf
             blame.watch_for_crash(self._state, now, run, failure)
@@ -94,7 +95,7 @@ class Retries:
             if step.history.problem is not None and step.history.problem[0] == TOO_LONG[0]:
                 # An answer that was cut has shown that only its size is in the way.
                 problem = step.history.problem
-            if self._spend(now, step, *problem):
+            if is_free or self._spend(now, step, *problem):
                 self._retry_at(now, step, self._await_trade(now, step))
             return
         was_failing = run.host.breaker.tripped

@@ -12,6 +12,9 @@ class ServerProfile:
     # alone.
     context_tokens: float = math.inf
     most_output_tokens: float = math.inf
+    # Whether `most_output_tokens` is only a guess. It is not once this server has refused one step
+    # more and then taken that much.
+    is_guess: bool = False
     # When its cache was last full while it ran several requests.
     crowded_at: float = -math.inf
 
@@ -35,5 +38,5 @@ class Fit:
     is_guessed: bool = False
     # How often the search began again because a server had less room than the settings say.
     restarts: int = 0
-    # The URL of a server that took a guessed limit, and so can show whether the guess was right.
+    # The URL of a server that can show whether the guess is right, as it took that or refused more.
     taker: str | None = None

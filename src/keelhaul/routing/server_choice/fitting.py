@@ -13,6 +13,7 @@ from keelhaul.routing.interface import Completion, Failure
 from keelhaul.routing.pool.limits import Fit, ServerProfile
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.step_history import MAX_FAILURES
 from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Choice, RoutedJob, Run, Step
 
 TEMPLATE_TOKENS = 32
@@ -57,9 +58,13 @@ def room(step: Step, model: ModelState) -> int:
     if model in step.history.fits:
         return step.history.fits[model].room
     if step.job.task.is_live:
-        # A refusal comes before any text and can be mended, whereas a cut ends the job.
-        return model.config.context_tokens - _least_prompt_tokens(step) - TEMPLATE_TOKENS
+        return _most_room(step, model)
     return model.config.context_tokens - _estimated_prompt_tokens(step, model)
+
+
+def _most_room(step: Step, model: ModelState) -> int:
+    """For a live step. A refusal comes before any text and can be mended, but a cut ends it."""
+    return model.config.context_tokens - _least_prompt_tokens(step) - TEMPLATE_TOKENS
 
 
 def _least_prompt_tokens(step: Step) -> int:
@@ -247,19 +252,25 @@ def max_tokens_on(server: Server, step: Step, choice: Choice) -> int:
 
     If those leave the step too little room, it asks regardless, and the server has the last word.
     A live step could not recover from a limit that was wrong, so it keeps all that it asked for
-    itself, or else the default.
+    itself, or else the default. It sends a guess only to a server that has refused it more.
     """
-    model = choice.model
-    profile = model.profiles[server.url]
-    if profile.room(0) == math.inf or model in step.history.fits:
-        return choice.max_tokens
+    model, most = choice.model, choice.max_tokens
+    profile, is_live = model.profiles[server.url], step.job.task.is_live
+    if (fit := step.history.fits.get(model)) is not None:
+        if not (is_live and fit.is_guessed) or server in step.history.avoided:
+            return most
+        most = max(most, min(_most_room(step, model), _wanted(step, model)))
+    if is_live and profile.is_guess:
+        profile = ServerProfile(profile.context_tokens)
+    if profile.room(0) == math.inf:
+        return most
     tokens = profile.room(_ample_prompt_tokens(step, model))
     if tokens > step.wanted_tokens and profile.context_tokens < math.inf:
         spare = _spare_tokens(step, model, int(profile.context_tokens))
         tokens = min(tokens, max(spare, step.wanted_tokens))
-    if step.job.task.is_live or tokens < 1:
+    if is_live or tokens < 1:
         tokens = max(tokens, step.wanted_tokens)
-    return int(min(tokens, choice.max_tokens))
+    return int(min(tokens, most))
 
 
 def note_accepted(run: Run, completion: Completion) -> None:
@@ -272,6 +283,7 @@ def note_accepted(run: Run, completion: Completion) -> None:
         model.most_accepted_chars = max(model.most_accepted_chars, run.step.prompt_chars)
     if run.max_tokens > profile.room(prompt_tokens or 0):
         profile.context_tokens = profile.most_output_tokens = math.inf
+        profile.is_guess = False
     if fit is None:
         return
     for url in model.config.servers if run.step.history.stated else ():
@@ -280,18 +292,21 @@ def note_accepted(run: Run, completion: Completion) -> None:
         if stated is not None and run.max_tokens <= stated.room(prompt_tokens or 0):
             shared = model.profiles[url]
             shared.context_tokens = stated.context_tokens
-            shared.most_output_tokens = stated.most_output_tokens
+            shared.most_output_tokens, shared.is_guess = stated.most_output_tokens, stated.is_guess
     prompt_tokens = prompt_tokens or _ample_prompt_tokens(run.step, model)
     if prompt_tokens + fit.refused_tokens < model.config.context_tokens:
         for refuser in fit.unexplained:
             refuser.context_tokens = prompt_tokens + run.max_tokens
-    if fit.is_guessed:
+    if fit.is_guessed and run.max_tokens < fit.refused_tokens:
         # The rejections were our fault, and one model's servers are usually set up alike.
         run.step.history.rejections.clear()
         # A limit that has just cut an output is held only against those that refused more.
         refusers = [server.url for server in run.step.history.avoided if server.model is model]
         for url in refusers if completion.finish_reason == "length" else model.config.servers:
-            model.profiles[url].most_output_tokens = run.max_tokens
+            shared = model.profiles[url]
+            is_known = shared.most_output_tokens == run.max_tokens and not shared.is_guess
+            shared.is_guess = not (is_known or (url == run.server and url in refusers))
+            shared.most_output_tokens = run.max_tokens
 
 
 def _is_within_accepted(run: Run) -> bool:
@@ -320,6 +335,31 @@ def was_cut_by_untested_guess(run: Run, cut_tokens: int | None) -> bool:
     return is_first_cut and cut_tokens == run.max_tokens and run.host not in history.avoided
 
 
+def defers_guess(run: Run) -> bool:
+    """Whether a live step goes on, at no cost, after a server's first refusal of its whole limit.
+
+    The refusal may be about something else, and a guess that is too low would end the step. So the
+    step offers its whole limit to other servers, unless it already has a guess to try here.
+    """
+    history, model = run.step.history, run.choice.model
+    if not run.task.is_live or run.host in history.avoided:
+        return False
+    profile, fit = model.profiles[run.server], history.fits.get(model)
+    has_guess = run.max_tokens > profile.most_output_tokens
+    if has_guess and not history.has_guessed_limit:
+        tokens = int(profile.most_output_tokens)
+        # The guess may have come from a longer prompt.
+        if run.max_tokens > run.step.wanted_tokens:
+            tokens = max(tokens, run.step.wanted_tokens)
+        fit = history.fits[model] = Fit(tokens, refused_tokens=run.max_tokens)
+        history.has_guessed_limit = fit.is_guessed = True
+    if fit is None or not fit.is_guessed or run.max_tokens <= fit.room:
+        return False
+    if has_guess or len(history.avoided) >= MAX_FAILURES:
+        fit.taker = run.server
+    return True
+
+
 def guess_at_limit(run: Run) -> bool:
     """The request was rejected with no word of a limit. Returns whether to try it with less.
 
@@ -341,6 +381,8 @@ def guess_at_limit(run: Run) -> bool:
         del step.history.fits[model]
         return False
     fit.refused_tokens = min(fit.refused_tokens, run.max_tokens)
+    if step.job.task.is_live and len(step.history.avoided) < MAX_FAILURES:
+        fit.taker = None
     if _falls_back_to_default(run, fit):
         return True
     fit.refusals += 1

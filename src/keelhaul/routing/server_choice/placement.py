@@ -142,7 +142,12 @@ def _sample(servers: list[Server], rng: Random) -> list[Server]:
 
 def _open_for_retry(now: float, step: Step, choice: Choice) -> list[Server]:
     """The free servers that have not failed the step, with the fewest suspects of a crash."""
-    servers = choice.model.open
+    servers, fit = choice.model.open, step.history.fits.get(choice.model)
+    # A live step's taker has refused it, so it would be passed over below.
+    if fit is not None and fit.taker is not None and step.job.task.is_live:
+        takers = [s for s in servers if s.url == fit.taker and s.may_host(now, step)]
+        if takers:
+            return takers
     if choice.model.has_server_for(now, step):
         servers = [server for server in servers if not server.is_shunned_by(now, step)]
     elif any(s.counted_slots and s not in step.history.judged_by for s in choice.model.servers):
@@ -156,7 +161,7 @@ def _open_for_retry(now: float, step: Step, choice: Choice) -> list[Server]:
         counts = {server: len(server.suspects_beside(now, step)) for server in servers}
         fewest = min(counts.values(), default=0)
         servers = [server for server, count in counts.items() if count == fewest]
-    if (fit := step.history.fits.get(choice.model)) is not None and fit.taker is not None:
+    if fit is not None and fit.taker is not None:
         takers = [s for s in servers if s.url == fit.taker and s not in step.history.avoided]
         servers = takers or servers
     return [server for server in servers if server not in history.avoided] or servers
