@@ -60,16 +60,18 @@ The simulator's `tools` workload posts results one by one, again and from rivals
 
 A parallel step that nothing needs, and that is not the answer, may still end the job with a call that a chat's caller never sees. No answer rests on it.
 
-### The key of a request that continues a job
+## The key of a request that continues a job
 
-That key is looked up but not stored, so the same key with another body gets a new job where it should get 422. A true repeat is safe, since it finds its job by the call's id.
-A key's only record is its job's `Accepted`, in the partition that the key hashes to, and the continued job is usually in another. These are the options:
+At first that key was looked up but not stored, so the same key with another body got a new job where it should get 422.
+A key's only record was its job's `Accepted`, in the partition that the key hashes to, and the continued job is usually in another. These were the options:
 
 | option | outcome |
 | --- | --- |
 | Put the key in the `Answered` record | A later request with that key asks the key's own partition, which knows nothing of it. |
-| Submit an empty job under the key | It needs no new record, but it would show in listings, the feed of ended jobs and the reports, and would expire before a job that waits long. |
-| A record that holds the key's hash, the body's digest and the job's id, in the key's partition | This is the design to build. |
+| Submit an empty job under the key | It needs no new record, but it would show in listings, the feed of ended jobs and the reports. |
+| A third kind of answer from every look-up of a key | It touches eight callers, repartitioning and recovery. |
+| A row with no records under the key's hash, which holds the body's digest and the job's id | Chosen (`Claimed`). |
 
-That record must be committed before the results are posted, so that of two rival bodies only one posts. A submit that finds it compares digests, and answers 422 or continues the job. If that job can no longer take the results, the new job replaces the record.
-It needs a row in the archive, so that it outlasts checkpoints, is found after a repartition and expires. Erasing the job must leave the key at `key_ended`. That touches the disk format and every lookup of a key, so it needs the simulator first.
+The archive and the bucket keep such a row as they keep a verdict. To every look-up it is a deletion, so the rule that a try must name its key's last deletion already keeps rivals and late tries out.
+Only `submission.submit` asks what the name stands for. The same body follows it, another gets 422, and once the job is erased both get `key_ended`.
+The claim is committed before the results are posted, so of two rival bodies only one posts. That costs a keyed turn one commit and one read. A post that then gets `busy` leaves the key tied to its body.

@@ -1,7 +1,9 @@
 """A tool call in the middle of a job is answered before later steps run."""
 
+import copy
 import json
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import anthropic
 import msgspec
@@ -319,12 +321,37 @@ def test_a_key_of_a_request_that_goes_on_keeps_its_promises(site, session):
         chat.ask(extra_headers=first)
     assert chat.ask(extra_headers=second).reply.id == job_id
     chat.history.pop()
+    assert chat.ask(extra_headers=second).reply.id == job_id
+    chat.history.pop()
+    with pytest.raises(openai.UnprocessableEntityError, match="another body"):
+        Chat(site, "review").ask(extra_headers=second)
     assert site.call("n1", f"/v1/jobs/{job_id}", method="DELETE", headers=bearer(ACME))[0] == 204
     assert within(10, lambda: all(site.call(at, f"/v1/jobs/{job_id}")[0] == 404 for at in NODES))
+    with pytest.raises(openai.APIStatusError, match="Keelhaul-Follows"):
+        Chat(site, "review").ask(extra_headers=second)
     with pytest.raises(openai.APIStatusError) as refusal:
         chat.ask(extra_headers=second)
     follows = {"Keelhaul-Follows": refusal.value.response.json()["follows"]}
     assert chat.ask(extra_headers=second | follows).reply.id != job_id
+
+
+def test_of_rival_results_under_one_key_only_one_is_taken(site):
+    first = Chat(site, "review").ask()
+    headers, rivals = {"Idempotency-Key": uuid.uuid4().hex}, []
+    for number in range(6):
+        rivals.append(rival := copy.copy(first))
+        rival.history, rival.requests = list(first.history), number
+        rival.tell(f"Result {number}.")
+
+    def outcome(rival):
+        try:
+            return rival.ask(extra_headers=headers).reply.id
+        except openai.UnprocessableEntityError:
+            return "refused"
+
+    with ThreadPoolExecutor(len(rivals)) as threads:
+        assert sorted(threads.map(outcome, rivals)) == [first.reply.id, *["refused"] * 5]
+    assert first.runs("VERDICT") == 1
 
 
 def test_a_job_goes_on_after_its_workflow_is_removed(site):
@@ -463,12 +490,15 @@ def test_a_cut_call_is_not_handed_over_and_no_verdict_is_given(site):
 
 
 def test_a_conversation_goes_on_after_every_node_was_killed(site):
-    chat = Chat(site, "twice").ask().tell("All pass.").ask()
+    key = {"Idempotency-Key": uuid.uuid4().hex}
+    chat = Chat(site, "twice").ask().tell("All pass.").ask(extra_headers=key)
     pictured = Chat(site, "pictured").ask().show(SHOT).ask()
     site.kill(*NODES)
     site.start(*NODES)
     site.wait_ready(*NODES)
     assert within(10, lambda: job_of(site, chat.reply.id).get("waiting"))
+    with pytest.raises(openai.UnprocessableEntityError, match="another body"):
+        Chat(site, "twice").ask(extra_headers=key)
     assert (chat.tell(FAILED).ask().text, chat.runs("TEST")) == ("Reject.", 2)
     assert (pictured.tell(FAILED).ask().text, pictured.runs("TEST")) == ("Reject.", 2)
     assert SHOT in json.dumps(pictured.sent("vision")[-1])

@@ -14,7 +14,7 @@ from keelhaul.api.chat_turns import Asked, asked_in
 from keelhaul.api.parsing import check_message_images
 from keelhaul.api.protocols import Fields
 from keelhaul.api.session_headers import SessionHeaders
-from keelhaul.api.submitting import all_rounds, find
+from keelhaul.api.submitting import all_rounds, claim_key
 from keelhaul.backends import arguments
 from keelhaul.config.permitted import may_see_images
 from keelhaul.jobs.images import no_model_for_images
@@ -82,14 +82,14 @@ async def continued(
             if not (turns := _turns(job, request.messages or (), chat.messages)):
                 return None
             check_message_images(chat.messages)
-            if key is not None:
-                asked = replace(request, messages=chat.messages, body_digest=body_digest)
-                if job.session is not None:
-                    asked = replace(asked, session=SessionCall(job.session))
-                if await find(call, asked, key) is not None:
-                    return None
             if (refusal := _refusal_of_images(call, job, request, turns[-1])) is None:
                 if key is not None:
+                    asked = replace(request, messages=chat.messages, body_digest=body_digest)
+                    if job.session is not None:
+                        asked = replace(asked, session=SessionCall(job.session))
+                    # This comes first, so that of two bodies under one key only one is posted.
+                    if not await claim_key(call, asked, key, job_id):
+                        return None
                     # The job must outlast a hang-up, even if the chat that started it had no key.
                     await call.service.let_go(job_id, tenant)
                 posted = await call.service.post_results(job_id, tenant, turns[-1])

@@ -64,6 +64,11 @@ async def submit_job(
     return submitted
 
 
+async def claim_key(call: Call, request: JobRequest, key: str, job_id: str) -> bool:
+    """Ties the key to a request that goes on with that job. False if the key has its own job."""
+    return await call.service.claim_key(request, key, call.follows(), job_id, _context(call))
+
+
 async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:
     """The key's job, which must have this request. It creates none."""
     try:

@@ -129,6 +129,8 @@ class JobPath:
                 return await self.front.read_repeat(request.job, job)
             case requests.IsTaken():
                 return await self.front.is_taken(request.key_hash, request.generation)
+            case requests.ReadClaim():
+                return await self.front.claim(request.key_hash, request.name)
             case requests.LookBack():
                 return await self.front.look_back(request.key_hash, request.generation)
             case requests.FindSession():

@@ -91,6 +91,10 @@ _BUDGET_UNKNOWN = Refusal("This node has yet to hear what is left of the `budget
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
+def _is_given(key: str | None) -> bool:
+    return key is not None and not isinstance(key, DrawnKey)
+
+
 class NodeService(Generic[_Worker]):
     def __init__(
         self, name: str, config: Config, settings: SettingsAccess, *, is_runner: bool
@@ -135,21 +139,45 @@ class NodeService(Generic[_Worker]):
             else hash_key(self._started().layout.key_id, tenant, key)
         )
 
-    async def submit(
-        self, request: JobRequest, key: str | None, follows: int, context: RequestContext
-    ) -> tuple[Rendered, bool]:
+    def _place(
+        self, request: JobRequest, key: str | None, context: RequestContext
+    ) -> tuple[bytes, SessionPast | None]:
+        """The request's key hash, and what finds its session's past."""
         worker, tenant = self._started(), request.tenant or DEFAULT_TENANT
         layout, past = worker.layout, None
         key_hash = self._hash(tenant, key)
-        keyed = key is not None and not isinstance(key, DrawnKey)
         if request.session is not None:
-            name, unscoped = request.session.id, key_hash if keyed else None
+            name, unscoped = request.session.id, key_hash if _is_given(key) else None
             shards = layout.shards or len(layout.founders)
             key_hash = hash_call(layout.key_id, tenant, name, key, shards)
             past = SessionPast(worker, self._exhausted, context, tenant, name, key_hash, unscoped)
         elif (key is None or isinstance(key, HiddenKey)) and (talk := conversation_of(request)):
             # A client's own key must find its job whatever the body, to refuse another one.
             key_hash = in_conversation(key_hash, layout.key_id, tenant, talk)
+        return key_hash, past
+
+    async def claim_key(
+        self, request: JobRequest, key: str, follows: int, job_id: str, context: RequestContext
+    ) -> bool:
+        key_hash, past = self._place(request, key, context)
+        async with context:
+            _, is_claimed = await submission.submit(
+                self._started(),
+                context,
+                key_hash,
+                request,
+                keyed=True,
+                follows=follows,
+                session=past,
+                continues=job_id,
+            )
+        return is_claimed
+
+    async def submit(
+        self, request: JobRequest, key: str | None, follows: int, context: RequestContext
+    ) -> tuple[Rendered, bool]:
+        worker, keyed = self._started(), _is_given(key)
+        key_hash, past = self._place(request, key, context)
         if self.config.trials:
             request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
         tried = request.trial.split if request.trial is not None else ()

@@ -13,17 +13,18 @@ from keelhaul.gateway.naming import Named, key_hash_of_id, new_job_id
 from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.packing import pack_request
-from keelhaul.jobs.problem import FIND_ONLY, OUTGROWN, Problem, key_ended
-from keelhaul.jobs.records import Accepted, Call, generation_of_id
+from keelhaul.jobs.problem import FIND_ONLY, OUTGROWN, Problem, key_ended, key_reused
+from keelhaul.jobs.records import Accepted, Call, Claim, generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sessions import session_key
 from keelhaul.jobs.sizes import MAX_OBJECT_BYTES, object_bytes, too_many_values
 from keelhaul.jobs.view import Rendered
 from keelhaul.leader.protocol import Profile
 from keelhaul.membership.generations import Generations
-from keelhaul.peers.requests import Accept, IsTaken, LookBack, Read, ReadRepeat
+from keelhaul.peers.requests import Accept, IsTaken, LookBack, Read, ReadClaim, ReadRepeat
 
 _FOUND: Any = Named | int
+_HELD: Any = Claim | bool
 
 
 async def submit(
@@ -36,10 +37,17 @@ async def submit(
     follows: int = 0,
     own: Profile | None = None,
     session: SessionPast | None = None,
+    continues: str | None = None,
 ) -> tuple[Rendered, bool]:
-    """The key hash's job, and whether this call created it. `own` is this process."""
+    """The key hash's job, and whether this call created it. `own` is this process.
+
+    A request that `continues` a job creates none. It claims the key, and gets only that job's id.
+    """
     record, own_ids = _record(key_hash, request), set[str]()
     accept = Accept(0, record, keyed, affinity(request), follows)
+    if continues is not None:
+        claim = Claim(request.body_digest or b"", continues)
+        accept = replace(accept, record=replace(record, body=b""), claim=claim)
     if request.live:
         accept = replace(accept, watcher=own)
 
@@ -77,11 +85,26 @@ async def submit(
                 continue
             if problem.code != "key_ended":
                 raise
-            follows = int(problem.members["follows"]) or cast(int, past)
-            if keyed or context.in_doubt:
-                raise key_ended(follows) from None
-            # The leader lacks rows. No try is in doubt, so this job cannot be among them.
-            continue
+            follows, asked = int(problem.members["follows"]) or cast(int, past), follows
+            if not keyed and not context.in_doubt:
+                # The leader lacks rows. No try is in doubt, so this job cannot be among them.
+                continue
+            held = not (keyed and follows) or await _held(
+                partitions, known, context, key_hash, follows
+            )
+            if held is False:
+                # The key has been used again since.
+                follows = asked
+                continue
+            if held is not True and held.body_digest == request.body_digest:
+                if continues is not None:
+                    return Rendered(continues, 0, False, b""), True
+                if asked != FIND_ONLY:
+                    # The job could not take this request's results, so a new one has the key.
+                    continue
+            elif held is not True and await _is_kept(partitions, known, context, held.job_id):
+                raise key_reused() from None
+            raise key_ended(follows) from None
         if job.job_id in own_ids:
             return _shown(record, request, job), True
         job_hash = key_hash_of_id(job.job_id) or key_hash
@@ -107,6 +130,26 @@ async def is_taken(
     if not isinstance(await _look_back(partitions, known, context, key_hash, session), int):
         return True
     caller = partitions.caller(known.home(key_hash, known.newest))
+    return await caller.call(IsTaken(key_hash, known.newest), bool, context)
+
+
+async def _held(
+    partitions: Partitions, known: Generations, context: RequestContext, key_hash: bytes, name: int
+) -> Claim | bool:
+    """As `Front.claim`, in any of the key's places."""
+    question = ReadClaim(key_hash, name)
+    for home in reversed(known.homes(key_hash)):
+        found: Claim | bool = await partitions.caller(home).call(question, _HELD, context)
+        if found:
+            return found
+    return False
+
+
+async def _is_kept(
+    partitions: Partitions, known: Generations, context: RequestContext, job_id: str
+) -> bool:
+    key_hash = cast(bytes, key_hash_of_id(job_id))
+    caller = partitions.caller(known.home(key_hash, generation_of_id(job_id)))
     return await caller.call(IsTaken(key_hash, known.newest), bool, context)
 
 

@@ -26,6 +26,7 @@ from keelhaul.jobs.records import (
     Answered,
     Appended,
     BucketRecord,
+    Claimed,
     Deleted,
     Document,
     Entry,
@@ -270,6 +271,9 @@ class Ledger:
         elif isinstance(record, Labelled):
             tenant, verdict = record.tenant, record.verdict
             self._add_row(Row(index, record.key_hash, entry.time_s, tenant=tenant, facts=verdict))
+        elif isinstance(record, Claimed):
+            tenant, claim = record.tenant, record.claim
+            self._add_row(Row(index, record.key_hash, entry.time_s, tenant=tenant, facts=claim))
         elif isinstance(record, Expired):
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record

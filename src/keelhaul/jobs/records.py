@@ -245,13 +245,20 @@ class Verdict(_Record, frozen=True, tag=2):
     trial: str = ""
 
 
+class Claim(_Record, frozen=True, tag=3):
+    """The use of an idempotency key by a request that went on with another request's job."""
+
+    body_digest: bytes
+    job_id: str
+
+
 class Counted(_Record, frozen=True):
     """What reports go on counting of a deleted job's or verdict's row."""
 
     index: int
     ended_s: float
     tenant: str
-    facts: Facts | Verdict | None
+    facts: Facts | Verdict | Claim | None
 
 
 class Labelled(_Record, frozen=True, tag=8):
@@ -260,6 +267,14 @@ class Labelled(_Record, frozen=True, tag=8):
     key_hash: bytes
     tenant: str
     verdict: Verdict
+
+
+class Claimed(_Record, frozen=True, tag=42):
+    """The claim gets a row under the key's hash, where the key's job would be."""
+
+    key_hash: bytes
+    tenant: str
+    claim: Claim
 
 
 class SessionSaved(_Record, frozen=True, tag=9):
@@ -364,6 +379,7 @@ Record = (
     | Waiting
     | Deleted
     | Labelled
+    | Claimed
     | SessionSaved
     | Expired
     | Reconfigured

@@ -1,8 +1,8 @@
-"""An ended job, its deletion or its verdict, as the archive keeps it and peers exchange it."""
+"""An ended job, a deletion, a verdict or a claim, as the archive keeps it and peers send it."""
 
 import msgspec
 
-from keelhaul.jobs.records import Counted, Facts, Verdict
+from keelhaul.jobs.records import Claim, Counted, Facts, Verdict
 
 # In place of the records of a row that no node could read. The rest is what its index knew,
 # so its tags are their hashes, in hex.
@@ -17,8 +17,8 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     key_hash: bytes
     # On the shard's own clock, which is not a wall clock.
     ended_s: float
-    # The job's records. A verdict has none, nor has a deletion, which erases the key hash's other
-    # rows.
+    # The job's records. A verdict or a claim has none, nor has a deletion, which erases the key
+    # hash's other rows.
     records: bytes = b""
     # For listings.
     job_id: str = ""
@@ -26,7 +26,7 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     failed: bool = False
     created_at: float = 0.0
     # For reports. Disk format 1 stored none; see `facts.with_facts`.
-    facts: Facts | Verdict | None = None
+    facts: Facts | Verdict | Claim | None = None
     tags: tuple[str, ...] = ()
     # Of the row that a deletion erases.
     counted: Counted | None = None
@@ -44,4 +44,4 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
 
     @property
     def workflow(self) -> str | None:
-        return (self.facts and self.facts.workflow) or None
+        return getattr(self.facts, "workflow", None) or None

@@ -32,6 +32,7 @@ _ROWS_A_STATEMENT = 512
 
 class RowKind(IntEnum):
     JOB = 0
+    # Or a claim to a key.
     VERDICT = 1
     DELETION = 2
 
