@@ -481,3 +481,18 @@ def test_a_retry_after_is_obeyed_though_the_slots_move_in_its_first_moment(event
         partition.kill(holder)
     partition.run(5)
     assert other.runs and len(partition.sent) == 1
+
+
+def test_a_retry_after_is_obeyed_by_every_holder_of_the_server():
+    partition = ScriptedPartition(pool((1, 16)))
+    holder, other = partition.add_executor(), partition.add_executor()
+    while not holder.attempts:
+        partition.answer(other)
+        partition.submit()
+    holder.failed(partition.now, partition.sent[-1], Failure(Fault.OVERLOADED, "429", 429, 60))
+    partition.run(2)
+    sent = len(partition.sent)
+    for _ in range(8):
+        partition.submit()
+    partition.run(5)
+    assert other.runs and len(partition.sent) == sent

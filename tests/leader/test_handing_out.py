@@ -183,9 +183,9 @@ def test_nodes_run_no_jobs_once_there_are_enough_runners(partition):
     assert (node.assignment.hold.slots, len(node.runs), len(runner.runs)) == ({}, 0, 5)
 
 
-def test_a_small_pool_has_one_router(partition):
+def test_a_small_pool_has_a_router_for_each_eight_slots(partition):
     nodes = [partition.add_executor(is_runner=False) for _ in range(3)]
-    assert [sum(node.assignment.hold.slots.values()) for node in nodes] == [16, 0, 0]
+    assert [sum(node.assignment.hold.slots.values()) for node in nodes] == [8, 8, 0]
 
 
 def test_a_reload_restarts_no_step(partition):
@@ -203,7 +203,7 @@ def test_a_reload_restarts_no_step(partition):
         for attempt in partition.sent
         if attempt.task.run.key_hash in e.runs
     ]
-    assert [sum(e.assignment.hold.slots.values()) for e in executors] == [10, 10]
+    assert [sum(e.assignment.hold.slots.values()) for e in executors] == [12, 8]
 
 
 def test_a_cancelled_jobs_request_is_closed(partition):

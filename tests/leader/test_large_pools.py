@@ -1,10 +1,11 @@
 from unittest.mock import Mock
 
+import pytest
 from support.lone_dealer import dealing, runners
 
 from keelhaul.config.schema import Model
 from keelhaul.leader import dealer
-from keelhaul.leader.protocol import Status
+from keelhaul.leader.protocol import Pool, Profile, Status, digest_of, listing_of
 
 
 def test_a_burst_of_failures_in_a_large_pool_is_dealt_with_once_and_soon(monkeypatch):
@@ -21,4 +22,50 @@ def test_a_burst_of_failures_in_a_large_pool_is_dealt_with_once_and_soon(monkeyp
     assert working_slots() == 25 * 16 and not assign.called
     executors.tick(0.25)
     executors.review(0.25)
-    assert working_slots() == 900 * 16 // 8 and assign.call_count == 1
+    assert working_slots() in (112 * 16, 113 * 16) and assign.call_count == 1
+
+
+def test_a_failure_in_one_model_leaves_the_others_undealt(monkeypatch):
+    models = [Model(name, tuple(f"http://{name}{n}" for n in range(90))) for name in "ab"]
+    executors = dealing(models, runners(3))
+    unlucky = executors.dealer.holders[0]
+    executors.hear(unlucky, Status(unlucky.version, reaches_servers=True, access=b"new"))
+    executors.review(0.0)
+    monkeypatch.setattr(dealer, "assign", assign := Mock(wraps=dealer.assign))
+    down = [url for url in unlucky.slots if url in models[1].servers]
+    executors.hear(unlucky, Status(unlucky.version, down, reaches_servers=True, access=b"new"))
+    executors.review(0.0)
+    assert [call.args[0].keys() for call in assign.call_args_list] == [set(models[1].servers)]
+    assert len(unlucky.slots.keys() - down) == 30 + 20
+
+
+def test_only_an_executor_whose_servers_differ_is_sent_the_list():
+    def status(model, at=0.0):
+        return Status(reaches_servers=True, echo=at, listing=digest_of(listing_of([model])))
+
+    def lists_sent():
+        orders = [(to, order) for to, sent in executors.outbox.items() for order in sent]
+        executors.outbox.clear()
+        return [(to, bool(order.servers)) for to, order in orders if isinstance(order, Pool)]
+
+    old, new = (Model("m", tuple(f"http://s{n}" for n in range(count))) for count in (999, 1000))
+    executors = dealing([old], runners(2), lambda _: status(old))
+    first, second = executors.attached.values()
+    assert lists_sent() == [(-1, False), (-2, False)]
+    executors.configure([new])
+    executors.hear(first, status(new))
+    executors.hear(second, status(old))
+    assert lists_sent() == [(-1, False)], "the other may yet hear of the new settings"
+    executors.dealer.note_time(3.0)
+    for _ in range(2):
+        executors.hear(first, status(new, 3.0))
+        executors.hear(second, status(old, 3.0))
+    assert lists_sent() == [(-2, True)]
+
+
+@pytest.mark.parametrize(("slots", "machines"), [(4, 1), (16, 3)])
+def test_a_small_pool_is_spread_over_three_machines_unless_it_is_tiny(slots, machines):
+    profiles = [Profile(f"n{node}", worker) for node in range(5) for worker in range(3)]
+    holders = dealing([Model("m", ("http://a", "http://b"), slots=slots)], profiles).dealer.holders
+    assert len(holders) == len({holder.profile.machine for holder in holders}) == machines
+    assert all(holder.profile.worker for holder in holders)

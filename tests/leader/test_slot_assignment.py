@@ -1,4 +1,4 @@
-from collections import Counter
+from collections import ChainMap, Counter
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -6,6 +6,7 @@ from support.lone_dealer import dealing
 from support.scripted_partition import pool
 
 from keelhaul.config.schema import Model
+from keelhaul.leader import slots
 from keelhaul.leader.protocol import Profile, Status
 from keelhaul.leader.sizing import (
     Demand,
@@ -14,7 +15,7 @@ from keelhaul.leader.sizing import (
     executors_wanted,
     reweighed,
 )
-from keelhaul.leader.slots import assign, pool_slots
+from keelhaul.leader.slots import pool_slots
 
 QUILLMARK = pool((360, 24), (180, 32), (60, 32))
 TEN_TIMES = pool((3600, 24), (1800, 32), (600, 32))
@@ -23,6 +24,11 @@ sizes = st.lists(st.tuples(st.integers(1, 40), st.integers(1, 64)), min_size=1, 
 
 def whole(models):
     return list(map(pool_slots, models))
+
+
+def assign(capacities, held, down, weights=()):
+    dealt = [slots.assign(capacity, held, down, weights) for capacity in capacities]
+    return [dict(ChainMap(*shares)) for shares in zip(*dealt, strict=True)]
 
 
 def moved(before, after):
@@ -56,7 +62,8 @@ def test_a_thirteenth_holder_moves_only_its_own_part():
     assert [len(share) for share in before] == [50] * 12
     after = assign(whole(QUILLMARK), [*before, {}], ())
     assert moved(before, after) == sum(after[-1].values())
-    assert abs(sum(after[-1].values()) - 16_320 / 13) <= 3
+    assert abs(sum(after[-1].values()) - 16_320 / 13) <= 24 + 32 + 32
+    assert sum(map(len, after)) == 600, "no server is split"
     assert moved(before[:-1], assign(whole(QUILLMARK), before[:-1], ())) == 0
 
 
@@ -66,7 +73,7 @@ def test_one_dead_server_moves_nothing_and_many_are_made_up_for():
     large = set(QUILLMARK[2].servers)
     down = shares[0].keys() & large
     shares = assign(whole(QUILLMARK), shares, down)
-    assert min(sum(share.get(url, 0) for url in large - down) for share in shares) >= 55 * 32 // 12
+    assert min(sum(share.get(url, 0) for url in large - down) for share in shares) >= 55 // 12 * 32
     assert down <= shares[0].keys(), "their holder must notice when they are well"
 
 

@@ -1,8 +1,9 @@
 import os
 
+import psutil
 import pytest
 
-from keelhaul.eventloop.cores import usable_cores
+from keelhaul.eventloop.cores import usable_cores, usable_memory_bytes
 from keelhaul.local.layout import lay_out
 from keelhaul.runtime import process
 
@@ -36,3 +37,14 @@ def test_nodes_on_one_machine_leave_a_share_for_clients(monkeypatch, nodes, each
     monkeypatch.setattr(process, "usable_cores", lambda: 32)
     config = lay_out(nodes, [], first_port=7000)
     assert process.cores_for(config, config.nodes[0].peer) == each
+
+
+@pytest.mark.parametrize(
+    ("groups", "file"), [("0::/a/b\n", "a/memory.max"), (OLD, "memory/pod/memory.limit_in_bytes")]
+)
+def test_a_containers_limit_bounds_the_memory(tmp_path, groups, file):
+    assert usable_memory_bytes(tmp_path) == psutil.virtual_memory().total
+    for name, text in ("proc/self/cgroup", groups), (f"sys/fs/cgroup/{file}", "1000000\n"):
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text(text)
+    assert usable_memory_bytes(tmp_path) == 1_000_000

@@ -25,7 +25,8 @@ from keelhaul.jobs.growth_order import Standing
 # Every node keeps the packed text of every unfinished job in memory.
 _PACKED_BYTES = 1280 << 20
 # A job's executor also keeps its text unpacked, and repetitive text can be thousands of times
-# larger in that form.
+# larger in that form. A partition takes what its executors have memory for, but at least this much.
+# Jobs for which no executor has memory wait packed.
 _UNPACKED_BYTES = 1280 << 20
 # What a job takes beside its text. Nothing else bounds the open jobs that wait for steps.
 _BYTES_A_JOB = 2 << 10
@@ -139,6 +140,8 @@ _NEW_JOB = Demand()
 class Controller:
     def __init__(self, account: Account) -> None:
         self._account = account
+        # The partition's part of the unpacked text that the executors can hold.
+        self.executors_bytes = 0
         self._most_jobs = math.inf
         # The highest that it has lately been, when it applied.
         self._recent_limit = 0.0
@@ -232,8 +235,10 @@ class Controller:
 
     def _memory_refusal(self, tenant: str, storage: Storage, demand: Demand) -> Refusal | None:
         account = self._account
-        total = account.total_text_bytes + _BYTES_A_JOB * account.total_jobs
-        used = max(storage.packed_bytes / _PACKED_BYTES, total / _UNPACKED_BYTES)
+        jobs_bytes = _BYTES_A_JOB * account.total_jobs
+        total = account.total_text_bytes + jobs_bytes
+        most_unpacked = max(_UNPACKED_BYTES, self.executors_bytes)
+        used = max(max(storage.packed_bytes, jobs_bytes) / _PACKED_BYTES, total / most_unpacked)
         if used < _ROOM_FOR_ALL and not storage.is_congested:
             return None
 

@@ -1,9 +1,11 @@
-"""How many cores this process may really use."""
+"""How many cores and how much memory this process may really use."""
 
 import contextlib
 import os
 from collections.abc import Iterator
 from pathlib import Path
+
+import psutil
 
 
 def usable_cores(root: Path = Path("/")) -> int:
@@ -12,20 +14,34 @@ def usable_cores(root: Path = Path("/")) -> int:
     return max(1, min([seen or 1, *map(round, _quotas(root))]))
 
 
+def usable_memory_bytes(root: Path = Path("/")) -> int:
+    limits = [psutil.virtual_memory().total]
+    for folder, is_version_1 in _groups(root):
+        file = folder / ("memory.limit_in_bytes" if is_version_1 else "memory.max")
+        with contextlib.suppress(OSError, ValueError):
+            limits.append(int(file.read_text()))
+    return min(limits)
+
+
 def _quotas(root: Path) -> Iterator[float]:
-    """In cores, of this process's control group and of those above it."""
+    """In cores."""
+    for folder, is_version_1 in _groups(root):
+        names = ("cpu.cfs_quota_us", "cpu.cfs_period_us") if is_version_1 else ("cpu.max",)
+        # With no limit, the quota is "max" or -1.
+        with contextlib.suppress(OSError, ValueError):
+            quota, period = map(int, " ".join((folder / n).read_text() for n in names).split())
+            if quota > 0:
+                yield quota / period
+
+
+def _groups(root: Path) -> Iterator[tuple[Path, bool]]:
+    """The folders of this process's control groups and of those above, and if each is version 1."""
     try:
         lines = (root / "proc/self/cgroup").read_text().splitlines()
     except OSError:
         return
     for _, controllers, path in (line.split(":", 2) for line in lines):
-        # Only version 1 names its controllers, and it has the two numbers in separate files.
-        names = ("cpu.cfs_quota_us", "cpu.cfs_period_us") if controllers else ("cpu.max",)
         group = Path(path.lstrip("/"))
         for each in group, *group.parents:
-            folder = root / "sys/fs/cgroup" / controllers / each
-            # With no limit, the quota is "max" or -1.
-            with contextlib.suppress(OSError, ValueError):
-                quota, period = map(int, " ".join((folder / n).read_text() for n in names).split())
-                if quota > 0:
-                    yield quota / period
+            # Only version 1 names its controllers.
+            yield root / "sys/fs/cgroup" / controllers / each, bool(controllers)

@@ -5,7 +5,7 @@ import math
 from collections.abc import Iterable, Sequence
 
 from keelhaul.config.schema import Model
-from keelhaul.leader.protocol import Pool
+from keelhaul.leader.protocol import Listing, Pool, digest_of, listing_of
 
 # Machines are reloaded, and notice that a server is back, at moments that differ by less.
 _LASTING_S = 6.0
@@ -26,7 +26,10 @@ class Reach:
         self.unlisted: dict[str, float] = {}
         # Since when each has been down here, though another executor reached it.
         self.cut_off: dict[str, float] = {}
-        self._pool = Pool({})
+        # The dealer's servers, and this process's own.
+        self._dealt: Listing = {}
+        self._own: Listing = {}
+        self.own_digest = digest_of({})
         # A digest of what servers judge this machine by: its keys and queries.
         self.access = b""
         # By model: since when its servers have only denied this machine.
@@ -35,21 +38,31 @@ class Reach:
         self._denied_job: dict[str, bytes | None] = {}
         self._served_at = -math.inf
 
-    def compare(self, now: float, models: Sequence[Model], pool: Pool | None = None) -> None:
-        """`pool` is the leader's, if it has changed."""
-        # What differs from the start is no reload that has yet to reach this machine.
-        since = now if self._pool.servers else -math.inf
-        self._pool = self._pool if pool is None else pool
-        own = {model.name: set(model.servers) for model in models}
-        self.unlisted = {
-            url: self.unlisted.get(url, since)
-            for name, urls in self._pool.servers.items()
-            for url in urls
-            if url not in own.get(name, ())
-        }
+    def configure(self, now: float, models: Sequence[Model]) -> None:
+        self._own = listing_of(models)
+        self.own_digest = digest_of(self._own)
+        self._compare(now, self._dealt)
         named = repr([(model.api_key, model.queries) for model in models]).encode()
         if self.access != (access := hashlib.sha256(named).digest()[:8]):
             self.access, self._denied = access, {}
+
+    def hear_pool(self, now: float, pool: Pool) -> None:
+        if pool.servers is not None:
+            self._compare(now, pool.servers)
+        elif pool.digest == self.own_digest:
+            # Otherwise its own have changed since, and the dealer sends its list on hearing that.
+            self._compare(now, self._own)
+
+    def _compare(self, now: float, dealt: Listing) -> None:
+        # What differs from the start is no reload that has yet to reach this machine.
+        since = now if self._dealt else -math.inf
+        self._dealt = dealt
+        self.unlisted = {
+            url: self.unlisted.get(url, since)
+            for name, urls in dealt.items()
+            if urls != (own := self._own.get(name, []))
+            for url in sorted(set(urls).difference(own))
+        }
 
     def note_denied(self, now: float, model: str, job: bytes | None) -> None:
         """`job` is given if it may be the cause."""
@@ -71,7 +84,7 @@ class Reach:
         ]
         # If nothing has been served since, it says little which models jobs happened to ask for.
         is_shut_out = since and self._served_at < min(since)
-        return max(len(since), len(self._pool.servers)) if is_shut_out else len(since)
+        return max(len(since), len(self._dealt)) if is_shut_out else len(since)
 
     def note_cut_off(self, now: float, urls: Iterable[str]) -> None:
         self.cut_off = dict.fromkeys(urls, now) | self.cut_off
@@ -86,5 +99,5 @@ class Reach:
             return 0
         return sum(
             len(lasting.intersection(urls)) > _MOST_LACKED * len(urls)
-            for urls in self._pool.servers.values()
+            for urls in self._dealt.values()
         )

@@ -114,6 +114,8 @@ class RunningJob:
     # Of its acceptance and appends, and of the results that are committed or chosen.
     request_bytes: int = 0
     shown_bytes: int = 0
+    # See `TextMemory`.
+    held_bytes: int = 0
 
     @classmethod
     def from_history(cls, history: list[Entry], accepted_at: float) -> "RunningJob":
@@ -300,8 +302,8 @@ class RunningJob:
         branch.known_prompt_tokens = branch.metered_prompt_tokens = 0
         return branch
 
-    def extend(self, record: Addition, after_s: float) -> None:
-        """The record was committed. The deadline now counts from so long after acceptance."""
+    def extend(self, record: Addition, after_s: float) -> bool:
+        """False if the committed record is no news. The deadline now counts from `after_s`."""
         request, calls = self.request, self.progress.calls
         if isinstance(record, Appended) and record.after == len(request.steps) and request.open:
             request = with_append(request, record)
@@ -309,11 +311,12 @@ class RunningJob:
             self.unstarted += self.progress.answer(unpack_tool_results(record.body))
             request = self.request
         else:
-            return
+            return False
         self.history.append(Entry(0, 0.0, record))
         self.request_bytes += unpacked_bytes(record)
         self.unstarted += self.progress.extend(_due_later(request, after_s - self.appended_after_s))
         self.appended_after_s = after_s
+        return True
 
     def may_move(self, stalled: int = 0) -> bool:
         """Whether another executor could take it and lose no work, but for `stalled` requests."""

@@ -65,14 +65,14 @@ class SlotAssignment:
         if not any(model.servers for model in self.models):
             self._began_at, self._surveyed_at = now, -math.inf
         self.models = models
-        self.reach.compare(now, models)
+        self.reach.configure(now, models)
         self.lacks_models = self.reach.lacked_models(now)
         self._usable = self._usable_slots()
         self._router.hold(now, models, self._usable)
         self._occupy()
 
     def compare(self, now: float, pool: Pool) -> None:
-        self.reach.compare(now, self.models, pool)
+        self.reach.hear_pool(now, pool)
         self.lacks_models = self.reach.lacked_models(now)
         self.take(now, self.hold)
 

@@ -10,6 +10,7 @@ from keelhaul.leader.protocol import (
     Hold,
     Learned,
     Load,
+    Pool,
     Profile,
     Slots,
     Status,
@@ -49,6 +50,8 @@ class Attached:
     affinities: dict[int, int] = field(default_factory=dict)
     # A guess at the jobs that other leaders have given it since its last `Load`.
     unreported_jobs: int = 0
+    # The same for the text that all leaders have given it.
+    unreported_bytes: int = 0
     # It has let an offer wait too long, and gets no other until it is heard again.
     is_suspect: bool = False
     # For stride scheduling: the executor with the least `turn` gets the next new job.
@@ -57,6 +60,10 @@ class Attached:
 
     # These are the dealer's.
     slots: Slots = field(default_factory=dict)
+    # The same by model, if they are as they were dealt.
+    shares: dict[str, Slots] = field(default_factory=dict)
+    # The last `Pool` that it was sent.
+    pool: Pool | None = None
     # The last `Hold` that it was sent.
     hold: Hold | None = None
     # Counts the changes to `slots`. `overstays` is a guess until a status echoes this.
@@ -77,6 +84,15 @@ class Attached:
     def is_behind(self) -> bool:
         """Whether its link has no room for what can wait."""
         return self.unread.total() >= _MOST_UNREAD_BYTES
+
+    @property
+    def has_memory(self) -> bool:
+        """Whether it would take a job, of any size."""
+        return self.load.text_bytes + self.unreported_bytes < self.load.most_text_bytes
+
+    @property
+    def is_available(self) -> bool:
+        return not self.is_suspect and self.has_memory
 
     @property
     def known_jobs(self) -> int:
@@ -102,10 +118,13 @@ class Attached:
             if others := self.affinities.pop(job.affinity) - 1:
                 self.affinities[job.affinity] = others
 
-    def take_slots(self, slots: Slots) -> None:
+    def take_slots(self, slots: Slots, shares: dict[str, Slots] | None = None) -> None:
+        self.shares = shares or {}
         if slots != self.slots:
-            lost = Counter(self.slots) - Counter(slots)
-            self.overstays = dict(Counter(self.overstays) + lost)
+            overstays = self.overstays = dict(self.overstays)
+            for url, count in sorted(self.slots.items() - slots.items()):
+                if (lost := count - slots.get(url, 0)) > 0:
+                    overstays[url] = overstays.get(url, 0) + lost
             self.slots = slots
             self.version += 1
 

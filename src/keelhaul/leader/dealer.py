@@ -3,7 +3,9 @@
 Times here are on the pause-aware clock, so that a stall of the leader condemns no executor.
 """
 
+import functools
 import math
+import operator
 import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -24,18 +26,25 @@ from keelhaul.leader.protocol import (
     Slots,
     Status,
     Steps,
+    digest_of,
+    listing_of,
 )
 from keelhaul.leader.roster import GRACE_S, Roster, RosterKeeper
-from keelhaul.leader.sizing import Demand, executors_wanted, reweighed
+from keelhaul.leader.sizing import Demand, executors_wanted, machines_wanted, reweighed
 from keelhaul.leader.slots import assign, pool_slots, trade
 
 _CHECKED_SERVERS = 32
 # A review takes time for each server, and news comes more often the more there are. So in a large
 # pool the news gathers for this long a server. Holders avoid a server that is down meanwhile.
 _LARGE_POOL, _GATHER_S_A_SERVER = 256, 0.000_2
+# New settings reach every process within this time. Until then, one that differs from the dealer
+# is not sent a large pool's whole list.
+_SETTINGS_SPREAD_S = 2.0
 # Jobs take about this long to follow their slots. Until then, an executor's utilization says little
 # about whether its share is right.
 _REWEIGH_S = 8.0
+# So an executor is added once the holders' memory is half full, well before a tenant is refused.
+_CORES_A_FULL_MEMORY = 1.6
 # How many routers' learning each one takes in.
 _TEACHERS = 12
 
@@ -57,9 +66,14 @@ class Dealer:
         self.roster, self.isolation = RosterKeeper(), isolation
         # Whether what nobody has claimed may be dealt.
         self.is_settled = False
-        self._listing = Pool({})
+        self._listing = Pool({}, digest_of({}))
+        # When those that still differ from it are sent it.
+        self._listing_due_at = -math.inf
         # By model.
+        self._models: dict[str, Model] = {}
         self._pool: dict[str, Slots] = {}
+        # What the last deal started from, if it moved nothing.
+        self._left_alone: dict[str, tuple[object, ...]] = {}
         self._key_in_turn: bytes | None = None
         self._now = self._reweigh_at = 0.0
         self._lessons = 0
@@ -81,12 +95,20 @@ class Dealer:
         return bool(self._leaving) or any(e.status.stranded for e in self.attached.values())
 
     def configure(self, models: Sequence[Model]) -> None:
-        self._pool, self._is_stale = {model.name: pool_slots(model) for model in models}, True
-        listing = Pool({name: list(part) for name, part in self._pool.items()})
-        if listing != self._listing:
-            self._listing = listing
-            for connection in self.attached:
-                self.outbox[connection].append(listing)
+        named = {model.name: model for model in models}
+        if list(named.items()) == list(self._models.items()):
+            return
+        self._pool = {
+            name: self._pool[name] if self._models.get(name) == model else pool_slots(model)
+            for name, model in named.items()
+        }
+        self._models, self._left_alone, self._is_stale = named, {}, True
+        if (digest := digest_of(listing := listing_of(models))) != self._listing.digest:
+            self._listing = Pool(listing, digest)
+            if sum(map(len, listing.values())) >= _LARGE_POOL:
+                self._listing_due_at = self._now + _SETTINGS_SPREAD_S
+            for executor in self.attached.values():
+                self._send_listing(executor)
 
     def recount(self, partitions: int) -> None:
         self._partitions, self._is_stale = partitions, True
@@ -106,7 +128,7 @@ class Dealer:
         if self.is_settled:
             # A latecomer's slots have gone to others.
             executor.take_slots({})
-        self.outbox[executor.connection].append(self._listing)
+        self._send_listing(executor)
         if not executor.slots:
             # It must know which servers are being left alone before it gets slots on them.
             news = [other.news for other in self.attached.values() if other.news]
@@ -140,6 +162,7 @@ class Dealer:
     def hear(self, executor: Attached, last: Status) -> None:
         """The executor has a new status in place of `last`."""
         status = executor.status
+        self._send_listing(executor)
         if status.learned is not None:
             executor.news = executor.heard_at, (learned := Learned(status.learned))
             self._pass_on(learned, executor.connection)
@@ -206,6 +229,19 @@ class Dealer:
         check = Check(self._random.sample(down, min(len(down), _CHECKED_SERVERS)))
         self.outbox[self._random.choice(others).connection].append(check)
 
+    def _send_listing(self, executor: Attached) -> None:
+        """Only a digest, to the many that have the same servers."""
+        pool = self._listing
+        if executor.pool is pool:
+            return
+        if executor.status.listing == pool.digest:
+            pool = Pool(None, pool.digest)
+        elif executor.pool is not None and self._now < self._listing_due_at:
+            return
+        if pool != executor.pool:
+            executor.pool = pool
+            self.outbox[executor.connection].append(pool)
+
     def _processes(self) -> list[int]:
         return [executor.process for executor in self.attached.values()]
 
@@ -242,7 +278,8 @@ class Dealer:
     def _resize(self, now: float) -> None:
         before = self.demand.executors
         utilizations = [executor.status.utilization for executor in self.holders]
-        self.demand.observe(now, sum(utilizations))
+        fill = sum([e.load.text_bytes / e.load.most_text_bytes for e in self.holders])
+        self.demand.observe(now, max(sum(utilizations), _CORES_A_FULL_MEMORY * fill))
         if self.demand.executors != before:
             self._is_stale = True
         elif now >= self._reweigh_at and len(self.holders) > 1:
@@ -257,20 +294,24 @@ class Dealer:
         usual, weights = [e.weight for e in chosen], self._weigh_leaving(chosen)
         chosen += self._leaving
         down = {url for e in chosen for url in e.status.down if url in e.slots}
-        held = [e.slots for e in chosen]
         jobs, widths = sum([e.known_jobs for e in chosen]), [e.status.width for e in chosen]
         widths = widths if any(widths) and self._may_move_for(max(widths)) else []
-        shares: dict[Attached, Slots] = {e: {} for e in chosen}
+        shares: dict[Attached, dict[str, Slots]] = {e: {} for e in chosen}
         for name, part in self._pool.items():
             wide = [
                 min(width, self._steps([e]).normal.get(name, 0)) if e in self._leaving else width
                 for e, width in zip(chosen, widths, strict=False)
             ]
-            dealt = assign([part], held, down, usual + weights[name], jobs, wide)
+            held = [e.shares.get(name, e.slots) for e in chosen]
+            # Jobs matter only beside wide ones.
+            asked = part, held, part.keys() & down, usual + weights[name], jobs * any(wide), wide
+            dealt = held if asked == self._left_alone.get(name) else assign(*asked)
+            self._left_alone[name] = asked if dealt == held else ()
             for executor, share in zip(chosen, dealt, strict=True):
-                shares[executor] |= share
+                shares[executor][name] = share
         for executor in self.attached.values():
-            executor.take_slots(shares.get(executor, {}))
+            if not (own := shares.get(executor, {})) or own != executor.shares:
+                executor.take_slots(functools.reduce(operator.ior, own.values(), {}), own)
 
     def _trade_for(self, executor: Attached, tried: list[str]) -> None:
         """A step gives up only after the servers that others hold have had their chance."""
@@ -281,7 +322,7 @@ class Dealer:
 
     def _trade_for_stranded(self, executor: Attached, model: str, failed: list[str]) -> None:
         """A holder with no step cannot find that its server has recovered, so it gives that up."""
-        servers = set(self._listing.servers.get(model, ()))
+        servers = set(self._pool.get(model, ()))
         held = [url for url, count in executor.slots.items() if count and url in servers]
         idle = [e for e in self.holders + self._leaving if not self._steps([e]).has(model)]
         down = {url for e in self.attached.values() for url in e.status.down}
@@ -368,8 +409,10 @@ class Dealer:
         if key is None:
             fit = sparing_the_logs(fit, self._partitions)
         runners = sum(executor.profile.is_runner for executor in fit)
-        count = executors_wanted(list(self._pool.values()), self.demand.executors, runners)
-        return preferred(fit, count, key, self._partitions)
+        pool = list(self._pool.values())
+        spread = machines_wanted(pool, fit) if key is None else 1
+        count = executors_wanted(pool, max(self.demand.executors, spread), runners)
+        return preferred(fit, count, key, self._partitions, spread)
 
     def _send_holds(self) -> None:
         overstays, self._is_awaited = self.roster.filled(), self._are_slots_awaited()

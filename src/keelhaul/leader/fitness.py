@@ -46,9 +46,9 @@ def sparing_the_logs(fit: list[Attached], partitions: int) -> list[Attached]:
 
 
 def preferred(
-    fit: list[Attached], count: int, key: bytes | None, partitions: int
+    fit: list[Attached], count: int, key: bytes | None, partitions: int, machines: int
 ) -> list[Attached]:
-    """At most `count` of them. `key` is the one whose turn it is."""
+    """At most `count` of them, on `machines` or more. `key` is the one whose turn it is."""
     if len(fit) > _EXECUTORS_THAT_FILL_A_LEADER:
         count = min(count, len(fit) - any(executor.connection == LOCAL for executor in fit))
 
@@ -66,7 +66,11 @@ def preferred(
             zlib.crc32(profile.machine.encode()),
         )
 
-    return sorted(fit, key=rank)[:count]
+    ranked, firsts = sorted(fit, key=rank), dict[str, Attached]()
+    for executor in ranked:
+        if len(firsts) < machines:
+            firsts.setdefault(executor.profile.machine, executor)
+    return list(dict.fromkeys([*firsts.values(), *ranked]))[:count]
 
 
 def standing(status: Status) -> tuple[object, ...]:

@@ -254,8 +254,7 @@ class Handout:
         self.unpark(job)
         job.executor = job.last_executor = executor.connection
         executor.add(job)
-        if not job.record.is_background:
-            self.executors.placer.note_placed(executor)
+        self.executors.placer.note_placed(executor, job)
 
     def _take_back_all(self, executor: Attached) -> None:
         if self.executors.term is not None and (executor.jobs or executor.background_jobs):
@@ -315,7 +314,7 @@ def _appends_since(history: list[Entry], steps: int) -> list[Extend]:
 
 def _wants_background(executor: Attached) -> bool:
     has_room = len(executor.background_jobs) < executor.status.background_window
-    return has_room and not executor.is_behind
+    return has_room and executor.has_memory and not executor.is_behind
 
 
 def _background_fill(executor: Attached) -> float:

@@ -9,6 +9,7 @@ import math
 import statistics
 
 from keelhaul.leader.attached import Attached
+from keelhaul.leader.job import LiveJob
 from keelhaul.leader.protocol import Profile
 
 # An executor with this many times its due of the jobs, and a queue, gives the excess back.
@@ -27,12 +28,17 @@ class Placer:
         # The executors that take jobs.
         self.holders: dict[int, Attached] = {}
         # The holders' totals at the last weighing. The jobs include those placed since.
-        self._jobs = self._slots = self._strained = 0
+        self._jobs = self._slots = self._strained = self._most_text_bytes = 0
 
     @property
     def late_s(self) -> float:
         """The median of the holders' load signals. A few slow ones just get fewer of the jobs."""
         return statistics.median([each.status.late_s for each in self.holders.values()] or [0.0])
+
+    @property
+    def most_text_bytes(self) -> int:
+        """This partition's even part of the unpacked text that the holders have memory for."""
+        return self._most_text_bytes // self.partitions
 
     def next_in_turn(self, affinity: int, watcher: Profile | None = None) -> Attached | None:
         """Who should be offered a new job.
@@ -47,7 +53,7 @@ class Placer:
             chosen = self._beside(watcher)
         if chosen is None:
             for executor in self.holders.values():
-                if not executor.is_suspect and (chosen is None or executor.turn < chosen.turn):
+                if (chosen is None or executor.turn < chosen.turn) and executor.is_available:
                     chosen = executor
         if chosen is not None:
             chosen.turn += chosen.stride
@@ -55,22 +61,25 @@ class Placer:
 
     def overloaded(self) -> Attached | None:
         """A holder that has been refusing jobs, whose verdict is worth waiting for."""
-        return next((each for each in self.holders.values() if not each.status.has_room), None)
+        full = (each for each in self.holders.values() if not each.status.has_room)
+        return next((each for each in full if each.has_memory), None)
 
     def emptiest(self) -> Attached | None:
-        sound = (executor for executor in self.holders.values() if not executor.is_suspect)
+        sound = (executor for executor in self.holders.values() if executor.is_available)
         return min(sound, key=_load, default=None)
 
     def if_not_full(self, connection: int | None) -> Attached | None:
         executor = None if connection is None else self.holders.get(connection)
-        if executor is None or executor.is_suspect:
+        if executor is None or not executor.is_available:
             return None
         return executor if executor.known_jobs < executor.load.working_slots else None
 
-    def note_placed(self, executor: Attached) -> None:
+    def note_placed(self, executor: Attached, job: LiveJob) -> None:
         """Whatever makes this leader choose an executor makes the other leaders choose it too."""
-        executor.unreported_jobs += self.partitions - 1
-        self._jobs += self.partitions
+        executor.unreported_bytes += self.partitions * job.held_bytes
+        if not job.record.is_background:
+            executor.unreported_jobs += self.partitions - 1
+            self._jobs += self.partitions
 
     def weigh_loads(self) -> None:
         """Call a few times a second, and when the holders or their slots change."""
@@ -78,9 +87,10 @@ class Placer:
         self._jobs = sum([executor.likely_jobs + 1 for executor in holders])
         self._slots = sum([executor.load.working_slots for executor in holders])
         self._strained = sum([executor.status.strained for executor in holders])
+        self._most_text_bytes = sum([executor.load.most_text_bytes for executor in holders])
         mean = self._jobs / max(self._slots, 1)
         least_late_s = min((executor.status.late_s for executor in holders), default=0.0)
-        first = min((e.turn for e in holders if not e.is_suspect), default=0.0)
+        first = min((e.turn for e in holders if e.is_available), default=0.0)
         for executor in holders:
             pull = min(max((mean / _load(executor)) ** 2, _LEAST_PULL), _MOST_PULL)
             if (status := executor.status).strained:
@@ -116,7 +126,7 @@ class Placer:
         return next((home for home in homes if self._suits(home, affinity)), None)
 
     def _suits(self, home: Attached, affinity: int) -> bool:
-        if home.is_suspect or self._should_be_spared(home):
+        if not home.is_available or self._should_be_spared(home):
             return False
         # A lost cache costs more than an uneven load, so a conversation stays while its home has a
         # free slot. Only jobs that share one prompt and run at once are held to a fair share.
@@ -126,7 +136,7 @@ class Placer:
     def _beside(self, watcher: Profile) -> Attached | None:
         """A live job's text costs least if the job runs in the process that received it."""
         own = next((each for each in self.holders.values() if each.profile == watcher), None)
-        if own is None or own.is_suspect or self._should_be_spared(own):
+        if own is None or not own.is_available or self._should_be_spared(own):
             return None
         return own if self._is_within_due(own) else None
 

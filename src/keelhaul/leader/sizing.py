@@ -5,12 +5,16 @@ from collections.abc import Sequence
 from statistics import fmean
 
 from keelhaul.config.schema import Model
+from keelhaul.leader.attached import Attached
 from keelhaul.leader.protocol import Slots
 
 # Of the scarcest model.
 _LEAST_SLOTS_A_PARTITION = 16
 # A runner was started to be used, so it gets a share that is smaller than pooling would like.
 _LEAST_SLOTS_A_RUNNER = 4
+# No machine should have half of the running steps, which all start again if it is lost. A holder's
+# queue serves badly with few slots, so a tiny pool is not split for this.
+_LEAST_MACHINES, _LEAST_SLOTS_A_MACHINE = 3, 8
 # Well within what one process can keep busy. A pool gets its executors before its load comes.
 _SLOTS_AN_EXECUTOR = 2048
 # Fewer and busier executors cost less CPU a step. One is added when their mean utilization passes
@@ -51,6 +55,17 @@ def executors_wanted(pool: Sequence[Slots], demand: int, runners: int) -> int:
     slots = [count for part in pool if (count := sum(part.values()))] or [1]
     needed = max(demand, math.ceil(sum(slots) / _SLOTS_AN_EXECUTOR))
     return min(max(needed, min(runners, min(slots) // _LEAST_SLOTS_A_RUNNER)), min(slots))
+
+
+def machines_wanted(pool: Sequence[Slots], fit: Sequence[Attached]) -> int:
+    """How many the holders should be on. Where there are runners, no node is used for this."""
+    if all(len(part) < 2 for part in pool):
+        # Every step depends on one machine anyway, and one router sees all of a server's memory.
+        return 1
+    usable = [executor for executor in fit if executor.profile.is_runner] or fit
+    machines = len({executor.profile.machine for executor in usable})
+    scarcest = min((count for part in pool if (count := sum(part.values()))), default=0)
+    return max(1, min(_LEAST_MACHINES, machines, scarcest // _LEAST_SLOTS_A_MACHINE))
 
 
 def _servers(models: Sequence[Model]) -> int:

@@ -7,7 +7,7 @@ server's cached prefixes and idles the slot for a while, so as few as possible a
 import math
 import zlib
 from collections.abc import Collection, Sequence
-from itertools import chain
+from itertools import chain, filterfalse, takewhile
 
 from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Slots
@@ -16,41 +16,61 @@ from keelhaul.leader.protocol import Slots
 _SLACK = 0.1
 # A holder's slots of a model are spread over this many servers, so that it depends on no one.
 _LEAST_SERVERS = 3
+# With this many for each holder, no server is split. A router that holds part of a server cannot
+# see the rest of its KV memory.
+_WHOLE_SERVERS = 2
 
 
 def pool_slots(model: Model) -> Slots:
-    """A draining server has none, but stays listed, since somebody must still report on it."""
+    """A draining server has none, but is listed last, since somebody must still report on it."""
     # In hash order, so that neighbours in the file, which often fail together, land apart.
     urls = sorted(model.servers, key=lambda url: (zlib.crc32(url.encode()), url))
-    return dict.fromkeys(urls, model.slots) | dict.fromkeys(model.draining, 0)
+    draining = dict.fromkeys(model.draining, 0)
+    return dict.fromkeys(filterfalse(draining.__contains__, urls), model.slots) | draining
 
 
 def assign(
-    pool: Sequence[Slots],
+    capacity: Slots,
     held: Sequence[Slots],
     down: Collection[str],
     weights: Sequence[float] = (),
     jobs: int = 0,
     widths: Sequence[int] = (),
 ) -> list[Slots]:
-    """What each holder should have, given what it has. Earlier holders win a disputed slot.
+    """What each holder should have of one model. Earlier holders win a disputed slot.
 
-    Holders share each model's working slots by `weights`, or else equally, except that the slots
-    which their `jobs` leave idle go to those with wide jobs. A server that is down stays with its
-    holder, which notices when it is well again.
+    Holders share the working slots by `weights`, or else equally, except that the slots which their
+    `jobs` leave idle go to those with wide jobs. A server that is down stays with its holder, which
+    notices when it is well again. Python loops only over the servers that move or are split.
     """
-    assigned: list[Slots] = [{} for _ in held]
-    for capacity in pool if held else ():
-        parts = weights or [1] * len(held)
-        if any(widths):
-            working = sum(count for url, count in capacity.items() if url not in down)
-            if 0 < working - jobs < len(held) * max(widths):
-                served = min((working - jobs) / sum(widths), 1.0)
-                parts = [max(jobs, 1) / len(held) + served * width for width in widths]
-        shares = _assign_model(capacity, held, down, parts)
-        for slots, share in zip(assigned, shares, strict=True):
-            slots.update(share)
-    return assigned
+    if not held:
+        return []
+    free, working = dict(capacity), dict(capacity)
+    draining = dict.fromkeys(takewhile(lambda url: not capacity[url], reversed(capacity)), 0)
+    down = {url for url in down if url in capacity}
+    for url in chain(down, draining):
+        working.pop(url, None)
+    shares = [_claim(slots, free) for slots in held]
+    for url in list(filter(down.__contains__, free)):
+        _move(url, free[url], free, min(shares, key=len))
+    parts, is_whole = weights or [1] * len(held), len(working) >= _WHOLE_SERVERS * len(held)
+    if any(widths) and 0 < (idle := sum(working.values()) - jobs) < len(held) * max(widths):
+        served, is_whole = min(idle / sum(widths), 1.0), False
+        parts = [max(jobs, 1) / len(held) + served * width for width in widths]
+    if working:
+        _even_out(shares, free, working, down, parts, is_whole=is_whole)
+    for share in shares:
+        # Every job must reach every model, even if a slot then has two holders.
+        if working and share.keys() <= down:
+            share[next(iter(working))] = 1
+        elif not share and any(capacity.values()):
+            # Only a step can show that a failing server has recovered, and this holder's may be the
+            # only ones.
+            richest = max(shares, key=lambda each: sum(each.values()))
+            url = max(richest, key=richest.__getitem__)
+            _move(url, 1, richest if sum(richest.values()) > 1 else {url: 1}, share)
+    shares[0].update(draining)
+    return shares
 
 
 def trade(
@@ -69,31 +89,14 @@ def trade(
     return own, other
 
 
-def _assign_model(
-    capacity: Slots, held: Sequence[Slots], down: Collection[str], weights: Sequence[float]
-) -> list[Slots]:
-    free = dict(capacity)
-    shares: list[Slots] = [{} for _ in held]
-    for slots, share in zip(held, shares, strict=True):
-        for url in filter(capacity.__contains__, slots):
-            _move(url, min(slots[url], free.get(url, 0)), free, share)
-    for url in [url for url in free if url in down]:
-        _move(url, free[url], free, min(shares, key=len))
-    working = [url for url, count in capacity.items() if count and url not in down]
-    if working:
-        _even_out(shares, free, working, down, weights)
-    for share in shares:
-        # Every job must reach every model, even if a slot then has two holders.
-        if working and all(url in down for url in share):
-            share[working[0]] = 1
-        elif not share and any(capacity.values()):
-            # Only a step can show that a failing server has recovered, and this holder's may be the
-            # only ones.
-            richest = max(shares, key=lambda each: sum(each.values()))
-            url = max(richest, key=richest.__getitem__)
-            _move(url, 1, richest if sum(richest.values()) > 1 else {url: 1}, share)
-    shares[0].update({url: 0 for url, count in capacity.items() if not count})
-    return shares
+def _claim(slots: Slots, free: Slots) -> Slots:
+    """Takes out of `free` as many of these slots as it has."""
+    if slots.items() <= free.items() and all(slots.values()):
+        return dict(zip(slots, map(free.pop, slots), strict=True))
+    share: Slots = {}
+    for url in filter(free.__contains__, slots):
+        _move(url, min(slots[url], free[url]), free, share)
+    return share
 
 
 def _dues(has: list[int], total: int, weights: Sequence[float]) -> list[int]:
@@ -110,17 +113,26 @@ def _dues(has: list[int], total: int, weights: Sequence[float]) -> list[int]:
 def _even_out(
     shares: list[Slots],
     free: Slots,
-    working: list[str],
-    down: Collection[str],
+    working: Slots,
+    down: set[str],
     weights: Sequence[float],
+    *,
+    is_whole: bool,
 ) -> None:
-    has = [sum(count for url, count in share.items() if url not in down) for share in shares]
-    unheld = sum(free.values())
-    dues = _dues(has, sum(has) + unheld, weights)
+    has = [sum(s.values()) - sum(map(s.__getitem__, s.keys() & down)) for s in shares]
+    unheld, unit = sum(free.values()), next(iter(working.values())) if is_whole else 1
+    dues = _dues([count // unit for count in has], (sum(has) + unheld) // unit, weights)
+    dues = [due * unit for due in dues]
     lacks = [due - count for due, count in zip(dues, has, strict=True)]
     if not unheld and all(abs(lack) <= _SLACK * due for lack, due in zip(lacks, dues, strict=True)):
         return
     most_a_server = [math.ceil(due / min(_LEAST_SERVERS, len(working))) for due in dues]
+    if is_whole:
+        most_a_server = [unit] * len(shares)
+        for holder, share in enumerate(shares):
+            if sum(share.values()) < unit * len(share):
+                for url in [url for url in share if share[url] < unit and url not in down]:
+                    lacks[holder] += _move(url, share[url], share, free)
     for share, lack, most in zip(shares, lacks, most_a_server, strict=True):
         if lack < 0:
             _give_up(share, -lack, free, most, down)
@@ -128,9 +140,11 @@ def _even_out(
         # In reverse, so that servers leave the line cheaply as they are used up.
         line = list(reversed(free))
         for holder, share in enumerate(shares):
+            if lacks[holder] <= 0:
+                continue
             while line and line[-1] not in free:
                 line.pop()
-            for url in chain([url for url in share if url in free], reversed(line)):
+            for url in chain(list(filter(free.__contains__, share)), reversed(line)):
                 if lacks[holder] <= 0:
                     break
                 count = min(lacks[holder], free.get(url, 0), limits[holder] - share.get(url, 0))

@@ -1,7 +1,7 @@
 """The model id that each server answers with: one table for the whole cluster.
 
-Every process has a copy, which all its routers use. It commits what they add, as a document beside
-the settings, and merges in what the others have committed.
+Every process has a copy, which all its routers use. It tells the dealer what they add. The dealer
+commits the table as a document beside the settings, and every process merges that in.
 """
 
 from collections.abc import Collection, Iterator
@@ -43,19 +43,15 @@ class IdTable(msgspec.Struct, frozen=True, array_like=True):
 
 class ModelIds:
     def __init__(self) -> None:
-        # How many changes were made here, as opposed to merged in.
-        self.own_changes = 0
-        self._reloads = 0
+        self._reloads = self._committed_reloads = 0
+        # Those whose entries here have not been seen in a committed table.
+        self._uncommitted: dict[_Key, None] = {}
         # In the order of their last changes.
         self._servers: dict[_Key, _Seen] = {}
 
     def note_reload(self, models: Collection[Model]) -> None:
         """The operator accepts the changes that have been seen, and no later ones."""
         self._reloads += 1
-        self.own_changes += 1
-        # Nodes of 0.6.0 would take any id from a server whose entry is older than a reload.
-        for key in list(self._servers):
-            self._update(key)
         for model in models:
             for url in _sources(*model.servers):
                 seen = self._seen(model, url)
@@ -118,7 +114,20 @@ class ModelIds:
     def table(self) -> IdTable:
         return IdTable(self._reloads, list(self._servers.items()))
 
+    def uncommitted(self) -> IdTable | None:
+        if not self._uncommitted and self._reloads == self._committed_reloads:
+            return None
+        return IdTable(self._reloads, [(key, self._servers[key]) for key in self._uncommitted])
+
     def merge(self, table: IdTable) -> None:
+        """From a committed table."""
+        self._committed_reloads = table.reloads
+        self.add(table)
+        for key, seen in table.servers:
+            if seen == self._servers[key]:
+                self._uncommitted.pop(key, None)
+
+    def add(self, table: IdTable) -> None:
         self._reloads = max(self._reloads, table.reloads)
         for key, seen in table.servers:
             if key not in self._servers or seen > self._servers[key]:
@@ -127,8 +136,7 @@ class ModelIds:
     def inherit(self, table: IdTable) -> None:
         """From a file of 0.5.0, where a server's name still had its query."""
         servers = [((asked, url.partition("?")[0]), seen) for (asked, url), seen in table.servers]
-        self.merge(IdTable(table.reloads, servers))
-        self.own_changes += len(servers)
+        self.add(IdTable(table.reloads, servers))
 
     def prune(self, models: Collection[Model]) -> None:
         if len(self._servers) > _MOST_FORMER_SERVERS:
@@ -136,6 +144,7 @@ class ModelIds:
             former = [key for key in self._servers if key not in present]
             for key in former[:-_MOST_FORMER_SERVERS]:
                 del self._servers[key]
+                self._uncommitted.pop(key, None)
 
     def _has_consent(self, model: Model, model_id: str) -> bool:
         """In a rolling change, consent to one server's new id covers the servers that follow."""
@@ -202,11 +211,10 @@ class ModelIds:
     def _update(self, key: _Key, **ids: str) -> None:
         seen = self._servers.get(key, _UNSEEN)
         self._put(key, replace(seen, reloads=self._reloads, version=seen.version + 1, **ids))
-        self.own_changes += 1
 
     def _put(self, key: _Key, seen: _Seen) -> None:
         self._servers.pop(key, None)
-        self._servers[key] = seen
+        self._servers[key], self._uncommitted[key] = seen, None
 
 
 def _list_of(url: str) -> str:

@@ -451,6 +451,7 @@ class PolicyRouter:
                 return
             learned, levels, speeds, overload, resting = astuple(news)
             self.state.rests.hear(now, resting)
+            self.state.rests.obey(now, resting, self.state.servers)
             if learned is None:
                 return
             self.policy.adopt_overload(overload)

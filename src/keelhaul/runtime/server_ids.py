@@ -1,7 +1,8 @@
-"""Commits the model ids that this process's routers have seen, and gives them the others'."""
+"""Has the dealer commit the model ids that this process has seen, and takes in the others'."""
 
 import asyncio
-from collections.abc import Callable
+import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import msgspec
@@ -10,6 +11,7 @@ from keelhaul.config.schema import Config, with_adapters_filled_in
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.compression import decompress
 from keelhaul.jobs.problem import Problem
+from keelhaul.peers.requests import NoteIds
 from keelhaul.routing.model_ids import IdTable, ModelIds
 from keelhaul.runtime.cluster_settings import ClusterSettings
 from keelhaul.settings.schema import pack
@@ -29,17 +31,24 @@ class ServerIds:
         self._nonce: int | None = None
         settings.on_operators_word = self._accept_new_ids
 
-    async def run(self) -> None:
-        committed = 0
+    async def run(
+        self, is_dealer: Callable[[], bool], tell_dealer: Callable[[NoteIds], Awaitable[object]]
+    ) -> None:
+        """Changes are told again until they show in the table, since a dealer may be lost."""
+        told, told_at = None, 0.0
         while True:
             await next_tick(_COMMIT_S)
             self.take_committed()
-            if (changes := self._ids.own_changes) != committed and self._settings.is_in_touch:
-                with suppress(Problem):
+            if (news := self._ids.uncommitted()) is None or not self._settings.is_in_touch:
+                continue
+            pause_s = _PAUSE_S_A_SERVER * sum(len(model.servers) for model in self._config().models)
+            with suppress(Problem):
+                if is_dealer():
                     await self._settings.amend(_DOCUMENT, self._body)
-                    committed = changes
-                servers = sum(len(model.servers) for model in self._config().models)
-                await asyncio.sleep(servers * _PAUSE_S_A_SERVER)
+                    await asyncio.sleep(pause_s)
+                elif news != told or time.monotonic() - told_at > pause_s + _COMMIT_S:
+                    await tell_dealer(NoteIds(news))
+                    told, told_at = news, time.monotonic()
 
     def take_committed(self) -> None:
         document = self._settings.documents.get(_DOCUMENT)
@@ -52,6 +61,6 @@ class ServerIds:
         self.take_committed()
         self._ids.note_reload(with_adapters_filled_in(self._config().models))
 
-    def _body(self) -> bytes:
+    def _body(self) -> bytes | None:
         self.take_committed()
-        return pack(self._ids.table())
+        return pack(self._ids.table()) if self._ids.uncommitted() else None

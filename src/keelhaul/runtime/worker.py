@@ -23,9 +23,11 @@ from keelhaul.consensus.changes import Progress
 from keelhaul.consensus.membership import Membership
 from keelhaul.disk.monitor import Reopen
 from keelhaul.disk.opening import open_once_there_is_room
+from keelhaul.eventloop.cores import usable_memory_bytes
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
+from keelhaul.executor.memory import most_text_bytes
 from keelhaul.executor.settings_gate import KnownSettings
 from keelhaul.gateway.budget_check import BudgetObstacles
 from keelhaul.gateway.caller import Caller
@@ -118,6 +120,7 @@ class Worker:
         self.executor = ExecutorHost(
             profile, config(), counters, load, self.stir, self.model_ids, self._spending
         )
+        self.executor.core.memory.most_bytes = most_text_bytes(usable_memory_bytes(), workers)
         self.executor.core.demand = vitals.demand
         self.executor.core.settings_gate.known = self._known_settings
         if settings.are_usable:
@@ -157,7 +160,8 @@ class Worker:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._measure_load())
             tasks.create_task(self._settings.follow(self.layout.id, self))
-            tasks.create_task(self._server_ids.run())
+            tell_dealer = partial(self.ask_any_node, 0, result=object)
+            tasks.create_task(self._server_ids.run(self._is_dealer, tell_dealer))
             tasks.create_task(self._record_vitals())
             tasks.create_task(Standby(self.uplinks).run())
             ask_leader = partial(self.ask_any_node, 0, result=UsageNews)
@@ -219,6 +223,7 @@ class Worker:
                 tell_partitions=self._tell_partitions,
             )
             partition.recount(self.generations)
+            partition.note_ids = self.model_ids.add
             partition.leader.billing.count = self._spending.tally.count_answer
             partition.guests.tell_own_process = partial(
                 self.uplinks[number].hear, own.identity.name
@@ -399,6 +404,9 @@ class Worker:
 
     def count_forwarded(self, tenant: str, model: str, tokens: int) -> None:
         self.executor.usage.count_forwarded(tenant, model, tokens)
+
+    def _is_dealer(self) -> bool:
+        return 0 in self.partitions and self.partitions[0].replica.serves(0)
 
     def _read_roster(self) -> None:
         self.executor.hear_roster(Roster.of(self._settings.documents.get(ROSTER)))

@@ -1,6 +1,6 @@
 """Which servers are being left alone, so that they still are once their slots have moved."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from keelhaul.routing.interface import Failure, Fault
 from keelhaul.routing.pool.server import Refused, Server
@@ -37,6 +37,13 @@ class Rests:
         if news:
             kept = {url: each for url, each in self._heard.items() if now - each[0] < _BELIEVED_S}
             self._heard = kept | {url: (now, rest) for url, rest in news.items()}
+
+    def obey(self, now: float, news: RestNews, held: Mapping[str, Server]) -> None:
+        """A `Retry-After` binds every router that has slots on the server."""
+        for url, (throttled_s, refused, *_) in news.items():
+            server = held.get(url)
+            if throttled_s > 0 and server is not None and server.throttled_until is None:
+                server.throttle(now, now + throttled_s, _THROTTLED, refused)
 
     def resume(self, now: float, server: Server) -> None:
         """The router has just been given slots on the server."""
