@@ -19,5 +19,23 @@ An append also takes two read indexes, so those waits used up its 6 s. With 0.5 
 
 **Limit.** Steps' outputs pass no window.
 
-**Seen again, on a crowded machine.** In one of three runs beside the other heavy tests, 170 of 1,782 replies were 504 in place of `busy`, with no change of leader. On quiet cores the test passed three times of three, as did 0.7.0's.
-The cause was not traced, and it is not known whether 0.7.0 does the same under that load. The test is unchanged, but now runs after the others, so it no longer covers a machine that is also short of CPU.
+**Seen again, on a crowded machine.** This test and C156's each failed once beside the other heavy tests, with 10% and 19% of 504s. The first guess, that 0.8.0's longer commit cycle had caused it, was wrong: 0.7.0 gave the same times to a tenth of a second.
+
+**Second cause.** An append made three round trips: a read index, the commit and another read index. In C156's flood that took 5.7 of its 6 s with nothing else running, so any delay ended in doubt.
+
+**Fix.** A node checks an append against its own replica when outputs cannot change the verdict, and the leader sees whether the job has moved on. The leader answers with the index of the new entry. Its commit shows that it still led, so the node reads the job at that index. A repeat proposes nothing, and still takes a read index.
+
+**Third cause.** A window widens for slow disks, and the estimate of a write's time takes 7 s to fade after a stall of 2.5 s. With quick disks again, the window let in 10 s of text. The estimate now counts only while round trips take under 1 s.
+
+Each figure is from one run, on two cores.
+
+| | before | after |
+| --- | --- | --- |
+| An append at a quiet follower, p50 | 60 ms | 9 ms |
+| The same with 30 ms each way | 270 ms | 129 ms |
+| C156's flood: the slowest append after the first 2 s | 5.7 s | 3.5 s |
+| The same beside 14 busy processes: 504s; changes of leader | 1,000; 2 | 0; 0 |
+| This test beside 6 busy processes: 504s | 25 | 0 |
+| 504s and 503s, other than `busy`, later than 5 s after a stall of every disk | 946, with the first fix alone | 0 |
+
+**Cost.** C156's flood saved 2,500 appends where it had saved 3,700. The likely reason is that appends no longer hold up the commits of their own outputs, which share the links. Appends that are under way when every disk stalls for 5 s still get 504.

@@ -13,7 +13,7 @@ from support.floods import elections, narrow, noise, why
 from support.machines import machines_in
 from support.waiting import repeating
 
-pytestmark = [pytest.mark.heavy, pytest.mark.alone]
+pytestmark = [pytest.mark.heavy]
 
 
 def flood(tmp_path, *, as_appends):

@@ -177,3 +177,17 @@ async def test_the_same_jobs_are_first_after_a_restart(sessions):
     )
     assert before == after
     assert len(Counter(before)) > 2
+
+
+async def test_only_an_append_that_is_new_stands_for_a_read_index(sessions):
+    """A repeat proves nothing of who leads, so its sender must not read at that entry's index."""
+    job = await sessions.begin("tenant")
+    record = Appended(job.key_hash, job.nonce, 1, 1, False, pack_steps((StepRequest(output="a"),)))
+    request = AddSteps(0, job.key_hash, job.job_id, record)
+    shard = sessions.replica.shards[0]
+
+    index = await sessions.serve_confirmed(request)
+
+    assert index <= shard.commit
+    assert shard.log.after(index - 1)[0].record == record
+    assert await sessions.serve_confirmed(request) is None

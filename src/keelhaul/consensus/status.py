@@ -14,6 +14,8 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.consensus.writes import SLOW_SYNC_S, Writes
 
 _NEWEST_PROTOCOL = attrgetter("memberships.newest.protocol")
+# No distance on earth makes a round trip this long.
+_QUEUED_S = 1.0
 
 
 class ReplicaStatus:
@@ -135,6 +137,14 @@ class ReplicaStatus:
     def quorum_sync_s(self) -> float:
         """The longest that the fastest quorum in reach has lately taken to save a write."""
         return self._detector.quorum_sync_s
+
+    @property
+    def sync_allowance_s(self) -> float:
+        """The time of a write for which a window of text may be widened.
+
+        The estimate outlasts a disk's stall, so it does not count once text queues on the links.
+        """
+        return self.quorum_sync_s if self._detector.quorum_round_trip_s < _QUEUED_S else 0.0
 
     @property
     def witnessing_s(self) -> float:

@@ -77,7 +77,7 @@ class JobPath:
         self._caller, self._tell_lead = caller, tell_lead
         self._lead: Lead | None = None
         self._results = Results(replica, jobs, self._archived, read_barrier)
-        self._new_text = TextWindow(lambda: replica.quorum_sync_s)
+        self._new_text = TextWindow(lambda: replica.sync_allowance_s)
         self._lists = room_for_lists()
         self.front = Front(replica, jobs, caller, condition, read_barrier)
         self._unstored = UnstoredJobs(replica, self.serve)
