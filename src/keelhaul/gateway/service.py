@@ -33,6 +33,7 @@ from keelhaul.config.permitted import may_see_images, models_named_by
 from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
+from keelhaul.eventloop.rounds import Rounds
 from keelhaul.gateway import submission
 from keelhaul.gateway.attending import Leases
 from keelhaul.gateway.budget_check import budget_refusal, needs_money
@@ -86,6 +87,8 @@ _FEED_MOST_S = 7.5
 _SLOW_FEED = "The feed could not be read in time."
 # News of more partitions reaches every sound process well within this time.
 _NEWS_S = 2.0
+# For each partition, since a round asks them all. Anyone may ask for the health, at any rate.
+_HEALTH_GAP_S = 0.025
 _READS_FIRST = Refusal("This node needs its CPU for reads of the jobs that it has accepted.", 2.0)
 _BUDGET_UNKNOWN = Refusal("This node has yet to hear what is left of the `budget_per_day`.", 2.0)
 _STATES_WORST_FIRST = ("down", "recovering", "up")
@@ -116,6 +119,7 @@ class NodeService(Generic[_Worker]):
         self._leases: dict[int, Leases] = {}
         self._cpu_at_start = CpuQueue()
         self._secrets = SecretCheck(partial(self.reports, whole_cluster=True))
+        self._health_rounds = Rounds(self._ask_health, self._health_gap_s)
 
     @property
     def cpu(self) -> CpuQueue:
@@ -513,6 +517,12 @@ class NodeService(Generic[_Worker]):
         return await self._ask(0, requests.Reconfigure(wanted), MembershipChange)
 
     async def health(self) -> ClusterHealth:
+        return await self._health_rounds()
+
+    def _health_gap_s(self) -> float:
+        return _HEALTH_GAP_S * (self.worker.generations.partitions if self.worker else 0)
+
+    async def _ask_health(self) -> ClusterHealth:
         """A node is only as well as its worst worker."""
         causes: list[str] = []
         views, runners = [], set()

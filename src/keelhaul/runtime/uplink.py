@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -29,7 +30,7 @@ from keelhaul.runtime.guests import Guest, Members
 from keelhaul.telemetry.alerts import Alert
 
 _log = logging.getLogger(__name__)
-_HEALTH_S = 5.0
+_HEALTH_S, _SLOW_S = 5.0, 0.2
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members | Lead | Drafts).decode
 
@@ -149,15 +150,28 @@ class Uplink:
         ]
 
     async def health(self) -> msgspec.Raw:
-        """A ready node's view if any is ready, since requests go to whichever node takes them."""
-        links = self._links(is_own=False).values()
-        replies, view = [self._calls.call(link, Health()) for link in links], None
+        """A ready node's view if any is ready, since requests go to whichever node takes them.
+
+        One more node is asked whenever an answer is slow or not ready. Asking all at once let a
+        few load balancers' checks fill the nodes (journal/one-pool-on-separate-machines.md).
+        """
+        links = list(self._links(is_own=False).values())
+        links.sort(key=lambda link: (not link.is_on_standby, random.random()))
+        replies, view = set[asyncio.Future[msgspec.Raw]](), None
         try:
-            for reply in asyncio.as_completed(replies, timeout=_HEALTH_S):
-                with suppress(Problem, Interrupted, TimeoutError):
-                    view = await reply
-                    if msgspec.msgpack.decode(view)[0] is None:
-                        break
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_HEALTH_S):
+                    while links or replies:
+                        if links and not (link := links.pop()).closed:
+                            replies.add(self._calls.call(link, Health()))
+                        if not replies:
+                            continue
+                        await asyncio.wait(replies, timeout=_SLOW_S, return_when="FIRST_COMPLETED")
+                        for reply in [each for each in replies if each.done()]:
+                            replies.remove(reply)
+                            with suppress(Problem, Interrupted):
+                                if msgspec.msgpack.decode(view := reply.result())[0] is None:
+                                    return view
         finally:
             for each in replies:
                 # A refusal that nobody looked at would be logged.
