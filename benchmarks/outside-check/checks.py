@@ -1,0 +1,335 @@
+"""Checks a record against the promises. Each check yields the breaches that it finds."""
+
+import collections
+import json
+import math
+
+import toy
+from cluster import PRICES, TOKENS_PER_MINUTE
+
+UNSTORED_S = 900
+# The time that the manual gives deleted text to leave the log, and some slack.
+ERASED_S = 140
+CRASHES = "kill", "kill-worker", "kill-all", "wipe", "restore"
+CHECKS = []
+
+
+def check(function):
+    CHECKS.append(function)
+    return function
+
+
+class Record:
+    def __init__(self, events):
+        self.of = collections.defaultdict(list)
+        for event in sorted(events, key=lambda event: event["at"]):
+            self.of[event["kind"]].append(event)
+        self.options = self.of["options"][0]
+        self.calls = {call["call"]: call for call in self.of["call"]}
+        self.call_of = {t["job"]: self.calls[t["call"]] for t in self.of["try"] if t["job"]}
+        self.submitted = {job["ids"][0]: job for job in self.of["job"]}
+        self.reads = collections.defaultdict(list)
+        for read in self.of["read"]:
+            if not read.get("foreign"):
+                self.reads[read["job"]].append(read)
+        self.last = {r["job"]: r for r in self.of["read"] if r["status"] == 200}
+        self.deleting, self.deleted = (
+            {job: event["at"] for event in reversed(self.of[kind]) for job in event["jobs"]}
+            for kind in ("deleting", "deleted")
+        )
+
+    def kept_s(self, call):
+        return min(
+            self.options["retention"], UNSTORED_S if call.get("store") is False else math.inf
+        )
+
+    def may_be_gone(self, job, at):
+        call = self.call_of.get(job, {"at": self.reads[job][0]["began"] if self.reads[job] else at})
+        # A job that was submitted is first read within a minute, unless the cluster is down.
+        began = call["at"] - 60 * (job not in self.call_of)
+        return at >= min(self.deleting.get(job, math.inf), began + self.kept_s(call))
+
+    def faults_near(self, began, ended, slack_s=10):
+        return [f for f in self.of["fault"] if f["began"] <= ended and began <= f["at"] + slack_s]
+
+
+def whole_text(part):
+    return part["text"] + (json.loads(part["arguments"])["query"] if part["arguments"] else "")
+
+
+@check
+def outputs_follow_from_their_prompts(record):
+    for job, read in record.last.items():
+        call = record.call_of.get(job)
+        prompts = [call["prompt"]] if call else record.submitted.get(job, {}).get("prompts", ())
+        for prompt, step in zip(prompts, read["steps"], strict=False):
+            if flaw := toy.flaw(prompt, whole_text(step), is_whole=True):
+                yield f"{job}: {flaw}"
+
+
+@check
+def clients_get_the_committed_text(record):
+    for each in record.of["try"]:
+        text = whole_text(each) if each["is_whole"] else each["text"]
+        if flaw := toy.flaw(record.calls[each["call"]]["prompt"], text, is_whole=each["is_whole"]):
+            yield f"{each['job']} at {each['machine']}: {flaw}"
+        read = record.last.get(each["job"])
+        if each["is_whole"] and read and [text] != list(map(whole_text, read["steps"])):
+            yield f"{each['job']}: the client's answer is not the job's"
+
+
+@check
+def requests_are_kept_as_sent(record):
+    for job, reads in record.reads.items():
+        sent = record.call_of[job]["prompt"] if job in record.call_of else None
+        sent = sent or record.submitted.get(job, {}).get("input")
+        for read in reads:
+            if sent and read.get("input", sent) != sent:
+                yield f"{job} at {read['machine']} shows another request"
+
+
+@check
+def one_key_is_one_job(record):
+    for call, count in collections.Counter(c["call"] for c in record.call_of.values()).items():
+        if count > 1:
+            yield f"call {call} made {count} jobs"
+    yield from (f"{job['ids']}" for job in record.of["job"] if len(set(job["ids"])) > 1)
+
+
+@check
+def no_job_is_lost(record):
+    for job, reads in record.reads.items():
+        for read in reads:
+            if read["status"] == 404 and not record.may_be_gone(job, read["at"]):
+                yield f"{job} is missing at {read['machine']}"
+            elif read.get("audit") and read["status"] not in (200, 404):
+                yield f"{job} cannot be read at {read['machine']}: {read['detail']}"
+
+
+@check
+def jobs_end_for_a_reason(record):
+    for job, read in record.last.items():
+        call, code = record.call_of.get(job, {}), (read["error"] or {}).get("code")
+        if read.get("audit") and read["state"] not in ("completed", "failed"):
+            yield f"{job} never ended"
+        is_excused = (
+            (code == "cancelled" and call and "Idempotency-Key" not in call["headers"])
+            or (code == "timed_out" and "budget" in read["error"]["message"])
+            # A live step fails with its server if it cannot be continued.
+            or (code == "unusable_output" and "had begun to stream" in read["error"]["message"])
+        )
+        if code and not is_excused:
+            yield f"{job} failed: {read['error']}"
+
+
+@check
+def reads_never_go_back(record):
+    for job, reads in record.reads.items():
+        reads = [read for read in reads if read["status"] == 200]
+        for later in reads:
+            for earlier in (read for read in reads if read["at"] < later["began"]):
+                is_undone = later["steps"][: len(earlier["steps"])] != earlier["steps"]
+                has_changed = earlier["state"] in ("completed", "failed") and any(
+                    earlier[name] != later[name] for name in ("state", "version")
+                )
+                if later["version"] < earlier["version"] or is_undone or has_changed:
+                    yield f"{job} went back at {later['machine']}"
+
+
+@check
+def deleted_and_foreign_jobs_are_not_served(record):
+    for read in record.of["read"]:
+        is_deleted = read["began"] > record.deleted.get(read["job"], math.inf) + 5
+        if read["status"] == 200 and (is_deleted or read.get("foreign")):
+            yield f"{read['job']} was served to {read['tenant']} at {read['machine']}"
+
+
+@check
+def lists_and_feeds_hold_each_job_once(record):
+    for listing in record.of["listing"]:
+        counts = collections.Counter(listing["jobs"])
+        for job in {*record.last, *counts}:
+            least = not record.may_be_gone(job, listing["at"])
+            most = listing["began"] < record.deleted.get(job, math.inf) + 5
+            if not least <= counts[job] <= most:
+                yield f"{listing['path']} at {listing['machine']} has {job} {counts[job]} times"
+
+
+@check
+def requests_are_answered(record):
+    for each in record.of["request"] + record.of["try"]:
+        faults = record.faults_near(each["began"], each["at"])
+        is_frozen = any(f["name"].startswith("pause") for f in faults)
+        said = f"{each.get('path', each.get('call'))} at {each['machine']}: {each['status']}"
+        reason = each.get("detail") or each.get("error") or ""
+        is_refusal = "busy" in f"{each.get('code')} {reason}"
+        if each["kind"] == "request" and each["at"] - each["began"] > 12 and not is_frozen:
+            yield f"{said} after {each['at'] - each['began']:.1f} s"
+        elif each["status"] in (400, 422, 500) or (
+            each["status"] in (503, 504) and not (faults or is_refusal)
+        ):
+            yield f"{said} {reason}"
+
+
+@check
+def streams_break_only_in_faults(record):
+    for each in record.of["try"]:
+        is_broken = each["status"] == 200 and not each["is_whole"]
+        if is_broken and not record.options["breaks"]:
+            faults = record.faults_near(each["began"], each["at"])
+            if all(fault["name"] in ("stop", "repartition") for fault in faults):
+                yield f"{each['job']} at {each['machine']}: {each['error']}"
+
+
+@check
+def servers_are_not_overfilled(record):
+    ends = {each["request"]: each["at"] for each in record.of["served"]}
+    running = collections.defaultdict(list)
+    for began in record.of["began"]:
+        # The server may see a request's end a moment after the next one's start.
+        now, end = began["at"], ends.get(began["request"], 0) - 0.15
+        others = running[began["server"]] = [at for at in running[began["server"]] if at > now]
+        others += [end] * (end > now)
+        # A process that is paused or cut off keeps its requests open.
+        faults = record.faults_near(now, now, 8)
+        is_excused = any(f["name"].startswith(("pause", "cut", "mute", "deafen")) for f in faults)
+        if len(others) > record.options["slots"] and not is_excused:
+            yield f"{began['server']} ran {len(others)} requests at {now:.2f}"
+
+
+@check
+def tenants_have_their_own_salts(record):
+    pairs = {
+        (each["who"], each["salt"]) for each in record.of["began"] if each["who"] and each["salt"]
+    }
+    if not len(pairs) == len(dict(pairs)) == len({salt for _, salt in pairs}):
+        yield f"{sorted(pairs)}"
+
+
+def tokens_of(served):
+    return served["prompt_tokens"] + served["completion_tokens"]
+
+
+@check
+def the_quota_holds_and_counts_once(record):
+    served = [each for each in record.of["served"] if each["who"] == "limited"]
+    crashes = [fault for fault in record.of["fault"] if fault["name"] in CRASHES]
+    for each in record.of["try"]:
+        if record.calls[each["call"]]["tenant"] != "limited":
+            continue
+        began = each["began"]
+        surely = sum(
+            tokens_of(s)
+            for s in served
+            if s["whole"]
+            and each["at"] - 55 < s["at"] < began - 6
+            and not any(-1 < crash["began"] - s["at"] < 4 for crash in crashes)
+        )
+        if each["is_whole"] and surely > TOKENS_PER_MINUTE:
+            yield f"{each['job']} was accepted after {surely} tokens"
+        # Counts may age late by an outage, and a request with no usage is counted by an estimate.
+        outage_s = sum(f["at"] - f["began"] for f in record.faults_near(began - 70, began))
+        lately = [s for s in served if began - 70 - outage_s < s["at"] < each["at"] + 1]
+        at_most = sum(tokens_of(s) if s["whole"] else 400 for s in lately)
+        if "quota_exceeded" in (each["error"] or "") and at_most < TOKENS_PER_MINUTE * 0.9:
+            yield f"a call was refused at {began:.1f} after {at_most} tokens"
+
+
+def billed(record):
+    return sum(
+        (each["prompt_tokens"] * PRICES["input"] + each["completion_tokens"] * PRICES["output"])
+        / 1e6
+        for each in record.of["served"]
+        if each["server"] == "paid"
+    )
+
+
+@check
+def the_budget_holds(record):
+    if billed(record) > record.options["budget"]:
+        yield f"the provider billed {billed(record):.3f}"
+
+
+@check
+def usage_counts_nothing_twice(record):
+    for usage in record.of["usage"]:
+        counted = sum(row["answers"] for row in usage["rows"])
+        known = sum(len(read["steps"]) for read in record.last.values())
+        answered = {each["call"] for each in record.of["try"] if each["is_whole"]}
+        in_doubt = {each["call"] for each in record.of["try"] if each["status"] in (None, 200, 504)}
+        may_lose = any(f["name"] in (*CRASHES, "upgrade") for f in record.of["fault"])
+        if counted > known + len(in_doubt - answered) or (counted < known and not may_lose):
+            yield f"it has {counted} answers, and the clients saw {known}"
+        cost = sum(row["cost"] + row["discarded_cost"] for row in usage["rows"])
+        if cost > billed(record) + 1e-6:
+            yield f"it has a cost of {cost:.3f}, and the provider billed {billed(record):.3f}"
+
+
+@check
+def nothing_stays_reserved(record):
+    for pool in record.of["pool"]:
+        yield from (
+            f"{each}" for each in pool["servers"] if each["running"] or each["reserved_tokens"]
+        )
+
+
+@check
+def text_leaves_the_disks_with_its_last_job(record):
+    """A text may stay while any call that holds it has a job that is kept, or may have one."""
+    tries = collections.defaultdict(list)
+    for each in record.of["try"]:
+        tries[each["call"]].append(each)
+    until = collections.defaultdict(float)
+    for name, call in record.calls.items():
+        job = next((each["job"] for each in tries[name] if each["job"]), None)
+        ended = max(each["at"] for each in tries[name]) + 20 * (job not in record.last)
+        # An expired job leaves with its segment, at most one more retention later.
+        kept_s = record.kept_s(call)
+        kept_s *= 2.15 if kept_s == record.options["retention"] else 1
+        gone = min(record.deleted.get(job, math.inf), ended + kept_s)
+        for mark in call["marks"] + toy.marks(*(t["text"] + t["arguments"] for t in tries[name])):
+            until[mark] = max(until[mark], gone + ERASED_S)
+    for scan in record.of["disk"]:
+        for file, marks in scan["files"].items():
+            if left := [mark for mark in marks if until.get(mark, math.inf) < scan["began"]]:
+                yield f"{scan['node']}/{file} still has {len(left)} texts, such as {left[0]}"
+    for scan in record.of["bucket"]:
+        if scan["is_emptied"] and scan["row_bytes"] > 400 * len(record.last):
+            yield f"the bucket still has {scan['row_bytes']} bytes of rows"
+
+
+@check
+def commands_work_and_nothing_is_logged_as_a_bug(record):
+    yield from (
+        f"{each['argv']}: {each['output']}" for each in record.of["command"] if each["code"]
+    )
+    yield from (f"{each['machine']}: {each['line']}" for each in record.of["logged"])
+    yield from (each["error"] for each in record.of["aborted"])
+
+
+def breaches(events):
+    record = Record(events)
+    return {each.__name__: found for each in CHECKS if (found := list(dict.fromkeys(each(record))))}
+
+
+def figures(events):
+    record = Record(events)
+    streams = [t for t in record.of["try"] if record.calls[t["call"]]["stream"] and t["text"]]
+    broken = [each for each in streams if each["error"]]
+    return {
+        "jobs": len(record.last),
+        "failed": collections.Counter(
+            r["error"]["code"] for r in record.last.values() if r["error"]
+        ),
+        "deleted": len(record.deleted),
+        "reads": len(record.of["read"]),
+        "streams": len(streams),
+        "joined": sum(step["joined"] for read in record.last.values() for step in read["steps"]),
+        "ended in an error": len(broken),
+        "faults": len(record.of["fault"]),
+        "billed": round(billed(record), 2),
+        "answers in usage": [sum(r["answers"] for r in u["rows"]) for u in record.of["usage"]],
+        "answers seen": sum(len(read["steps"]) for read in record.last.values()),
+        "texts on disks": [len(set().union(*scan["files"].values())) for scan in record.of["disk"]],
+        "bucket's bytes": [scan["row_bytes"] for scan in record.of["bucket"]],
+    }

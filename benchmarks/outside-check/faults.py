@@ -1,0 +1,167 @@
+"""What is done to the cluster. Each fault is undone, and all are ready, before the next."""
+
+import asyncio
+import shutil
+import signal
+import time
+
+
+class Faults:
+    def __init__(self, cluster, record, random):
+        self.cluster, self.record, self.random = cluster, record, random
+        self.processes = cluster.processes
+
+    async def run(self, name):
+        """A name may choose its target, as in `kill:n0`."""
+        name, _, target = name.partition(":")
+        on_servers, on_nodes = name.endswith("server"), name in ("wipe", "restore", "cut-link")
+        cluster = self.cluster
+        choices = cluster.servers if on_servers else cluster.nodes if on_nodes else cluster.machines
+        target, began = target or self.random.choice(choices), time.time()
+        print(f"{time.strftime('%X')} {name} {target}", flush=True)
+        try:
+            await getattr(self, name.replace("-", "_"))(target)
+            await cluster.ready()
+        finally:
+            self.record("fault", name=name, target=target, began=began)
+
+    async def a_while(self):
+        await asyncio.sleep(self.random.uniform(1, 7))
+
+    async def command(self, *argv):
+        code, output = await self.cluster.command(*argv)
+        self.record("command", argv=list(map(str, argv)), code=code, output=output)
+        return code
+
+    async def end(self, names, number):
+        for name in names:
+            if number == signal.SIGTERM:
+                self.processes[name].popen.terminate()
+            else:
+                self.processes[name].signal_all(number)
+        for name in names:
+            code = await self.processes[name].ended()
+            if number == signal.SIGTERM:
+                self.record("command", argv=["SIGTERM", name], code=code, output="")
+
+    async def kill(self, name):
+        await self.end([name], signal.SIGKILL)
+        await self.a_while()
+        self.cluster.start(name)
+
+    async def pause(self, name):
+        self.processes[name].signal_all(signal.SIGSTOP)
+        await self.a_while()
+        self.processes[name].signal_all(signal.SIGCONT)
+
+    kill_server, pause_server = kill, pause
+
+    async def refuse_all(self, _):
+        """Every server refuses work, and one recovers well before the others."""
+        first, *others = self.random.sample(self.cluster.servers, len(self.cluster.servers))
+        for servers in [first, *others], [first], others:
+            for server in servers:
+                self.processes[server].signal_all(signal.SIGUSR1)
+            await asyncio.sleep(8)
+
+    async def stop(self, machine):
+        await self.end([machine], signal.SIGTERM)
+        self.cluster.start(machine)
+
+    def a_worker(self, machine):
+        """Workers are the processes that hold a machine's connections."""
+        family = self.processes[machine].family()
+        return self.random.choice([each for each in family if each.net_connections("tcp")])
+
+    async def kill_worker(self, machine):
+        self.a_worker(machine).kill()
+        await self.a_while()
+        if not self.processes[machine].is_running:
+            self.cluster.start(machine)
+
+    async def pause_worker(self, machine):
+        (worker := self.a_worker(machine)).suspend()
+        await self.a_while()
+        if worker.is_running():
+            worker.resume()
+
+    async def hold(self, directions):
+        self.cluster.cut(directions)
+        await asyncio.sleep(self.random.uniform(3, 9))
+        self.cluster.cut([])
+
+    async def cut(self, machine):
+        pairs = [[machine, other] for other in self.cluster.machines]
+        await self.hold(pairs + [pair[::-1] for pair in pairs])
+
+    async def mute(self, machine):
+        await self.hold([[machine, other] for other in self.cluster.machines])
+
+    async def deafen(self, machine):
+        await self.hold([[other, machine] for other in self.cluster.machines])
+
+    async def cut_link(self, node):
+        other = self.random.choice([each for each in self.cluster.machines if each != node])
+        await self.hold([[node, other], [other, node]])
+
+    async def wipe(self, node):
+        await self.end([node], signal.SIGKILL)
+        shutil.rmtree(self.cluster.data(node))
+        self.cluster.start(node)
+
+    async def back_up(self, node):
+        backup = self.cluster.folder / "backups" / f"{node}-{time.time_ns()}"
+        backup.parent.mkdir(exist_ok=True)
+        # A node that is still copying ended jobs gives no backup.
+        for _ in range(20):
+            argv = "backup", "--data", self.cluster.data(node), "--to", backup
+            if (outcome := await self.cluster.command(*argv))[0] == 0:
+                return backup
+            self.record("refused backup", output=outcome[1])
+            await asyncio.sleep(2)
+        raise RuntimeError(f"{node} gave no backup: {outcome[1]}")
+
+    async def restore(self, node):
+        backup = await self.back_up(node)
+        await self.a_while()
+        await self.end([node], signal.SIGKILL)
+        shutil.rmtree(self.cluster.data(node))
+        await self.command("restore", "--from", backup, "--data", self.cluster.data(node))
+        self.cluster.start(node)
+
+    async def restart_all(self, number, program=None):
+        await self.end(self.cluster.runners, number)
+        await self.end(self.cluster.nodes, number)
+        self.cluster.program = program or self.cluster.program
+        for machine in self.cluster.machines:
+            self.cluster.start(machine)
+
+    async def kill_all(self, _):
+        await self.restart_all(signal.SIGKILL)
+
+    async def stop_all(self, _):
+        await self.restart_all(signal.SIGTERM)
+
+    async def upgrade(self, _):
+        await self.restart_all(signal.SIGTERM, self.cluster.options.keelhaul)
+
+    async def repartition(self, _):
+        self.cluster.partitions *= 2
+        await self.command("repartition", "--partitions", self.cluster.partitions)
+
+    async def recover(self):
+        """Loses every disk, and goes on with one node from two backups."""
+        cluster = self.cluster
+        first, second = [await self.back_up(node) for node in cluster.nodes[:2]]
+        await self.end(cluster.machines, signal.SIGKILL)
+        shutil.rmtree(cluster.folder / "data")
+        (cluster.folder / "data").mkdir()
+        node = cluster.nodes[0]
+        await self.command("restore", "--from", first, "--data", cluster.data(node))
+        # The relays answer on the old nodes' ports, so those seem to be up.
+        await self.command("recover", "--force", "--data", cluster.data(node), "--from", second)
+        cluster.nodes = cluster.machines = [node]
+        cluster.start(node)
+        await cluster.ready()
+        if cluster.options.bucket:
+            await self.command("adopt-bucket")

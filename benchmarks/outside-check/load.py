@@ -1,0 +1,201 @@
+"""What the users do: agents' conversations, long streams, jobs with tools, and reading back."""
+
+import asyncio
+import secrets
+
+import toy
+from clients import PASSING, summary
+from protocols import PARAMETERS, PROTOCOLS, Turn
+
+# What becomes of a conversation's turns.
+FATES = "kept", "some deleted", "previous deleted", "all deleted", "some erased", "some unstored"
+
+
+def texts_of(turns):
+    return [text for turn in turns for text in (turn.text, turn.arguments)]
+
+
+class Load:
+    def __init__(self, clients, options):
+        self.clients, self.options = clients, options
+        self.record, self.random = clients.record, clients.random
+        self.is_over = False
+        self.jobs = {}  # The tenant of each acknowledged job.
+
+    async def run(self):
+        options = self.options
+        users = [self.agent] * options.agents + [self.stream] * options.streams
+        users += [self.job] * options.jobs + [self.reader, self.reader, self.limited, self.payer]
+        await asyncio.gather(*map(self.repeat, users))
+
+    async def repeat(self, user):
+        while not self.is_over:
+            await asyncio.sleep(self.random.uniform(0.1, 0.4))
+            await user()
+
+    def chance(self, share):
+        return self.random.random() < share
+
+    def order(self, tenant, words, *, call=False, think=0):
+        return f" [words={words} pace=30 call={int(call)} think={think} who={tenant}]"
+
+    async def call(self, tenant, protocol, turns, body, headers, *, tries=40, hang_up_s=None):
+        """Repeats a call that has a key until it is answered. Gives the answer, or None."""
+        texts = texts_of(turns)
+        call = {"call": secrets.token_hex(6), "tenant": tenant, "protocol": protocol}
+        options = {name: body.get(name) for name in ("stream", "store", "previous_response_id")}
+        about = {"prompt": toy.digest(*texts), "marks": toy.marks(*texts), "headers": headers}
+        self.record("call", **call, **about, **options, tools="tools" in body)
+        for _ in range(tries if "Idempotency-Key" in headers else 1):
+            answer, status = await self.clients.chat(call, body, headers, hang_up_s)
+            if answer.job:
+                self.jobs[answer.job] = tenant
+            if answer.is_whole:
+                await self.clients.read(tenant, answer.job)
+                return answer
+            has_failed = status == 200 and answer.job and await self.has_failed(tenant, answer.job)
+            if has_failed or status not in (200, *PASSING):
+                break
+            hang_up_s = None
+            await asyncio.sleep(0.3)
+        return None
+
+    async def has_failed(self, tenant, job):
+        job = await self.clients.read(tenant, job)
+        return job is None or job["status"] == "failed"
+
+    async def agent(self):
+        """A growing conversation. Some fork, and another tenant sends some of the same turns."""
+        random, clients = self.random, self.clients
+        tenant, other = random.sample(["ann", "bob"], 2)
+        protocol, fate, tag = (
+            random.choice(list(PROTOCOLS)),
+            random.choice(FATES),
+            secrets.token_hex(6),
+        )
+        session = {"Keelhaul-Session": tag} if self.chance(0.5) else {}
+        is_chain = protocol == "responses" and self.chance(0.6) and not self.options.upgrade_from
+        is_keyed, has_tools = self.chance(0.8 if session else 0.3), self.chance(0.8)
+        turns, answers, deletions = [], [], []
+        for _ in range(random.randint(3, self.options.turns)):
+            if self.is_over:
+                break
+            if len(turns) > 2 and self.chance(0.1):
+                turns = turns[: 2 * random.randrange(1, len(turns) // 2)]
+            size = random.choice([100, 3000, 9000, 30_000] if turns else [500, 12_000, 70_000])
+            think = random.choice([0, 0, 0, 6])
+            order = self.order(
+                tenant, random.choice([3, 9, 30]), call=self.chance(0.7), think=think
+            )
+            asked = [
+                *turns,
+                Turn("user", toy.user_text(size) + order, turns[-1].call_id if turns else ""),
+            ]
+            body = {"model": "auto", "stream": self.chance(0.6)}
+            body |= PROTOCOLS[protocol].body(asked, has_tools)
+            if self.chance(0.1):
+                copy = [
+                    *asked[:-1],
+                    Turn("user", toy.user_text(99) + self.order(other, 5), asked[-1].call_id),
+                ]
+                twin = body | PROTOCOLS[protocol].body(copy, has_tools)
+                if answer := await self.call(other, protocol, copy, twin, session):
+                    await clients.read(tenant, answer.job, foreign=True)
+                    if fate == "all deleted" or self.chance(0.5):
+                        await clients.delete(other, answer.job)
+            if is_chain and turns and fate in ("kept", "all deleted"):
+                body |= PROTOCOLS[protocol].body(asked[-1:], has_tools)
+                body["previous_response_id"] = turns[-1].id
+            headers = session | ({"Idempotency-Key": secrets.token_hex(8)} if is_keyed else {})
+            is_marked = self.chance(0.5) and not self.options.upgrade_from
+            if fate == "some erased" and is_marked:
+                headers["Keelhaul-Tags"] = tag
+            if fate == "some unstored" and is_marked and protocol != "messages":
+                body["store"] = False
+            if fate == "previous deleted" and answers:
+                deletions.append(asyncio.create_task(self.delete_soon(tenant, answers.pop().job)))
+            if (answer := await self.call(tenant, protocol, asked, body, headers)) is None:
+                continue
+            turns = [*asked, answer]
+            answers.append(answer)
+            if fate == "some deleted" and self.chance(0.5):
+                await clients.delete(tenant, answers.pop(random.randrange(len(answers))).job)
+            if tag in clients.tagged and self.chance(0.3):
+                await clients.erase(tenant, tag)
+            await asyncio.sleep(random.uniform(0, self.options.think_s))
+        await asyncio.gather(*deletions)
+        if fate == "all deleted":
+            random.shuffle(answers)
+            await asyncio.gather(*(self.delete_soon(tenant, answer.job) for answer in answers))
+
+    async def delete_soon(self, tenant, job):
+        await asyncio.sleep(self.random.uniform(0, 0.03))
+        await self.clients.delete(tenant, job)
+
+    async def stream(self):
+        random = self.random
+        tenant, protocol = random.choice(["ann", "bob"]), random.choice(list(PROTOCOLS))
+        think, has_tools = random.choice([0, 0, 0, 30]), self.chance(0.5)
+        order = self.order(tenant, random.randint(60, 250), call=self.chance(0.5), think=think)
+        turns = [Turn("user", toy.user_text(random.choice([100, 3000])) + order)]
+        body = {"model": "auto", "stream": True, **PROTOCOLS[protocol].body(turns, has_tools)}
+        headers = {"Idempotency-Key": secrets.token_hex(8)} if self.chance(0.7) else {}
+        hang_up_s = random.uniform(0.1, 2) if self.chance(0.1) else None
+        await self.call(tenant, protocol, turns, body, headers, hang_up_s=hang_up_s)
+
+    async def small_call(self, tenant, model):
+        turns = [
+            Turn("user", toy.user_text(1200 if model == "auto" else 99) + self.order(tenant, 20))
+        ]
+        body = {"model": model, "max_tokens": 30, "timeout_s": 20}
+        body |= PROTOCOLS["chat"].body(turns, False)
+        await self.call(tenant, "chat", turns, body, {}, tries=1)
+
+    async def limited(self):
+        await self.small_call("limited", "auto")
+
+    async def payer(self):
+        await self.small_call("payer", "paid")
+
+    async def job(self):
+        """Several steps, of which some call a tool and wait for its result."""
+        random, clients = self.random, self.clients
+        tenant, text = random.choice(["ann", "bob"]), toy.user_text(random.choice([100, 20_000]))
+        tool = {"type": "function", "function": {"name": "look", "parameters": PARAMETERS}}
+        steps = [
+            {"instruction": toy.user_text(1) + self.order(tenant, random.randint(4, 40), call=True)}
+            | ({"tools": [tool]} if self.chance(0.3) else {})
+            for _ in range(random.randint(2, 5))
+        ]
+        key = {"Idempotency-Key": secrets.token_hex(8)}
+        instructions = [step["instruction"] for step in steps]
+        ids = []
+        for _ in range(2):
+            body = {"input": text, "steps": steps}
+            job, about = await clients.surely(tenant, "POST", "/v1/jobs", body, key)
+            ids += [job["id"]] if about["status"] in (200, 202) else []
+        if not ids:
+            return
+        self.jobs[ids[0]], results = tenant, {}
+        while (job := await clients.read(tenant, ids[0], "?wait=2")) and not job["error"]:
+            if job["status"] == "completed":
+                break
+            for call in job.get("tool_calls") or ():
+                result = results.setdefault(call["step"], toy.user_text(200))
+                body = {"results": [{"tool_call_id": call["id"], "output": result}]}
+                await clients.surely(tenant, "POST", f"/v1/jobs/{ids[0]}/tool_results", body)
+        seen, prompts = [text], []
+        for place, step in enumerate(summary(job)["steps"] if job else ()):
+            prompts.append(toy.digest(*seen, instructions[place]))
+            seen += [step["text"], step["arguments"], results.get(place, "")]
+        about = {"input": toy.digest(text), "prompts": prompts}
+        self.record("job", ids=ids, tenant=tenant, **about)
+
+    async def reader(self):
+        """Reads a job's request back, which is most often that of a recent job."""
+        jobs = list(self.jobs)
+        for job in self.random.sample(jobs[-300:], min(2, len(jobs))) + jobs[-1:]:
+            await self.clients.read(self.jobs[job], job, "?include=request", ask=self.clients.once)
+        if jobs:
+            job = self.random.choice(jobs)
+            await self.clients.read(self.jobs[job], job, "?include=request", ask=self.clients.once)
