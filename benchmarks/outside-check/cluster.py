@@ -76,9 +76,10 @@ class Cluster:
     def data(self, node):
         return self.folder / "data" / node
 
-    def host(self, source, target):
+    def peer(self, source, target):
         """Where `source` finds `target`: at a relay, unless they are the same machine."""
-        return f"127.0.{self.machines.index(source) + 1}.{self.machines.index(target) + 1}"
+        host = f"127.0.0.{self.machines.index(target) + 2}"
+        return host, self.port + 50 + 16 * self.machines.index(source)
 
     def server_port(self, server):
         return self.port + 20 + [*self.servers, "paid"].index(server)
@@ -102,7 +103,7 @@ class Cluster:
                 {
                     "name": node,
                     "api": self.url(node).removeprefix("http://"),
-                    "peer": f"{self.host(machine, node)}:{self.port + 50}",
+                    "peer": "{}:{}".format(*self.peer(machine, node)),
                 }
                 for node in nodes or self.nodes
             ],
@@ -129,7 +130,7 @@ class Cluster:
         if name in self.nodes:
             place = "node", "--name", name, "--data", self.data(name)
         elif name in self.runners:
-            peer = f"{self.host(name, name)}:{self.port + 50}"
+            peer = "{}:{}".format(*self.peer(name, name))
             place = "runner", "--api", self.url(name).removeprefix("http://"), "--peer", peer
         else:
             return self.start_server(name)
@@ -149,9 +150,10 @@ class Cluster:
 
     async def start_all(self):
         routes = [
-            [source, node, self.host(source, node), self.host(node, node), self.port + 50 + offset]
+            [source, node, host, port + offset, self.peer(node, node)[1] + offset]
             for source in self.machines
             for node in self.nodes
+            for host, port in [self.peer(source, node)]
             for offset in range(MOST_PARTITIONS)
             if source != node
         ]

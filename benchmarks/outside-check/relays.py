@@ -2,7 +2,7 @@
 
     python relays.py ROUTES CUTS
 
-ROUTES lists `[source, target, host, target_host, port]`. CUTS lists `[sender, receiver]`, and is
+ROUTES lists `[source, target, host, port, target_port]`. CUTS lists `[sender, receiver]`, and is
 read at each SIGHUP.
 """
 
@@ -42,8 +42,8 @@ async def main(routes_file, cuts_file):
         cuts[:] = json.loads(cuts_file.read_text())
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, read_cuts)
-    for source, target, host, target_host, port in json.loads(routes_file.read_text()):
-        handler = functools.partial(relay, source, target, target_host, port)
+    for source, target, host, port, target_port in json.loads(routes_file.read_text()):
+        handler = functools.partial(relay, source, target, host, target_port)
         await asyncio.start_server(handler, host, port)
     await asyncio.Event().wait()
 

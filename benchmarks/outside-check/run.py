@@ -39,7 +39,7 @@ def parse_options():
         "--keelhaul", default=str(Path(sys.executable).with_name("keelhaul")), help="the program"
     )
     option("--upgrade-from", help="an earlier release's program, to run until the fault `upgrade`")
-    option("--port", type=int, default=18000, help="the first of 70 ports")
+    option("--port", type=int, default=18000, help="the first of 200 ports")
     option("--seed", type=int, default=1, help="of the load and the faults, but not their timing")
     option("--faults", default=FAULTS, help="methods of faults.py, in order")
     option("--gap", type=float, default=6, help="seconds of load before and after each fault")
@@ -137,7 +137,7 @@ class Run:
     def read_logs(self):
         for log in self.options.out.glob("[nr][0-9].log"):
             for line in log.read_text().splitlines():
-                if re.search(r"Traceback|u[0-9a-f]{60}|outside-check-key", line):
+                if re.search(r'"level":"error"|Traceback|u[0-9a-f]{60}|outside-check-key', line):
                     self.record("logged", machine=log.stem, line=line[-600:])
 
 
