@@ -48,6 +48,18 @@ def test_they_send_to_each_other_about_once_a_second_and_stay_in_reach(requests_
     assert all(peer.round_trip_s < 0.2 and peer.slowness < 1.01 for peer in peers)
 
 
+def test_an_idle_follower_seldom_reviews_its_state_and_a_busy_one_always_does():
+    def reviews(requests_per_s):
+        cluster = calm(5, requests_per_s=requests_per_s)
+        replica = cluster.replica(1)
+        before = replica._ticks
+        cluster.wait(10)
+        return replica._ticks - before
+
+    assert 20 <= reviews(0) <= 35
+    assert reviews(100) >= 95
+
+
 def test_a_small_cluster_is_never_quiet():
     assert not quiet_nodes(calm(4))
 

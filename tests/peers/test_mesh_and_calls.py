@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import gc
+import socket
 import ssl
 import time
 import weakref
@@ -13,7 +14,7 @@ from support.certificates import self_signed
 from keelhaul.jobs.problem import Problem, busy
 from keelhaul.local.ports import free_ports
 from keelhaul.peers.calls import CallMessage, Calls, Interrupted
-from keelhaul.peers.link import FORMAT, SILENCE_S, STANDBY_SILENCE_S, framed
+from keelhaul.peers.link import FORMAT, SILENCE_S, framed
 from keelhaul.peers.mesh import Mesh, Security
 
 SECRET = b"sixteen-or-more-characters"
@@ -29,7 +30,8 @@ class End:
         self.calls = Calls(self.serve)
         self.addresses = other = {1 - number: (("127.0.0.1", ports[1 - number]),)}
         greeting = f"private greeting {number}".encode()
-        self.mesh = Mesh(lambda: other, lambda: greeting, Security(lambda: [secret]), self)
+        self.secrets = [secret]
+        self.mesh = Mesh(lambda: other, lambda: greeting, Security(self.secrets.copy), self)
         self.task = asyncio.create_task(self.mesh.run("127.0.0.1", ports[number]))
 
     async def serve(self, raw):
@@ -261,7 +263,7 @@ async def test_a_link_on_standby_outlasts_its_usual_silence_and_wakes_for_a_call
         dialled, accepted = await on_standby(first, second)
         for end in first, second:
             end.mesh._clock.waking_s += 2 * SILENCE_S
-            end.mesh._review_links(with_standby=True)
+            end.mesh._review_links()
         assert not (dialled.closed or accepted.closed) and dialled.silent_s == 0
         assert await first.ask("again") == "AGAIN"
         assert first.mesh.outgoing[1] is dialled
@@ -279,16 +281,57 @@ async def test_either_end_can_wake_it_even_as_the_other_stands_by():
         assert not (dialled.is_on_standby or accepted.is_on_standby)
 
 
-@pytest.mark.parametrize("how", ["is silent for long", "is doubted", "was stopped"])
+@pytest.mark.parametrize("how", ["is doubted", "was stopped"])
 async def test_a_link_on_standby_closes_if_it(how):
     async with pair() as (first, second, _):
         dialled, _ = await on_standby(first, second)
         clock = first.mesh._clock
-        if how == "is silent for long":
-            clock.waking_s += STANDBY_SILENCE_S + 1
-        elif how == "is doubted":
+        if how == "is doubted":
             dialled.wake(silent_s=SILENCE_S + 1)
         else:
             clock.ticked_at = time.monotonic() - SILENCE_S - 1
-        first.mesh._review_links(with_standby=True)
+        first.mesh._review_links()
         assert dialled.closed
+
+
+async def test_the_kernel_watches_both_ends_of_a_link_on_standby():
+    async with pair() as (first, second, _):
+        for link in await on_standby(first, second):
+            own = link._transport.get_extra_info("socket")
+            assert own.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+
+
+async def test_the_listening_end_can_ask_a_link_on_standby_for_life():
+    async with pair() as (first, second, _):
+        dialled, accepted = await on_standby(first, second)
+        accepted.wake(silent_s=1.0)
+        await until(lambda: accepted.silent_s < 1.0)
+        assert not (accepted.closed or dialled.is_on_standby)
+
+
+async def test_a_link_on_standby_follows_a_rotation_and_closes_on_a_removed_secret():
+    async def use(end, secrets, for_s):
+        end.secrets[:] = secrets
+        end.mesh._review_links()
+        end.mesh._clock.waking_s += for_s
+        end.mesh._review_links()
+
+    async with pair() as (first, second, _):
+        dialled, accepted = await on_standby(first, second)
+        await use(second, [SECRET, b"new"], 0)
+        await use(first, [b"new", SECRET], 2.5)
+        await until(lambda: accepted._inward.secret == b"new")
+        assert dialled.is_on_standby and accepted.is_on_standby
+        await use(first, [b"new"], 5.5)
+        assert dialled.closed
+
+
+async def test_a_peer_that_is_away_is_dialled_as_soon_as_it_is_back():
+    async with pair() as (first, _, _):
+        assert await first.ask("hello") == "HELLO"
+        first.mesh.note_away([1])
+        first.mesh.outgoing[1].close()
+        await asyncio.sleep(0.5)
+        assert 1 not in first.mesh.outgoing
+        first.mesh.note_away([])
+        assert await first.ask("again") == "AGAIN"

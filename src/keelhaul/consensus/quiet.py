@@ -25,6 +25,8 @@ class Quiet:
         self.is_at_ease = False
         # The peers that are quiet too, and so are left out of most heartbeats.
         self._fellows: set[int] = set()
+        # While every peer in reach is a fellow or the leader: the leader, and whom it last missed.
+        self._calm: tuple[Peer, list[int]] | None = None
         # On the pause-aware clock.
         self._troubled_at = 0.0
         self._told_all_at = self._told_awake_at = -math.inf
@@ -58,10 +60,32 @@ class Quiet:
             self.is_quiet, self._fellows = is_quiet, set()
             self._outbox.tell_all = True
             self._outbox.wants_reply |= not is_quiet
+        self._calm = None
+        is_among_fellows = len(self._fellows) + 1 == len(self._fitness.up_peers)
+        if self.is_at_ease and is_among_fellows and leader is not None and word is not None:
+            self._calm = detector.peers[leader], word.misses
+
+    def rest(self, now: float) -> bool:
+        """Stands in for a review, if that would only find that the leader has spoken again."""
+        if self._calm is None:
+            return False
+        (leader, misses), detector = self._calm, self._detector
+        word = leader.heartbeat
+        if word is None or word.fading or word.misses != misses:
+            return False
+        # It must have answered since the last tick, and that tick must be recent.
+        if leader.answered_at < detector.waking_s or now - leader.received_at >= self._prompt_s:
+            return False
+        detector.note_time(now)
+        detector.vouch_for(self._fellows, leader.heard_at)
+        detector.witness(word.witnessed)
+        return True
 
     def heard(self, node: int, *, is_quiet: bool) -> None:
         if not is_quiet:
             self._fellows.discard(node)
+            if self._calm is not None and self._calm[0] is not self._detector.peers[node]:
+                self._calm = None
 
     def ask_for_due_heartbeats(self, now: float) -> None:
         # A follower at ease is ticked only once for each heartbeat.

@@ -19,7 +19,7 @@ from keelhaul.storage.bucket.upload import require_sound
 from keelhaul.storage.errors import BucketError
 
 _log = logging.getLogger(__name__)
-_POLL_S = 0.2
+_POLL_S = 0.5
 _RETRY_S = 1.0
 _BUCKET_RETRY_S = 10.0
 _PAGE_BYTES = 4 << 20

@@ -83,8 +83,12 @@ class GroupCommit:
     def show_life(self, now: float) -> None:
         """In a long turn of the loop no timer runs, and peers would take the silence for death."""
         if time.monotonic() > self._overdue_at and self._replica.others:
-            self._send(self._replica.keep_alive(now))
+            self.beat_now(now)
             self._mesh.pulse()
+
+    def beat_now(self, now: float) -> None:
+        """Sends the regular heartbeat without waiting for a cycle."""
+        self._send(self._replica.keep_alive(now))
 
     def economize(self, late_s: float, partitions: int, *, is_refusing: bool) -> None:
         """Call each tick, with the worse of this process's lateness and its executors'."""

@@ -7,14 +7,19 @@ wake-up, and its peers' heartbeats arrive in one burst. Clocks that differ lose 
 
 import asyncio
 import time
+from weakref import WeakKeyDictionary
 
 # A busy leader sends its entries at multiples of this. Busy executors take in their outputs once in
 # each cycle too, just in time for the next, so that a step seldom waits for both.
 CYCLE_S = 0.0125
+# The period of an idle process's timers.
+IDLE_TICK_S = 0.25
 # The loop rounds timers to milliseconds, so one may fire just before its multiple.
 _EARLY_S = 0.002
 # Read once, so that a wall clock which jumps or stops cannot change how often a timer fires.
 _WALL_OFFSET_S = time.time() - time.monotonic()
+_Ticks = dict[float, list[asyncio.Future[None]]]
+_waiting = WeakKeyDictionary[asyncio.AbstractEventLoop, _Ticks]()
 
 
 def until_tick_s(period_s: float, ahead_s: float = 0.0) -> float:
@@ -23,5 +28,19 @@ def until_tick_s(period_s: float, ahead_s: float = 0.0) -> float:
     return period_s + early_s - (time.monotonic() + _WALL_OFFSET_S + ahead_s + early_s) % period_s
 
 
-async def next_tick(period_s: float) -> None:
-    await asyncio.sleep(until_tick_s(period_s))
+def next_tick(period_s: float) -> asyncio.Future[None]:
+    """All that wait for one period share a timer, which costs more than they do."""
+    loop = asyncio.get_running_loop()
+    if (by_period := _waiting.get(loop)) is None:
+        by_period = _waiting[loop] = {}
+    if period_s not in by_period:
+        by_period[period_s] = []
+        loop.call_later(until_tick_s(period_s), _wake, by_period, period_s)
+    by_period[period_s].append(tick := loop.create_future())
+    return tick
+
+
+def _wake(by_period: _Ticks, period_s: float) -> None:
+    for tick in by_period.pop(period_s):
+        if not tick.done():
+            tick.set_result(None)

@@ -1,5 +1,6 @@
 """An executor's side of one partition: which node leads it, and what is on its way there."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from keelhaul.admission.output_window import OutputWindow
@@ -36,6 +37,8 @@ class Attachment:
         # From the leader's latest ping.
         self.echo, self.economizes = 0.0, False
         self.counts = JobCounts()
+        # The driver sets this. A leader whose link is on standby is told only what is urgent.
+        self.is_on_standby: Callable[[], bool] = bool
         self.outbox: list[Notice] = []
         # Each partition has its own, so that one with no leader holds up no other's outputs.
         self.window = OutputWindow[Output]()

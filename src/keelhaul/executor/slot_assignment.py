@@ -130,6 +130,10 @@ class SlotAssignment:
             self._occupy()
 
     @property
+    def is_waking(self) -> bool:
+        return self._waking_ticks > 0
+
+    @property
     def is_throttled(self) -> bool:
         """Whether any server was, at the last survey."""
         return "throttled" in self._states.values()

@@ -18,6 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.eventloop.request_context import RequestContext
+from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import DEPOSED, NOT_LEADER, Lag, Problem, not_leader, unavailable
 from keelhaul.peers import requests
 from keelhaul.peers.calls import Calls, Interrupted
@@ -75,6 +76,8 @@ class Caller:
         # By node. Waits are not counted, since they say nothing of its speed.
         self._outstanding = Counter[str]()
         self._asked_at: dict[str, float] = {}
+        # This one includes the requests that went straight to the leader.
+        self._used_at: dict[str, float] = {}
         self._failed_at: dict[str, float] = {}
         self._unwell: set[str] = set()
         self._hopeless_at = -math.inf
@@ -182,14 +185,16 @@ class Caller:
         if not nodes:
             return self._lead.leader
         node = min(nodes, key=self.preference) if self.preference else nodes[choice % len(nodes)]
-        if self.preference:
-            self._asked_at[node] = self._now()
+        self._used_at[node] = self._now()
         return node
 
     def relies_on(self, node: str, within_s: float) -> bool:
-        """Whether that node leads, or may, or has lately been chosen for a request."""
-        is_recent = self._now() - self._asked_at.get(node, -math.inf) < within_s
-        return is_recent or not self._lead.term or self._lead.leader == node
+        """Whether that node has lately been chosen for a request."""
+        return self._now() - self._used_at.get(node, -math.inf) < within_s
+
+    @property
+    def knows_leader(self) -> bool:
+        return bool(self._lead.term)
 
     def _way_to_leader(self, tried: set[str]) -> tuple[str, Link | None] | None:
         """Straight there if the link is sound, or else through a node that may have a better."""
@@ -239,6 +244,7 @@ class Caller:
             reply = self._calls.call(link, request)
         is_brief = not (isinstance(request, requests.Read) and request.wait_s)
         self._outstanding[node] += is_brief
+        self._used_at[node] = self._now()
         try:
             return await reply
         finally:
@@ -250,10 +256,13 @@ class Caller:
     async def keep_probing(self) -> None:
         """Find the nodes that are slow or not ready, so that no client's request has to."""
         while True:
-            await asyncio.sleep(_PROBE_EVERY_S)
+            await next_tick(_PROBE_EVERY_S)
             links = self._copies()
             if self.preference:
                 links = {node: link for node, link in links.items() if not link.is_on_standby}
+            if not links:
+                self._unwell = set()
+                continue
             well: set[str] = set()
             with suppress(TimeoutError):
                 async with asyncio.timeout(_PROBE_S) as limit:

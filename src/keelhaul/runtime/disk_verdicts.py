@@ -11,7 +11,7 @@ from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Problem
 from keelhaul.peers.requests import JudgeDisks, Request
 
-_POLL_S = 0.2
+_POLL_S, _WHILE_UP_S = 0.2, 0.5
 
 
 class DiskVerdicts:
@@ -32,7 +32,7 @@ class DiskVerdicts:
                 async with asyncio.TaskGroup() as tasks:
                     for number in self._verdicts:
                         tasks.create_task(self._follow(number))
-            await next_tick(_POLL_S)
+            await next_tick(_WHILE_UP_S)
 
     async def _follow(self, number: int) -> None:
         while not self._replica.up:

@@ -17,7 +17,8 @@ from keelhaul.backends.client import ModelClient
 from keelhaul.backends.redaction import for_log
 from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.starts import Starts
-from keelhaul.eventloop.ticks import next_tick
+from keelhaul.eventloop.ticks import IDLE_TICK_S, next_tick
+from keelhaul.executor.attachment import DEALER
 from keelhaul.executor.audience import Audience
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
@@ -48,6 +49,8 @@ from keelhaul.telemetry.counters import Counters, add
 
 _log = logging.getLogger(__name__)
 _FIRST_PROBE_S = 0.3
+# For this long after its last job, the executor is ticked at the full rate.
+_BUSY_S = 5.0
 # No scorer is waited for past this part of a job's `timeout_s`.
 _SCORED_PART = 0.8
 
@@ -103,6 +106,9 @@ class ExecutorHost:
         # Each node's latest invitation or its end, until this process has the cluster's settings.
         self._early: dict[tuple[int, str], Iterable[Order]] | None = {}
         self._follows_at = math.inf
+        # When it last had a job or a request.
+        self.worked_at = self._now()
+        self._idle_tick: asyncio.Future[None] | None = None
         self.configure(config, is_committed=False)
 
     def configure(self, config: Config, *, is_committed: bool) -> None:
@@ -132,6 +138,10 @@ class ExecutorHost:
             self._early[partition, node] = orders
             return
         self.core.receive(self._now(), node, orders, partition)
+        if self._idle_tick is not None and self.core.has_work:
+            self.worked_at, tick, self._idle_tick = self._now(), self._idle_tick, None
+            if not tick.done():
+                tick.set_result(None)
         self._pump()
 
     def disconnected(self, partition: int, node: str) -> None:
@@ -168,10 +178,19 @@ class ExecutorHost:
                     self._pump()
                     self._log_changes()
                     self._follow_if_ready(now)
-                    await next_tick(TICK_S)
+                    await self._next_tick(now)
         finally:
             self._is_running = False
             await self._client.aclose()
+
+    def _next_tick(self, now: float) -> asyncio.Future[None]:
+        if self.core.has_work:
+            self.worked_at = now
+        is_starting = self._early is not None or self.core.assignment.is_waking
+        if is_starting or now - self.worked_at < _BUSY_S:
+            return next_tick(TICK_S)
+        self._idle_tick = next_tick(IDLE_TICK_S)
+        return self._idle_tick
 
     def _follow_if_ready(self, now: float) -> None:
         """The dealer gives its slots to the executors that say they reach a server."""
@@ -343,6 +362,12 @@ class Channel:
         self.send_drafts: Callable[[Drafts], None] = lambda drafts: None
         self.receive = partial(host.receive, partition)
         self.disconnected = partial(host.disconnected, partition)
+        self._host, self._is_dealers = host, partition == DEALER
+
+    def works_for(self, node: str, within_s: float) -> bool:
+        """Whether that node is a leader that must notice at once if this process is lost."""
+        idle_s = asyncio.get_running_loop().time() - self._host.worked_at
+        return self.attachment.node == node and (self._is_dealers or idle_s < within_s)
 
 
 def _model_of(attempt: Attempt) -> Model:

@@ -4,7 +4,7 @@ They are the executors of other nodes and of runners, and workers that pass on c
 """
 
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -15,7 +15,7 @@ from keelhaul.leader.protocol import Notices, Order, Orders, Profile
 from keelhaul.membership.address_book import AddressBook
 from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import ClusterLayout
-from keelhaul.peers.link import Link
+from keelhaul.peers.link import DOUBTED_S, Link
 from keelhaul.peers.mesh import Unwelcome
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -81,6 +81,7 @@ class Guests:
         self._by_process: dict[tuple[str, int], Link] = {}
         # The latest of each kind.
         self._news: dict[type, Members | Lead] = {}
+        leader.executors.is_on_standby = self._is_on_standby
 
     def identify(self, guest: Guest) -> int:
         self._layout.require_same(guest.layout or self._layout)
@@ -106,16 +107,21 @@ class Guests:
         profile = self.links.pop(link := self._by_number.pop(number)).profile
         if self._by_process.get(process := (profile.machine, profile.worker)) is link:
             del self._by_process[process]
+        if not (link.is_on_standby or link.was_hung_up_on):
+            # Its whole machine may be lost, which a link on standby would not show for a while.
+            for machine, other in self.machines():
+                if machine == profile.machine:
+                    other.wake(DOUBTED_S)
         self._leader.executors.disconnected(number)
         self._pump()
 
-    def listen(self, waking_s: float) -> None:
-        """Call often, so that the leader can tell a slow link from a silent executor."""
-        for number, link in self._by_number.items():
-            if (guest := self.links[link]).has_executor:
+    def listen(self, waking_s: float, links: Iterable[Link]) -> None:
+        """Call often with the awake links, so that a slow link can be told from a silent executor."""
+        for link in links:
+            if (guest := self.links.get(link)) and guest.has_executor and link.peer is not None:
                 self._leader.executors.hear_link(
                     waking_s - link.silent_s,
-                    number,
+                    link.peer,
                     is_runner=guest.profile.is_runner,
                     is_arriving=link.is_in_mid_message,
                 )
@@ -149,10 +155,16 @@ class Guests:
         return [(guest.profile.machine, link) for link, guest in self.links.items()]
 
     def machines_heard(self, within_s: float) -> set[str]:
-        return {name for name, link in self.machines() if link.silent_s < within_s}
+        """A machine whose links are all on standby counts as heard."""
+        awake = [(name, link) for name, link in self.machines() if not link.is_on_standby]
+        heard = {name for name, link in awake if link.silent_s < within_s}
+        return heard | ({name for name, _ in self._by_process} - {name for name, _ in awake})
 
     def runners(self) -> list[str]:
-        # A link on standby outlasts a lost runner, and its links to the first partition do not.
+        # A link on standby outlasts a lost runner, and its first worker's links here do not.
         guests = (guest for link, guest in self.links.items() if not link.is_on_standby)
         profiles = (guest.profile for guest in guests if guest.has_executor)
         return sorted({profile.machine for profile in profiles if profile.is_runner})
+
+    def _is_on_standby(self, number: int) -> bool:
+        return (link := self._by_number.get(number)) is not None and link.is_on_standby

@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from keelhaul.config.schema import Config
+from keelhaul.consensus.limits import Limits
 from keelhaul.eventloop.last_result import LastResult
 from keelhaul.gateway.caller import Caller, Lead
 from keelhaul.gateway.draft_feed import DraftFeed
@@ -31,6 +32,7 @@ from keelhaul.telemetry.alerts import Alert
 
 _log = logging.getLogger(__name__)
 _HEALTH_S, _SLOW_S = 5.0, 0.2
+_LEAST_QUIET_NODES = Limits().least_quiet_nodes
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members | Lead | Drafts).decode
 
@@ -60,7 +62,10 @@ class Uplink:
         self.to_own_guest: Callable[[Drafts], None] | None = None
         if executor is not None:
             executor.send_drafts = partial(self._send_drafts, executor)
+            executor.attachment.is_on_standby = partial(self._is_leader_on_standby, executor)
         self.on_generations: Callable[[Generations], None] = lambda known: None
+        # The nodes whose copies the leader does not hear.
+        self.absent: set[str] = set()
         self._calls = Calls(lambda _: report())
         self._last_addresses = LastResult[object, dict[int, Addresses]](
             lambda _: self._find_addresses()
@@ -111,19 +116,24 @@ class Uplink:
         return own is not None and own.is_leaving and self._machine not in own.book.peers
 
     @property
-    def absent(self) -> set[str]:
-        """The nodes whose copies the leader does not hear."""
-        return {name for told in self._told.values() for name in told.absent}
+    def is_large(self) -> bool:
+        """Whether the cluster has enough nodes for idle links to cost much."""
+        return len(self._newest.peers) >= _LEAST_QUIET_NODES
 
     def links(self) -> dict[str, Link]:
         """By node."""
         return {self._names[number]: link for number, link in self.mesh.outgoing.items()}
 
+    def awake_links(self) -> dict[str, Link]:
+        links = self.mesh.awake
+        return {self._names[link.peer]: link for link in links if link.peer is not None}
+
     def uses(self, node: str, link: Link, within_s: float) -> bool:
         return (
-            node in (self._machine, self._own_leader)
+            (self._executor is not None and self._executor.works_for(node, within_s))
             or self._calls.has_open_calls(link)
             or self.to_others.relies_on(node, within_s)
+            or self.to_own_node.relies_on(node, within_s)
         )
 
     def trusted_addresses(self) -> set[tuple[str, int]]:
@@ -218,6 +228,13 @@ class Uplink:
             self._keep_to_members()
         elif self.own is not None and self.own.term:
             self._trust_followers_of(self.own.term)
+        self._note_absent()
+
+    def _note_absent(self) -> None:
+        self.absent = {name for told in self._told.values() for name in told.absent}
+        # Thousands of links would each dial a dead node several times a second.
+        away = self.absent - {self._machine} if self.is_large else set()
+        self.mesh.note_away([number for number, name in enumerate(self._names) if name in away])
 
     def way_for_drafts(self) -> tuple[Addressee, int]:
         """No executor has a link to a runner, so a follower passes a runner's text on."""
@@ -288,6 +305,7 @@ class Uplink:
         self._trusted.discard(name)
         self._held.pop(name, None)
         self._follow_others()
+        self._note_absent()
         if self._executor is not None:
             self._executor.disconnected(name)
 
@@ -315,6 +333,10 @@ class Uplink:
         for name in names & self._told.keys():
             if (link := self.mesh.outgoing.get(self._names.index(name))) is not None:
                 link.close()
+
+    def _is_leader_on_standby(self, executor: Channel) -> bool:
+        link = self._link_to(executor.attachment.node or "")
+        return link is not None and link.is_on_standby
 
     def _link_to(self, node: str) -> Link | None:
         return self.mesh.outgoing.get(self._names.index(node)) if node in self._names else None

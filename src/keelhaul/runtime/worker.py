@@ -26,7 +26,7 @@ from keelhaul.disk.opening import open_once_there_is_room
 from keelhaul.eventloop.cores import usable_memory_bytes
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RELAY_S, in_time
-from keelhaul.eventloop.ticks import next_tick, until_tick_s
+from keelhaul.eventloop.ticks import IDLE_TICK_S, next_tick, until_tick_s
 from keelhaul.executor.memory import most_text_bytes
 from keelhaul.executor.settings_gate import KnownSettings
 from keelhaul.gateway.budget_check import BudgetObstacles
@@ -163,7 +163,7 @@ class Worker:
             tell_dealer = partial(self.ask_any_node, 0, result=object)
             tasks.create_task(self._server_ids.run(self._is_dealer, tell_dealer))
             tasks.create_task(self._record_vitals())
-            tasks.create_task(Standby(self.uplinks).run())
+            tasks.create_task(Standby(self.uplinks, self.profile).run())
             ask_leader = partial(self.ask_any_node, 0, result=UsageNews)
             saves = self.profile.worker == 0
             tasks.create_task(
@@ -426,10 +426,12 @@ class Worker:
     async def _measure_load(self) -> None:
         cpu_s = 0.0
         while True:
-            # Waking is most of what an idle process costs, and its other timers come half as often.
+            # Waking is most of what an idle process costs, so this shares its other timers' wake-ups.
             cpu_before_s, cpu_s = cpu_s, time.process_time()
             is_idle = max(cpu_s - cpu_before_s, self.load.late_s) < _IDLE_S
-            due_at = self._now() + (wait_s := until_tick_s(_LOAD_TICK_S * (1 + is_idle)))
+            due_at = self._now() + (
+                wait_s := until_tick_s(IDLE_TICK_S if is_idle else _LOAD_TICK_S)
+            )
             await asyncio.sleep(wait_s)
             now = self._now()
             self.load.observe(now - due_at, self.executor.core.ready.lag(now))
