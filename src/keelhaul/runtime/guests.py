@@ -116,7 +116,7 @@ class Guests:
         self._pump()
 
     def listen(self, waking_s: float, links: Iterable[Link]) -> None:
-        """Call often with the awake links, so that a slow link can be told from a silent executor."""
+        """Call often with the awake links, to tell a slow link from a silent executor."""
         for link in links:
             if (guest := self.links.get(link)) and guest.has_executor and link.peer is not None:
                 self._leader.executors.hear_link(

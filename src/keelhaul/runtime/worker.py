@@ -426,7 +426,7 @@ class Worker:
     async def _measure_load(self) -> None:
         cpu_s = 0.0
         while True:
-            # Waking is most of what an idle process costs, so this shares its other timers' wake-ups.
+            # Waking is most of what an idle process costs, so its timers all share one period.
             cpu_before_s, cpu_s = cpu_s, time.process_time()
             is_idle = max(cpu_s - cpu_before_s, self.load.late_s) < _IDLE_S
             due_at = self._now() + (
