@@ -26,8 +26,8 @@ async def api():
             offset += len(piece)
 
     async with scripted_api() as api:
-        watcher = SimpleNamespace(next=lambda *_: drafts.get(), close=lambda: None)
-        api.service.watch, api.attempt = lambda *_: watcher, attempt
+        watcher = SimpleNamespace(next=lambda *_, **__: drafts.get(), close=lambda: None)
+        api.service.watch, api.attempt = lambda *_, **__: watcher, attempt
         yield api
 
 

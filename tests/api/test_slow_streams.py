@@ -24,7 +24,7 @@ HEAD = b"POST /v1/responses HTTP/1.0\r\nContent-Length: %d\r\n\r\n" % len(BODY)
 def drafts(api, monkeypatch):
     queue = asyncio.Queue()
     watcher = SimpleNamespace(next=lambda *_: queue.get(), close=lambda: None)
-    monkeypatch.setattr(api.service, "watch", lambda *_: watcher)
+    monkeypatch.setattr(api.service, "watch", lambda *_, **__: watcher)
     return queue
 
 

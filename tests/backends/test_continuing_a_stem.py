@@ -96,6 +96,26 @@ async def test_a_server_that_fails_the_probe_is_not_sent_the_step(harness, scrip
     assert not server.requests
 
 
+@pytest.mark.parametrize("error", [reply(500), [HEAD, RESET]])
+async def test_a_count_is_sent_again_after_a_passing_error(harness, error):
+    model, counts = ToyModel(), itertools.count()
+
+    def script(request):
+        is_count = request.body and request.body["max_tokens"] == 1 and not is_probe(request.body)
+        return error if is_count and next(counts) % 2 == 0 else model(request)
+
+    _, answer, shown = await run(harness, script, stem_of(7))
+    assert is_whole(answer.text, 30) and shown == answer.text and next(counts) == 8
+
+
+async def test_a_stem_ends_where_a_call_began(harness):
+    call = {"index": 0, "id": "c", "function": {"name": "add", "arguments": "{"}}
+    events = delta("Let me add."), delta(tool_calls=[call]), delta(" And then")
+    script = [HEAD, *map(framed, events), CLOSE]
+    attempt, _, shown = await run(harness, script, step=StepRequest(tools=(TOOL,)))
+    assert attempt.next_stem.text == shown == "Let me add."
+
+
 async def test_a_busy_server_may_be_tried_again(harness):
     _, outcome, _ = await run(harness, reply(503), stem_of(7))
     assert outcome[0] is Fault.OVERLOADED and not harness.failures[0].cannot_continue
@@ -208,7 +228,8 @@ async def test_no_request_is_written_once_the_step_may_not_be_sent(harness):
         ({"step": StepRequest(sampling={"presence_penalty": 0.5})}, False),
         ({"step": StepRequest(sampling={"stop": ["END"]})}, False),
         ({"step": StepRequest(response_format={"type": "json_object"})}, False),
-        ({"step": StepRequest(tools=(TOOL,))}, False),
+        ({"step": StepRequest(tools=(TOOL,))}, True),
+        ({"step": StepRequest(tools=(TOOL,), tool_choice="required")}, False),
         ({"messages": (Message("user", "Why?"), Message("assistant", "So"))}, False),
         ({"cost": Cost(1.0, 1.0)}, False),
     ],

@@ -28,7 +28,7 @@ class Moved:
     def report(self, number, held):
         self.run.audience.subscribe(0.0, Subscriber(HERE, number, held=held))
         self.outbox.pop()
-        return self.gate.take_if_told(self.run)
+        return self.gate.take_if_told(0.0, self.run)
 
 
 def test_it_waits_for_every_watcher():
@@ -46,3 +46,10 @@ def test_a_silent_watcher_is_asked_again_and_then_left_out():
     assert [piece[0] for piece in step.outbox.pop().pieces] == [[2]]
     assert step.gate.take_overdue(REPORTS_WITHIN_S) == [step]
     assert step.gate.admits(REPORTS_WITHIN_S, step) and step.stem.text == "So far"
+
+
+def test_under_a_new_leader_it_waits_for_a_watcher_that_has_text():
+    step = Moved()
+    step.gate.note_new_leader(0.0)
+    assert step.report(1, Held(HANDOUT)) is step.report(2, Held(HANDOUT)) is None
+    assert step.report(3, Held(HANDOUT, "small", "So far")) is step

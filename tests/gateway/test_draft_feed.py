@@ -225,3 +225,17 @@ async def test_text_from_an_executor_that_has_lost_the_job_displaces_nothing(sta
     stage.write(job, 4, "text", source=8)
     draft = await watcher.next()
     assert (draft.offset, draft.text) == (4, "text")
+
+
+async def test_a_subscription_to_a_lost_leader_is_given_up_when_another_leads():
+    async def ask(_):
+        asked.append(term)
+        await asyncio.Event().wait()
+
+    asked, term = [], 1
+    with contextlib.closing(
+        DraftFeed(ask, lambda: (HERE, term), CpuQueue()).watch(Read(b"", "", ""))
+    ):
+        await until(lambda: asked)
+        term = 2
+        await until(lambda: asked == [1, 2])

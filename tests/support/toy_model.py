@@ -14,6 +14,7 @@ from support.scripted_server import (
     DONE,
     END,
     HEAD,
+    delta,
     event,
     finish,
     framed,
@@ -62,6 +63,10 @@ class ToyModel:
     # What follows such a pause.
     after_pause: tuple = ()
     logprob: float | None = None
+    # How many tokens of reasoning come before a new answer. They have the places below 0.
+    thinks: int = 0
+    # Whether an answer to a request with tools ends with a call of the first.
+    calls: bool = False
     # The bodies of the requests whose text a client may see.
     answered: list = field(default_factory=list)
 
@@ -85,7 +90,9 @@ class ToyModel:
         writer = 0 if body.get("temperature") == 0 else next(_requests)
         end = min(self.length, start + body["max_tokens"])
         counts = self._early_counts(body, read)
-        return self._stream(range(start, end), writer, read, counts, is_real, stops and is_real)
+        places = range(start or -self.thinks * is_real, end)
+        tool = body["tools"][0]["function"]["name"] if self.calls and "tools" in body else None
+        return self._stream(places, writer, read, counts, is_real, stops and is_real, tool)
 
     def _early_counts(self, body, read):
         if self.counts_early == "vllm" and body["stream_options"].get("continuous_usage_stats"):
@@ -94,7 +101,7 @@ class ToyModel:
             return {"timings": {"cache_n": 2, "prompt_n": read - 2}}
         return {}
 
-    def _stream(self, places, writer, read, counts, is_real, stops):
+    def _stream(self, places, writer, read, counts, is_real, stops, tool):
         yield HEAD
         for place in places:
             if stops and place == self.stops_at:
@@ -105,13 +112,18 @@ class ToyModel:
                     yield from self.after_pause
                 else:
                     yield then
-            choice = {"delta": {"content": token(place, writer)}}
+            choice = {
+                "delta": {"reasoning_content" if place < 0 else "content": token(place, writer)}
+            }
             if self.logprob is not None:
                 choice["logprobs"] = {"content": [{"logprob": self.logprob}]}
             yield framed(event({"choices": [choice], **counts}))
             if self.gap_s and is_real:
                 yield self.gap_s
         ending = finish("stop" if places.stop == self.length else "length")
+        if tool and places.stop == self.length:
+            call = {"index": 0, "id": f"c{writer}", "function": {"name": tool, "arguments": "{}"}}
+            ending = delta(tool_calls=[call]) + finish("tool_calls")
         yield framed(ending + usage(len(places), read) + DONE) + END
 
     def pause_at(self, place):

@@ -58,7 +58,7 @@ class Answer(msgspec.Struct, omit_defaults=True):
     role: Literal["assistant"]
     content: str | None
     tool_calls: tuple[ToolCall, ...] | None = None
-    # Only beside calls, with which a caller should send it back.
+    # If it was asked for, and beside calls, with which a caller should send it back.
     reasoning_content: str | None = None
 
 
@@ -115,8 +115,10 @@ class Outcome:
         if answer.finish_reason == "length" and not answer.cut_after_calls:
             # However a cut call is marked, some framework completes its arguments and runs it.
             calls = calls[:-1]
-        reasoning = answer.reasoning if calls else None
-        return cls(text, calls, job.truncated, usage, reasoning, answer.stop_sequence)
+        return cls(text, calls, job.truncated, usage, answer.reasoning, answer.stop_sequence)
+
+    def reasoning_to_show(self, *, is_asked_for: bool) -> str | None:
+        return self.reasoning if is_asked_for or self.tool_calls else None
 
 
 def may_answer_with_earlier_calls(job: Job) -> bool:
@@ -175,12 +177,32 @@ def _usage(job: Job, prompts: Sequence[PromptSize], turn: int) -> Usage:
     )
 
 
+@dataclass(slots=True)
+class Place:
+    """How far a stream has got. All are numbers, since a client may hold them as a cursor."""
+
+    # Those that have ended. They all come before the text.
+    reasoning_blocks: int = 0
+    is_in_reasoning: int = False
+    is_in_text: int = False
+    events: int = 0
+
+
 class ReplyFormat(Protocol):
     """A protocol's way to answer. All but `whole` give the bytes of a stream's events."""
+
+    place: Place
+    # Whether reasoning is sent as it comes, and so before the text.
+    streams_reasoning: bool
 
     def whole(self, outcome: Outcome) -> Any: ...
 
     def opening(self) -> bytes: ...
+
+    def reasoning(self, text: str) -> bytes: ...
+
+    def end_reasoning(self, whole: str | None) -> bytes:
+        """`whole` is the block's text, or None if its attempt was given up."""
 
     def text(self, text: str) -> bytes: ...
 
@@ -194,9 +216,10 @@ class ReplyFormat(Protocol):
 
 
 class ChatFormat:
-    __slots__ = ("_heading", "_template", "_with_usage")
+    __slots__ = ("_heading", "_template", "_with_usage", "place", "streams_reasoning")
 
-    def __init__(self, heading: Heading, *, with_usage: bool) -> None:
+    def __init__(self, heading: Heading, *, with_usage: bool, shows_reasoning: bool) -> None:
+        self.place, self.streams_reasoning = Place(), shows_reasoning
         self._heading = heading
         self._with_usage = with_usage
         self._template = b""
@@ -204,7 +227,8 @@ class ChatFormat:
     def whole(self, outcome: Outcome) -> ChatCompletion:
         heading, calls = self._heading, outcome.tool_calls or None
         text = outcome.text or (None if calls else "")
-        answer = Answer("assistant", text, calls, outcome.reasoning)
+        thoughts = outcome.reasoning_to_show(is_asked_for=self.streams_reasoning)
+        answer = Answer("assistant", text, calls, thoughts)
         choices = [Choice(0, answer, _finish_reason(outcome))]
         return ChatCompletion(
             heading.id, "chat.completion", heading.created, heading.model, choices, outcome.usage
@@ -212,6 +236,17 @@ class ChatFormat:
 
     def opening(self) -> bytes:
         return self._chunk({"role": "assistant", "content": ""})
+
+    def reasoning(self, text: str) -> bytes:
+        # A chat has no blocks, so a blank line stands between two attempts' reasoning.
+        follows = self.place.reasoning_blocks and not self.place.is_in_reasoning
+        self.place.is_in_reasoning = True
+        return self._chunk({"reasoning_content": "\n\n" + text if follows else text})
+
+    def end_reasoning(self, whole: str | None) -> bytes:
+        self.place.is_in_reasoning = False
+        self.place.reasoning_blocks += 1
+        return b""
 
     def text(self, text: str) -> bytes:
         if not self._template:
@@ -223,8 +258,8 @@ class ChatFormat:
         return self._chunk({})
 
     def closing(self, outcome: Outcome) -> bytes:
-        thoughts = outcome.reasoning
-        events = [self._chunk({"reasoning_content": thoughts})] if thoughts else []
+        thoughts = outcome.reasoning_to_show(is_asked_for=self.streams_reasoning)
+        events = [self.reasoning(thoughts)] if thoughts and not self.place.reasoning_blocks else []
         events += [
             self._chunk({"tool_calls": [msgspec.to_builtins(call) | {"index": index}]})
             for index, call in enumerate(outcome.tool_calls)

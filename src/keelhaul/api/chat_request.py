@@ -50,6 +50,8 @@ class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
     stream_options: StreamOptions | None = None
     # Whether a stream carries the last step's tokens as they come. Default: as the workflow says.
     live: bool | None = None
+    # Whether the reply has the model's reasoning, even if that led to no tool call.
+    include_reasoning: bool | None = None
     max_tokens: Tokens | None = None
     max_completion_tokens: Tokens | None = None
     response_format: dict[str, Any] | None = None
@@ -139,6 +141,7 @@ def to_job(
         messages=chat.messages,
         tenant=tenant,
         live=is_live and runs_once(steps, place) and follows_every_wait(steps, place),
+        shows_reasoning=bool(chat.include_reasoning),
         metadata=chat.metadata or {},
         is_unstored=chat.store is False,
         prompt_cache_key=(chat.prompt_cache_key or chat.user or "")[:MAX_LABEL_CHARS] or None,

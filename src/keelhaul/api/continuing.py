@@ -30,7 +30,7 @@ from keelhaul.jobs.view import CompletedStep, Job, Rendered, parts_of
 # These say that the job cannot take the results, though a new job may.
 _NOT_THIS_JOB = 404, 409, 413, 422
 # A caller may count its time limits down from one request to the next.
-_FREE_TO_CHANGE = "messages", "deadline_s", "timeout_s"
+_FREE_TO_CHANGE = "messages", "include_reasoning", "deadline_s", "timeout_s"
 
 
 class Continued(NamedTuple):

@@ -16,6 +16,7 @@ from keelhaul.api.service import DraftWatcher
 from keelhaul.api.shapes import EventsQuery
 from keelhaul.jobs.problem import Lag, Problem
 from keelhaul.jobs.step_ids import index_of, item_of, round_of
+from keelhaul.jobs.transcript import TranscriptReader
 from keelhaul.jobs.view import Rendered
 
 HEARTBEAT = b": waiting\n\n"
@@ -97,9 +98,9 @@ async def confirm_key_patiently(call: Call) -> None:
 
 
 @contextlib.contextmanager
-def watching(call: Call, job_id: str) -> Iterator[DraftWatcher]:
+def watching(call: Call, job_id: str, *, is_resumable: bool = False) -> Iterator[DraftWatcher]:
     """Errors end the block quietly, since the reader of the job itself will report them."""
-    watcher = call.service.watch(job_id, call.tenant)
+    watcher = call.service.watch(job_id, call.tenant, is_resumable=is_resumable)
     with contextlib.suppress(ConnectionError, Problem), contextlib.closing(watcher):
         yield watcher
 
@@ -151,10 +152,16 @@ async def _follow(call: Call, response: web.StreamResponse, seen: int, query: Ev
 
 
 async def _send_drafts(call: Call, response: web.StreamResponse, writing: asyncio.Lock) -> None:
+    reader = TranscriptReader()
     with watching(call, call.id) as watcher:
         while True:
             draft = await watcher.next()
             await confirm_key_patiently(call)
+            reader = reader if draft.offset else TranscriptReader()
+            _, draft.text = reader.split(draft.text)
+            if not draft.text:
+                continue
+            draft.offset = max(draft.offset - reader.text_offset, 0)
             draft.source, draft.item, draft.round = 0, item_of(draft.step), round_of(draft.step)
             draft.step = index_of(draft.step)
             data = msgspec.json.encode(draft)

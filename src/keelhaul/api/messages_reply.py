@@ -4,7 +4,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from keelhaul.api.chat_reply import Heading, Outcome
+from keelhaul.api.chat_reply import Heading, Outcome, Place
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
 
@@ -74,17 +74,15 @@ class MessagesError(msgspec.Struct, omit_defaults=True):
 class MessagesFormat:
     def __init__(self, heading: Heading, *, shows_thinking: bool) -> None:
         self._heading = heading
-        self._shows_thinking = shows_thinking
-        self._has_begun_text = False
+        self.place, self.streams_reasoning = Place(), shows_thinking
 
     def whole(self, outcome: Outcome) -> AssistantMessage:
         message, usage = self._begun(), outcome.usage
-        if outcome.text:
-            message.content.append({"type": "text", "text": outcome.text})
-        # A live stream has sent the text before the reasoning is known.
-        if outcome.reasoning and self._shows_thinking:
+        if outcome.reasoning and self.streams_reasoning:
             thought = {"type": "thinking", "thinking": outcome.reasoning, "signature": _SIGNATURE}
             message.content.append(thought)
+        if outcome.text:
+            message.content.append({"type": "text", "text": outcome.text})
         message.content += map(_tool_use, outcome.tool_calls)
         if outcome.truncated:
             message.stop_reason = "max_tokens"
@@ -100,23 +98,36 @@ class MessagesFormat:
     def opening(self) -> bytes:
         return _event("message_start", message=self._begun())
 
+    def reasoning(self, text: str) -> bytes:
+        index, events = self.place.reasoning_blocks, b""
+        if not self.place.is_in_reasoning:
+            self.place.is_in_reasoning = True
+            events = _start(index, type="thinking", thinking="", signature="")
+        return events + _delta(index, type="thinking_delta", thinking=text)
+
+    def end_reasoning(self, whole: str | None) -> bytes:
+        index, self.place.is_in_reasoning = self.place.reasoning_blocks, False
+        self.place.reasoning_blocks += 1
+        return _delta(index, type="signature_delta", signature=_SIGNATURE) + _stop(index)
+
     def text(self, text: str) -> bytes:
-        events = b""
-        if not self._has_begun_text:
-            self._has_begun_text, block = True, {"type": "text", "text": ""}
-            events = _event("content_block_start", index=0, content_block=block)
-        delta = {"type": "text_delta", "text": text}
-        return events + _event("content_block_delta", index=0, delta=delta)
+        index, events = self.place.reasoning_blocks, b""
+        if not self.place.is_in_text:
+            self.place.is_in_text = True
+            events = _start(index, type="text", text="")
+        return events + _delta(index, type="text_delta", text=text)
 
     def heartbeat(self) -> bytes:
         return _event("ping")
 
     def closing(self, outcome: Outcome) -> bytes:
-        message, events = self.whole(outcome), []
-        for index, block in enumerate(message.content):
-            if block["type"] != "text":
-                events += _block_events(index, block)
-            events.append(_event("content_block_stop", index=index))
+        message, index = self.whole(outcome), self.place.reasoning_blocks
+        events = [_stop(index)] if self.place.is_in_text else []
+        # Reasoning that came only after the text had begun has yet to be sent.
+        sent = ("text", "thinking") if index else ("text",)
+        rest = [block for block in message.content if block["type"] not in sent]
+        for number, block in enumerate(rest, index + len(events)):
+            events += _block_events(number, block)
         ending = {"stop_reason": message.stop_reason, "stop_sequence": message.stop_sequence}
         events.append(_event("message_delta", delta=ending, usage=message.usage))
         return b"".join(events) + _event("message_stop")
@@ -146,10 +157,19 @@ def _block_events(index: int, block: _Block) -> list[bytes]:
         begun = block | {"input": {}}
         arguments = msgspec.json.encode(block["input"]).decode()
         deltas = [{"type": "input_json_delta", "partial_json": arguments}]
-    return [
-        _event("content_block_start", index=index, content_block=begun),
-        *[_event("content_block_delta", index=index, delta=delta) for delta in deltas],
-    ]
+    return [_start(index, **begun), *[_delta(index, **delta) for delta in deltas], _stop(index)]
+
+
+def _start(index: int, **block: Any) -> bytes:
+    return _event("content_block_start", index=index, content_block=block)
+
+
+def _delta(index: int, **delta: Any) -> bytes:
+    return _event("content_block_delta", index=index, delta=delta)
+
+
+def _stop(index: int) -> bytes:
+    return _event("content_block_stop", index=index)
 
 
 def _event(kind: str, /, **fields: Any) -> bytes:

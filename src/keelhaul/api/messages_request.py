@@ -169,6 +169,7 @@ def as_chat(given: _Fields, shape: type[TokenCountRequest] = MessagesRequest) ->
         **_tool_options(request.tool_choice, request.tools),
         "response_format": output.format and _response_format(output.format),
         "reasoning_effort": output.effort,
+        "include_reasoning": (request.thinking and request.thinking.type != "disabled") or None,
         "metadata": request.metadata,
         "user": user if isinstance(user, str) else None,
     }
@@ -177,11 +178,6 @@ def as_chat(given: _Fields, shape: type[TokenCountRequest] = MessagesRequest) ->
     if name := next((name for name in others if name in chat), None):
         raise invalid(f"`{name}` is a field of chat completions, and not of messages.")
     return others | {name: value for name, value in chat.items() if value is not None}
-
-
-def shows_thinking(given: _Fields) -> bool:
-    """For a body that `as_chat` has taken."""
-    return bool(given.get("thinking", {"type": "disabled"})["type"] != "disabled")
 
 
 # Claude Code sends such a block, which changes with each request and so would defeat prefix caches.
@@ -219,7 +215,9 @@ def _joined(turns: list[_Turn]) -> list[list[_Content]]:
     """Consecutive messages of one role are one turn, which matters to calls and their results."""
     blocks = [block for turn in turns for block in turn.blocks]
     if len(turns) == 1 or not any(isinstance(b, _ToolUseBlock | _ToolResultBlock) for b in blocks):
-        return [turn.blocks for turn in turns]
+        # Thinking goes back to a model only beside calls, so a message of that alone says nothing.
+        said = [t.blocks for t in turns if {type(b) for b in t.blocks} != {_ThinkingBlock}]
+        return said or [blocks]
     # Some servers put nothing between parts, and some refuse an assistant's text in parts.
     joined = [block for block in blocks if not isinstance(block, _Part)]
     parts: list[_Content] = []

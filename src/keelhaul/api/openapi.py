@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from keelhaul.api import limits
+from keelhaul.api.narration import CURSOR
 from keelhaul.api.route import Route
 from keelhaul.api.session_headers import SECONDS, TAG_LIST
 from keelhaul.api.shapes import NamedTagQuery, ProblemDetails
@@ -40,6 +41,7 @@ _LABEL = {"type": "string", "minLength": 1, "maxLength": MAX_LABEL_CHARS}
 _HEADERS = {
     "Idempotency-Key": {"type": "string", "minLength": 1, "maxLength": limits.KEY_CHARS},
     "Keelhaul-Follows": {"type": "string", "pattern": "^[0-9]{1,15}$"},
+    "Keelhaul-Resume": {"type": "string", "pattern": CURSOR},
     "Keelhaul-Session": _LABEL,
     "Keelhaul-Deadline": {"type": "string", "pattern": SECONDS},
     "Keelhaul-Workflow": _LABEL,

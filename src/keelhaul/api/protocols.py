@@ -6,9 +6,9 @@ from keelhaul.api import messages_request
 from keelhaul.api.chat_reply import ChatFormat, Heading, ReplyFormat
 from keelhaul.api.chat_request import ChatRequest
 from keelhaul.api.messages_reply import MessagesFormat
+from keelhaul.api.replayable import ReplayableFormat
 from keelhaul.api.responses_reply import ResponsesFormat
-from keelhaul.api.responses_request import as_chat, has_references
-from keelhaul.api.responses_tools import namespaced_names
+from keelhaul.api.responses_request import as_chat, has_references, to_store
 
 # A body's members, without those that are null.
 Fields = dict[str, Any]
@@ -38,7 +38,9 @@ class ChatCompletions:
 
     def reply_format(self, heading: Heading, given: Fields, chat: ChatRequest) -> ReplyFormat:
         with_usage = bool(chat.stream_options and chat.stream_options.include_usage)
-        return ChatFormat(heading, with_usage=with_usage)
+        return ChatFormat(
+            heading, with_usage=with_usage, shows_reasoning=bool(chat.include_reasoning)
+        )
 
 
 class Responses:
@@ -51,9 +53,8 @@ class Responses:
         return [] if has_references(given) else [as_chat(given, reorders=False)]
 
     def reply_format(self, heading: Heading, given: Fields, chat: ChatRequest) -> ReplyFormat:
-        return ResponsesFormat(
-            heading, given.get("text", {}).get("format"), namespaced_names(given)
-        )
+        stored = to_store(given)
+        return (ReplayableFormat if stored.is_background else ResponsesFormat)(heading, stored)
 
 
 class Messages:
@@ -66,4 +67,4 @@ class Messages:
         return []
 
     def reply_format(self, heading: Heading, given: Fields, chat: ChatRequest) -> ReplyFormat:
-        return MessagesFormat(heading, shows_thinking=messages_request.shows_thinking(given))
+        return MessagesFormat(heading, shows_thinking=bool(chat.include_reasoning))

@@ -6,11 +6,12 @@ from typing import Any, Literal
 import msgspec
 
 from keelhaul.api import limits
-from keelhaul.api.chat_reply import Heading, Outcome
+from keelhaul.api.chat_reply import Heading, Outcome, Place
 from keelhaul.api.responses_request import OWN_REASONING
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import MAX_LABEL_CHARS
+from keelhaul.jobs.stored_response import StoredResponse
 from keelhaul.jobs.view import JobError
 
 _Status = Literal["in_progress", "completed", "incomplete", "failed", "cancelled"]
@@ -44,27 +45,21 @@ def response_id(job_id: str, turn: int) -> str:
 
 
 class ResponsesFormat:
-    def __init__(
-        self,
-        heading: Heading,
-        text_format: dict[str, Any] | None,
-        namespaced: dict[str, tuple[str, str]],
-    ) -> None:
-        self._namespaced = namespaced
+    def __init__(self, heading: Heading, asked: StoredResponse) -> None:
+        self.place, self.streams_reasoning = Place(), asked.shows_reasoning
+        self._namespaced, self._shows_reasoning = asked.namespaced, asked.shows_reasoning
         self._heading, self._id = heading, response_id(heading.id, heading.turn)
-        self._text = {"format": _echo_of(text_format or {"type": "text"})}
-        self._numbers = itertools.count()
+        self._text = {"format": _echo_of(asked.text_format or {"type": "text"})}
         self._message_id = f"msg_{self._id}"
-        self._in_text = {"item_id": self._message_id, "output_index": 0, "content_index": 0}
-        self._has_begun_text = False
 
     def whole(self, outcome: Outcome) -> Response:
         response = self._response("incomplete" if outcome.truncated else "completed")
         if outcome.text:
             response.output.append(self._message(response.status, [_part(outcome.text)]))
-        # A live stream has sent the text before the reasoning is known.
-        if outcome.reasoning:
-            response.output.append(self._reasoning(outcome.reasoning))
+        if thoughts := outcome.reasoning_to_show(is_asked_for=self._shows_reasoning):
+            item = self._reasoning(thoughts, max(self.place.reasoning_blocks - 1, 0))
+            # Unless it is asked for, a live stream has sent the text before it is known.
+            response.output.insert(0 if self._shows_reasoning else 1, item)
         response.output += itertools.starmap(self._call, enumerate(outcome.tool_calls))
         cached = outcome.usage.cached_tokens
         response.usage = {
@@ -85,27 +80,48 @@ class ResponsesFormat:
         return self._failed(error.code, error.message)
 
     def opening(self) -> bytes:
-        return self._event("created", response=self._response("in_progress")) + self.heartbeat()
+        return self._event("created", response=self._response("in_progress")) + self._in_progress()
+
+    def reasoning(self, text: str) -> bytes:
+        index, events = self.place.reasoning_blocks, b""
+        if not self.place.is_in_reasoning:
+            self.place.is_in_reasoning, item = True, self._reasoning("", index)
+            events = self._event("output_item.added", output_index=index, item=item)
+        return events + self._event("reasoning_text.delta", **self._in_reasoning(index), delta=text)
+
+    def end_reasoning(self, whole: str | None) -> bytes:
+        """A block that was given up ends empty, so that a client does not send it back."""
+        index, self.place.is_in_reasoning = self.place.reasoning_blocks, False
+        self.place.reasoning_blocks += 1
+        item = self._reasoning(whole or "", index) | ({} if whole else {"status": "incomplete"})
+        events = self._event("reasoning_text.done", **self._in_reasoning(index), text=whole or "")
+        return events + self._event("output_item.done", output_index=index, item=item)
 
     def text(self, text: str) -> bytes:
-        events = b""
-        if not self._has_begun_text:
-            self._has_begun_text, item = True, self._message("in_progress", [])
-            events += self._event("output_item.added", output_index=0, item=item)
-            events += self._event("content_part.added", **self._in_text, part=_part(""))
-        return events + self._event("output_text.delta", **self._in_text, delta=text, logprobs=[])
+        events, place = b"", self._in_text()
+        if not self.place.is_in_text:
+            self.place.is_in_text, item = True, self._message("in_progress", [])
+            index = self.place.reasoning_blocks
+            events += self._event("output_item.added", output_index=index, item=item)
+            events += self._event("content_part.added", **place, part=_part(""))
+        return events + self._event("output_text.delta", **place, delta=text, logprobs=[])
 
     def heartbeat(self) -> bytes:
         # `in_progress` stands for the whole response so far, and would take the text back.
-        if self._has_begun_text:
+        if self.place.is_in_text:
             return self.text("")
-        return self._event("in_progress", response=self._response("in_progress"))
+        if self.place.is_in_reasoning:
+            return self.reasoning("")
+        return self._in_progress()
 
     def closing(self, outcome: Outcome) -> bytes:
-        response, events = self.whole(outcome), []
-        for index, item in enumerate(response.output):
+        response, events, first = self.whole(outcome), [], self.place.reasoning_blocks
+        if not first:
+            response.output.sort(key=lambda item: item["type"] != "message")
+        unsent = [item for item in response.output if not (first and item["type"] == "reasoning")]
+        for index, item in enumerate(unsent, first):
             if item["type"] == "message":
-                text, place = outcome.text, self._in_text
+                text, place = outcome.text, self._in_text()
                 events.append(self._event("output_text.done", **place, text=text, logprobs=[]))
                 events.append(self._event("content_part.done", **place, part=_part(text)))
             elif item["type"] == "reasoning":
@@ -127,8 +143,21 @@ class ResponsesFormat:
         failed.error = {"code": _FAILURE_CODES.get(code, "server_error"), "message": message}
         return failed
 
+    def _in_progress(self) -> bytes:
+        return self._event("in_progress", response=self._response("in_progress"))
+
+    def _in_text(self) -> dict[str, Any]:
+        index = self.place.reasoning_blocks
+        return {"item_id": self._message_id, "output_index": index, "content_index": 0}
+
+    def _in_reasoning(self, index: int) -> dict[str, Any]:
+        return {"item_id": self._reasoning_id(index), "output_index": index, "content_index": 0}
+
+    def _reasoning_id(self, block: int) -> str:
+        return f"rs_{self._id}_{block}" if block else f"rs_{self._id}"
+
     def _reasoning_events(self, index: int, item: _Item) -> list[bytes]:
-        place = {"item_id": item["id"], "output_index": index, "content_index": 0}
+        place = self._in_reasoning(index) | {"item_id": item["id"]}
         text = item["content"][0]["text"]
         return [
             self._event("output_item.added", output_index=index, item=item | {"content": []}),
@@ -156,14 +185,13 @@ class ResponsesFormat:
         item = {"id": self._message_id, "type": "message", "role": "assistant"}
         return {**item, "status": status, "content": content}
 
-    def _reasoning(self, text: str) -> _Item:
-        return {
-            "id": f"rs_{self._id}",
-            "type": "reasoning",
-            "summary": [],
-            "content": [{"type": "reasoning_text", "text": text}],
-            "encrypted_content": OWN_REASONING + text,
-        }
+    def _reasoning(self, text: str, block: int) -> _Item:
+        item: _Item = {"id": self._reasoning_id(block), "type": "reasoning"}
+        item |= {"summary": [], "content": []}
+        if text:
+            item["content"] = [{"type": "reasoning_text", "text": text}]
+            item["encrypted_content"] = OWN_REASONING + text
+        return item
 
     def _call(self, number: int, call: ToolCall) -> _Item:
         namespace, name = self._namespaced.get(call.function.name, (None, call.function.name))
@@ -181,8 +209,13 @@ class ResponsesFormat:
         return self._encoded(f"response.{kind}", fields)
 
     def _encoded(self, kind: str, fields: dict[str, Any]) -> bytes:
-        data = msgspec.json.encode({"type": kind, "sequence_number": next(self._numbers)} | fields)
-        return b"event: %b\ndata: %b\n\n" % (kind.encode(), data)
+        self.place.events += 1
+        return numbered_event(kind, self.place.events - 1, fields)
+
+
+def numbered_event(kind: str, number: int, fields: dict[str, Any]) -> bytes:
+    data = msgspec.json.encode({"type": kind, "sequence_number": number} | fields)
+    return b"event: %b\ndata: %b\n\n" % (kind.encode(), data)
 
 
 def _echo_of(text_format: dict[str, Any]) -> msgspec.Raw:

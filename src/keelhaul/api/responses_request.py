@@ -7,11 +7,19 @@ import msgspec
 from msgspec import Meta
 
 from keelhaul.api.parsing import explain
-from keelhaul.api.responses_tools import Choice, Tools, chat_choice, chat_tools, flat_name
+from keelhaul.api.responses_tools import (
+    Choice,
+    Tools,
+    chat_choice,
+    chat_tools,
+    flat_name,
+    namespaced_names,
+)
 from keelhaul.jobs.bodies import Detail, Ignored
 from keelhaul.jobs.images import check_images
 from keelhaul.jobs.problem import invalid
 from keelhaul.jobs.request import MAX_MESSAGES, Tokens
+from keelhaul.jobs.stored_response import StoredResponse
 
 _Fields = dict[str, Any]
 _STATEFUL = ("conversation", "prompt")
@@ -100,9 +108,9 @@ _Input = _Message | _Call | _CallOutput | _Thoughts
 class _Reasoning(msgspec.Struct, forbid_unknown_fields=True):
     effort: str | None = None
     mode: Literal["standard"] | None = None
-    # Reasoning is given whole, and only beside tool calls.
-    summary: Ignored = None
-    generate_summary: Ignored = None
+    # Either asks for the reasoning, which is given whole.
+    summary: str | None = None
+    generate_summary: str | None = None
     context: Ignored = None
 
 
@@ -187,12 +195,30 @@ def as_chat(
     }
     if request.reasoning and request.reasoning.effort:
         chat["reasoning_effort"] = request.reasoning.effort
+    if _shows_reasoning(given):
+        chat["include_reasoning"] = True
     if request.text and request.text.verbosity not in (None, "medium"):
         chat["verbosity"] = request.text.verbosity
     others = {k: v for k, v in given.items() if k not in ResponsesRequest.__struct_fields__}
     if name := next((name for name in others if name in chat), None):
         raise invalid(f"`{name}` is a field of chat completions, and not of responses.")
     return others | {name: value for name, value in chat.items() if value is not None}
+
+
+def to_store(given: _Fields) -> StoredResponse:
+    """For a body that `as_chat` has taken."""
+    has_instructions, is_background = (
+        bool(given.get("instructions")),
+        given.get("background", False),
+    )
+    shown = given.get("text", {}).get("format"), namespaced_names(given), _shows_reasoning(given)
+    return StoredResponse(given["model"], has_instructions, is_background, *shown)
+
+
+def _shows_reasoning(given: _Fields) -> bool:
+    """For a body whose types have been checked."""
+    asked = given.get("reasoning", {})
+    return (asked.get("summary") or asked.get("generate_summary") or "none") != "none"
 
 
 def _with_type(item: Any) -> Any:

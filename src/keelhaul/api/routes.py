@@ -87,6 +87,7 @@ def _encoded_schema() -> bytes:
 
 
 _KEYED = ("Idempotency-Key", "Keelhaul-Follows", *session_headers.NAMES)
+_RESUMABLE = (*_KEYED, "Keelhaul-Resume")
 
 # fmt: off
 ROUTES = (
@@ -128,19 +129,20 @@ ROUTES = (
           query=UsageQuery, reply=UsagePage, refusals=(422,)),
 
     Route("POST", "/v1/chat/completions", chat.complete, "tenant", "Run a workflow as a chat",
-          headers=_KEYED, body=ChatRequest, reply=ChatCompletion,
+          headers=_RESUMABLE, body=ChatRequest, reply=ChatCompletion,
           media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
     Route("POST", "/v1/responses", chat.respond, "tenant", "Run a workflow as a response",
-          headers=_KEYED, body=ResponsesRequest, reply=Response,
+          headers=_RESUMABLE, body=ResponsesRequest, reply=Response,
           media="text/event-stream", refusals=(404, 409, 412, 429, 502, 504)),
-    Route("GET", "/v1/responses/{id}", stored_responses.retrieve, "tenant", "Read a response",
-          query=stored_responses.ResponseQuery, reply=Response, refusals=(404,)),
+    Route("GET", "/v1/responses/{id}", chat.read_response, "tenant", "Read a response",
+          query=stored_responses.ResponseQuery, reply=Response, media="text/event-stream",
+          refusals=(404, 502)),
     Route("POST", "/v1/responses/{id}/cancel", stored_responses.cancel, "tenant",
           "Cancel a response", reply=Response, refusals=(404, 504)),
     Route("DELETE", "/v1/responses/{id}", stored_responses.delete, "tenant",
           "Cancel and erase a response", reply=stored_responses.Deletion, refusals=(404, 504)),
     Route("POST", "/v1/messages", messages.create, "tenant", "Run a workflow as a message",
-          headers=_KEYED, body=MessagesRequest, reply=AssistantMessage, error=MessagesError,
+          headers=_RESUMABLE, body=MessagesRequest, reply=AssistantMessage, error=MessagesError,
           media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
     Route("POST", "/v1/messages/count_tokens", messages.count_tokens, "tenant", "Estimate its size",
           body=TokenCountRequest, reply=TokenCount, error=MessagesError, refusals=(404,)),

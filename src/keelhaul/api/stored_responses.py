@@ -6,10 +6,11 @@ So its job never depends on theirs.
 
 import asyncio
 import re
-from typing import Any, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 from aiohttp import web
+from msgspec import Meta
 from msgspec.structs import replace
 
 from keelhaul.api import limits, replies
@@ -17,11 +18,9 @@ from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import Heading, Outcome, may_answer_with_earlier_calls
 from keelhaul.api.chat_turns import asked_in
-from keelhaul.api.parsing import decode_query
 from keelhaul.api.protocols import Fields
 from keelhaul.api.responses_reply import Response, ResponsesFormat, response_id
-from keelhaul.api.responses_request import as_chat, has_references, is_reference
-from keelhaul.api.responses_tools import namespaced_names
+from keelhaul.api.responses_request import as_chat, has_references, is_reference, to_store
 from keelhaul.api.submitting import all_rounds
 from keelhaul.jobs.messages import Message, result_message
 from keelhaul.jobs.problem import Problem, conflict, invalid, unavailable
@@ -45,7 +44,10 @@ class Deletion(msgspec.Struct):
 
 
 class ResponseQuery(msgspec.Struct, forbid_unknown_fields=True):
-    stream: Literal["false"] = "false"
+    # Only a response that was made with `background` can be streamed again.
+    stream: Literal["false", "true"] = "false"
+    # The `sequence_number` of the last event that the client has.
+    starting_after: Annotated[int, Meta(ge=0, lt=1 << 53)] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Restated(NamedTuple):
@@ -67,12 +69,13 @@ class Restated(NamedTuple):
         return replace(request, tags=tags, response=self.response)
 
 
-class _Found(NamedTuple):
+class Found(NamedTuple):
     """One turn of a job. See `chat_turns`."""
 
     job: Job
     turn: int
     stored: StoredResponse
+    is_live: bool
 
     @property
     def is_answered(self) -> bool:
@@ -82,11 +85,13 @@ class _Found(NamedTuple):
     def has_ended(self) -> bool:
         return self.is_answered or self.job.status == "failed"
 
+    @property
+    def heading(self) -> Heading:
+        return Heading(self.job.id, int(self.job.created_at), self.stored.model, self.turn)
+
     def shown(self) -> Response:
         """Its usage may fall short unless the job was read with its request."""
-        job, stored = self.job, self.stored
-        heading = Heading(job.id, int(job.created_at), stored.model, self.turn)
-        form = ResponsesFormat(heading, stored.text_format, stored.namespaced)
+        job, form = self.job, ResponsesFormat(self.heading, self.stored)
         if not self.is_answered:
             return form.unanswered(job.error)
         prompts = [PromptSize(0)]
@@ -147,13 +152,11 @@ def without_references(given: Fields) -> Fields:
 
 def _to_store(given: Fields) -> StoredResponse | None:
     """`as_chat` has checked the body."""
-    is_background = given.get("background", False)
-    if given.get("store") is False:
-        if is_background:
-            raise invalid("`background` needs a response that is stored, and `store` is false.")
-        return None
-    shown = given.get("text", {}).get("format"), namespaced_names(given)
-    return StoredResponse(given["model"], bool(given.get("instructions")), is_background, *shown)
+    if given.get("store") is not False:
+        return to_store(given)
+    if given.get("background"):
+        raise invalid("`background` needs a response that is stored, and `store` is false.")
+    return None
 
 
 class _Copier:
@@ -195,11 +198,13 @@ class _Copier:
                 self.tags |= dict.fromkeys(found.job.tags)
                 output = {item["id"]: item for item in found.output()}
                 for item_id, places in wanted[name].items():
-                    if item_id not in output:
+                    # A stream numbers its reasoning if an earlier attempt's was lost.
+                    item = output.get(f"rs_{name}" if item_id.startswith("rs_") else item_id)
+                    if item is None:
                         raise _missing("item", item_id)
-                    self._count(output[item_id], len(places))
+                    self._count(item, len(places))
                     for place in places:
-                        whole[place] = output[item_id]
+                        whole[place] = item
         return whole
 
     def _count(self, text: object, copies: int = 1) -> None:
@@ -218,8 +223,15 @@ class _Copier:
 
 
 async def retrieve(call: Call) -> web.Response:
-    decode_query(call.http.query, ResponseQuery)
     return await _reply(call, await _find(call, call.id, call.tenant))
+
+
+async def find_to_stream(call: Call) -> Found:
+    """With its job's request."""
+    found = await _find(call, call.id, call.tenant, with_request=True)
+    if not found.stored.is_background:
+        raise invalid("Only a response that was made with `background` can be streamed again.")
+    return found
 
 
 async def cancel(call: Call) -> web.Response:
@@ -239,7 +251,7 @@ async def delete(call: Call) -> web.Response:
     return replies.json(Deletion(call.id))
 
 
-async def _reply(call: Call, found: _Found) -> web.Response:
+async def _reply(call: Call, found: Found) -> web.Response:
     if found.is_answered and found.job.request is msgspec.UNSET:
         # A poll does without the request, which may be megabytes.
         found = await _find(call, call.id, call.tenant, with_request=True)
@@ -247,7 +259,7 @@ async def _reply(call: Call, found: _Found) -> web.Response:
     return replies.json(found.shown())
 
 
-async def _find(call: Call, name: str, tenant: str | None, *, with_request: bool = False) -> _Found:
+async def _find(call: Call, name: str, tenant: str | None, *, with_request: bool = False) -> Found:
     if (match := _RESPONSE.fullmatch(name)) is None:
         raise _missing("response", name)
     try:
@@ -259,7 +271,7 @@ async def _find(call: Call, name: str, tenant: str | None, *, with_request: bool
         raise _missing("response", name)
     if not with_request and job.status == "completed" and may_answer_with_earlier_calls(job):
         return await _find(call, name, tenant, with_request=True)
-    return _Found(job, turn, msgspec.json.decode(read.response, type=StoredResponse))
+    return Found(job, turn, msgspec.json.decode(read.response, type=StoredResponse), read.live)
 
 
 def _missing(kind: str, name: str) -> Problem:

@@ -23,7 +23,7 @@ from keelhaul.backends.inlet import IS_NATIVE, Inlet
 from keelhaul.backends.joins import Join, doubt
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
-from keelhaul.backends.reasoning import USUAL_TAG
+from keelhaul.backends.reasoning import USUAL_TAG, inside_block
 from keelhaul.backends.reply_ids import ReplyIds
 from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.backends.usage import Usage, count, prompt_in_timings
@@ -98,8 +98,8 @@ class Answer:
         self._chars_at_finish = self._chars_at_first_finish = -1
         self._loop_check_at: float = RUNAWAY_CHARS
         self._calls: ToolCalls | None = None
-        # How many pieces of content had come by the last fragment of a call.
-        self._pieces_at_call = 0
+        # How many pieces of content had come by the first fragment of a call, and by the last.
+        self._pieces_at_first_call = self._pieces_at_call = 0
         self._announces_calls = False
         self._stop_string: str | None = None
         self._stop_token: int | None = None
@@ -154,8 +154,9 @@ class Answer:
 
     @property
     def has_runs_of_text(self) -> bool:
-        """Whether what its inlet now joins is content, and not reasoning."""
-        return self._envelope is not None and not self._envelope.is_reasoning
+        """Whether what its inlet now joins is content that may be shown."""
+        envelope = self._envelope
+        return envelope is not None and not envelope.is_reasoning and self._calls is None
 
     def read(
         self, buffer: bytearray, inlet: Inlet | None = None, *, stop_loops: bool = False
@@ -174,20 +175,22 @@ class Answer:
             self._stop_if_looping()
 
     def _check_join(self, join: Join, *, is_whole: bool) -> None:
-        if self._reasoning or self._calls is not None:
+        if self._reasoning or (self._calls is not None and not self._prompt.step.tools):
             raise doubt("the server did not take the rest of the text for text")
         if not self._is_join_in_doubt:
             return
         read = Usage.of(self._usage).prompt or prompt_in_timings(self._timings)
         if read is not None or len(self._pieces) < _OPENING_PIECES:
-            reply = "".join(self._pieces[1:])
+            # A call ends the text that could repeat the stem's end.
+            reply = "".join(self._pieces_before_calls()[1:])
+            is_whole |= self._calls is not None
             self._is_join_in_doubt = not join.is_sound(reply, read, is_whole=is_whole)
 
     def stem(self) -> Stem | None:
-        """The text so far, unless the model has written anything else."""
-        if self._reasoning or self._calls is not None or self._refused or self._is_join_in_doubt:
+        """The text so far, up to any call, which the next attempt will write again."""
+        if self._reasoning or self._refused or self._is_join_in_doubt:
             return None
-        text = "".join(self._pieces[: self._sound_pieces])
+        text = "".join(self._pieces_before_calls()[: self._sound_pieces])
         # Half of a character has not been passed on.
         text = storable(text[:-1] if "\ud800" <= text[-1:] <= "\udbff" else text)
         return Stem(text, self._model.name, self._chance_sum, self._chance_count)
@@ -264,13 +267,21 @@ class Answer:
         return "".join(self._pieces or self._reasoning)
 
     def show(self, draft: DraftStream) -> None:
-        if not self._is_join_in_doubt:
-            draft.update(self._pieces, reasoned=bool(self._reasoning))
+        if self._is_join_in_doubt:
+            return
+        if self._reasoning:
+            draft.think(self._reasoning)
+        draft.update(self._pieces_before_calls(), reasoned=bool(self._reasoning))
+
+    def _pieces_before_calls(self) -> list[str]:
+        """Calls are sent only at the end, so a stem with later text would leave them out."""
+        return self._pieces if self._calls is None else self._pieces[: self._pieces_at_first_call]
 
     def _add_calls(self, fragments: list[CallFragment]) -> int:
         if self._calls is None:
             trusts_repeats = "repeated_calls" in self._model.vouched_for
             self._calls = ToolCalls(self._prompt.step.tools or (), trusts_repeats=trusts_repeats)
+            self._pieces_at_first_call = len(self._pieces)
         chars = sum(map(self._calls.add, fragments))
         if chars:
             self._joined_events += 1
@@ -438,7 +449,9 @@ class Answer:
             calls,
             least_tokens=pieces if counted is None else None,
             reasoning_tokens=usage.reasoning or self._share_of_reasoning(tokens, text),
-            reasoning=self._reasoning_before(text) if calls else None,
+            reasoning=self._reasoning_before(text)
+            if calls or self._prompt.shows_reasoning
+            else None,
             has_logprobs=self._has_logprobs,
             stop_sequence=None if is_cut else stop,
             cut_after_calls=cut_after_calls,
@@ -460,8 +473,7 @@ class Answer:
     def _reasoning_before(self, text: str) -> str | None:
         """It is stored with the output, so only as much of its end as that has room for."""
         tag = self._model.reasoning_tag or USUAL_TAG
-        block = self._cut_from_content(text).strip().removeprefix(f"<{tag}>")
-        thoughts = "".join(self._reasoning) or block.removesuffix(f"</{tag}>").strip()
+        thoughts = "".join(self._reasoning) or inside_block(self._cut_from_content(text), tag)
         encoded = storable(thoughts).encode()
         excess = len(encoded) + self.chars - len(thoughts) - MAX_OUTPUT_BYTES
         return encoded[max(excess, 0) :].decode(errors="ignore") or None

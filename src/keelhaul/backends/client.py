@@ -203,7 +203,9 @@ class ModelClient:
         """
         if (stream := self._streams.get(attempt)) is not None:
             on_start = functools.partial(_note_start, attempt, stream.prompt, stream.model)
-            self._relay(stream, DraftStream(watcher, stream.model.reasoning_tag, on_start))
+            attempt.is_thinking = shows = stream.prompt.shows_reasoning
+            tag = stream.model.reasoning_tag
+            self._relay(stream, DraftStream(watcher, tag, on_start, shows_reasoning=shows))
         elif attempt in self._unsent:
             self._unsent[attempt] = watcher
 
@@ -477,6 +479,7 @@ class ModelClient:
 
 
 def _note_start(attempt: Attempt, prompt: Prompt, model: Model, has_reasoned: bool) -> None:
+    attempt.is_thinking = False
     attempt.may_be_continued = not has_reasoned and may_continue(prompt, model)
 
 

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from keelhaul.backends import continuing
 from keelhaul.backends.continuing import CONTINUES, CannotContinue
 from keelhaul.backends.dialect import Dialect
-from keelhaul.backends.exchange import FetchError, fetch
+from keelhaul.backends.exchange import FetchError, UnreachableError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.joins import Join
-from keelhaul.backends.pool import ConnectionPool, route
+from keelhaul.backends.pool import ConnectionPool, Endpoint, route
 from keelhaul.backends.probes import Probes, reply_in
 from keelhaul.backends.prompt import Prompt, chat_body, closed_turn_body
 from keelhaul.config.schema import Model
@@ -20,6 +20,8 @@ from keelhaul.routing.interface import Attempt, Fault, Stem
 
 # It is the router that decides when to give up.
 _TIMEOUT_S = 3600.0
+# A count that meets a 5xx or a lost connection is sent again after each of these.
+_RETRY_PAUSES_S = 0.0, 0.1
 
 
 class Continuer:
@@ -68,16 +70,27 @@ class Continuer:
             body = chat_body(replace(prompt, max_tokens=1, join=join), model, dialect)
         chats = route("POST", model.address(attempt.server), "/chat/completions", model.api_key)
         may_send = functools.partial(self._may_send, attempt)
-        try:
-            status, reply = await fetch(self._pool, chats, body, _TIMEOUT_S, may_send=may_send)
-            if status != 200:
-                raise status_error(status, reply)
-            tokens = reply_in(reply).usage.prompt
-        except (FetchError, AttemptError) as error:
-            if isinstance(error, AttemptError) and error.fault is Fault.OVERLOADED:
-                raise
-            raise CannotContinue(str(error)) from None
+        for pause_s in (*_RETRY_PAUSES_S, None):
+            try:
+                tokens = await self._ask(chats, body, may_send)
+                break
+            except AttemptError as error:
+                if error.fault is Fault.OVERLOADED:
+                    raise
+                if pause_s is None or error.fault is not Fault.BROKEN:
+                    raise CannotContinue(str(error)) from None
+            await asyncio.sleep(pause_s)
         if tokens is None:
             raise CannotContinue("it gave no count of tokens")
         attempt.kept_alive_at = self._pool.loop.time()
         return tokens
+
+    async def _ask(self, chats: Endpoint, body: bytes, may_send: Callable[[], bool]) -> int | None:
+        try:
+            status, reply = await fetch(self._pool, chats, body, _TIMEOUT_S, may_send=may_send)
+        except FetchError as error:
+            fault = Fault.UNREACHABLE if isinstance(error, UnreachableError) else Fault.BROKEN
+            raise AttemptError(fault, str(error)) from None
+        if status != 200:
+            raise status_error(status, reply)
+        return reply_in(reply).usage.prompt

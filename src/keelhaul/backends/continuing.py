@@ -16,6 +16,7 @@ from keelhaul.backends.probes import Asker, Question, fresh_message
 from keelhaul.backends.prompt import CONTINUING, Prompt
 from keelhaul.backends.reasoning import USUAL_TAG
 from keelhaul.config.schema import Model
+from keelhaul.jobs.tool_choice import ToolChoice
 from keelhaul.routing.interface import Stem
 
 _PROBE_TOKENS = 4
@@ -48,7 +49,8 @@ def may_continue(prompt: Prompt, model: Model) -> bool:
     options = (step.sampling or {}).items()
     return not (
         model.cost is not None
-        or step.tools
+        # A choice that forces a call is enforced by a grammar, which would start again.
+        or (step.tools and ToolChoice.of(step.tool_choice).mode == "required")
         or step.response_format
         or (messages and messages[-1].role == "assistant")
         or any(name not in _STATELESS_OPTIONS and _OFF.get(name) != v for name, v in options)

@@ -9,9 +9,11 @@ from keelhaul.backends.reasoning import (
     USUAL_TAG,
     after_reasoning,
     begins_with_tag,
+    inside_block,
     start_of,
     tag_of,
 )
+from keelhaul.jobs.transcript import MARK, unmarked
 
 
 class Audience(Protocol):
@@ -27,7 +29,7 @@ _MOST_SEARCHES = 32
 
 
 class DraftStream:
-    """What the watcher gets is the start of the output that the attempt would commit.
+    """What the watcher gets is a transcript, with the start of the output that would be committed.
 
     So text is held back while it may yet prove to be reasoning, a blank answer, or half of a
     character. Whatever is still held at the end is only in the Completion.
@@ -42,7 +44,10 @@ class DraftStream:
         "_on_start",
         "_pieces_seen",
         "_searches",
+        "_shows_reasoning",
         "_tag",
+        "_thought_chars",
+        "_thoughts_seen",
         "audience",
         "watcher",
     )
@@ -52,6 +57,8 @@ class DraftStream:
         watcher: Watcher,
         reasoning_tag: str | None,
         on_start: Callable[[bool], None] = lambda has_reasoned: None,
+        *,
+        shows_reasoning: bool = False,
     ) -> None:
         """`on_start` is told, before the watcher's first text, whether reasoning led to it."""
         self._on_start = on_start
@@ -59,7 +66,9 @@ class DraftStream:
         self.audience: Audience | None = None
         self._tag = reasoning_tag
         self._is_opened = False
-        self._offset = 0
+        self._shows_reasoning = shows_reasoning
+        # The transcript's length, from its first text on, and how much of that came before.
+        self._offset = self._thought_chars = self._thoughts_seen = 0
         self._pieces_seen = 0
         self._held = ""
         self._searches = 0
@@ -73,6 +82,20 @@ class DraftStream:
         """Where the next content will begin, if it will be passed on as it is. Otherwise 0."""
         return 0 if self._held else self._offset
 
+    def think(self, thoughts: list[str]) -> None:
+        """`thoughts` is all reasoning so far. What comes after the first text is not passed on."""
+        if self._shows_reasoning and not self._offset:
+            fresh = "".join(thoughts[self._thoughts_seen :])
+            if fresh and not "\ud800" <= fresh[-1] <= "\udbff":
+                self._thoughts_seen = len(thoughts)
+                self._pass_thoughts(storable(fresh))
+
+    def _pass_thoughts(self, thoughts: str) -> None:
+        offset = self._thought_chars
+        piece = ("" if offset else MARK) + unmarked(thoughts)
+        self._thought_chars += len(piece)
+        self.watcher(offset, piece)
+
     def update(self, pieces: list[str], *, reasoned: bool) -> None:
         """`pieces` is all content so far. `reasoned` says that reasoning has a field of its own."""
         fresh = "".join(pieces[self._pieces_seen :])
@@ -85,11 +108,19 @@ class DraftStream:
         text = self._held if self._offset else self._first_text(fresh, reasoned=reasoned)
         if not text:
             return
+        has_block = self._shows_reasoning and not (self._offset or self._thought_chars)
+        if has_block and self._tag and (block := inside_block(self._held[: -len(text)], self._tag)):
+            self._pass_thoughts(storable(block))
         ends_in_half = "\ud800" <= text[-1] <= "\udbff"
         text, self._held = (text[:-1], text[-1]) if ends_in_half else (text, "")
         if text := storable(text):
             if not self._offset:
-                self._on_start(reasoned or bool(self._tag))
+                if self._thought_chars:
+                    text = MARK + text
+                elif text.startswith(MARK):
+                    text = 2 * MARK + text
+                self._offset = self._thought_chars
+                self._on_start(reasoned or bool(self._tag) or text.startswith(MARK))
             self._offset += len(text)
             self.audience = self.watcher(self._offset - len(text), text)
 

@@ -78,6 +78,10 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
         return self.inputs.earlier
 
     @property
+    def shows_reasoning(self) -> bool:
+        return self.request.shows_reasoning and self.inputs.id == self.request.output_index
+
+    @property
     def has_own_limit(self) -> bool:
         """Whether `max_tokens` is the step's, and not one that the router chose."""
         return self.max_tokens == self.step.max_tokens

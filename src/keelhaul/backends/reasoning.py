@@ -41,6 +41,10 @@ def tag_of(text: str, setting: str | None) -> str:
     return USUAL_TAG if begins_with_tag(text, USUAL_TAG) and not is_a_word else ""
 
 
+def inside_block(block: str, tag: str) -> str:
+    return block.strip().removeprefix(f"<{tag}>").removesuffix(f"</{tag}>").strip()
+
+
 def after_lone_closing(text: str, tag: str) -> str | None:
     """What follows the text's only tag, if that is a closing one which ends its line."""
     before, closing, after = text.partition(f"</{tag}>")

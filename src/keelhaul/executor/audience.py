@@ -1,5 +1,7 @@
 """Who watches a job, and the text that a newcomer has missed. See `leader/drafts.py`."""
 
+from msgspec.structs import replace
+
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.drafts import (
     MOST_CHARS_A_PIECE,
@@ -19,13 +21,24 @@ class DraftOutbox:
     def __bool__(self) -> bool:
         return bool(self._drafts)
 
-    def add(self, to: Addressee, handout: int | None, piece: Piece, writer: str = "") -> None:
+    def add(
+        self,
+        to: Addressee,
+        handout: int | None,
+        piece: Piece,
+        writer: str = "",
+        job: tuple[bytes, str] = (b"", ""),
+    ) -> None:
+        if to.needs_copy and not writer:
+            to = replace(to, needs_copy=False)  # Nothing could go on from the copy.
         if (drafts := self._drafts.get((to, handout))) is None:
             drafts = self._drafts[to, handout] = Drafts(to, [], handout)
         drafts.pieces.append(piece)
         *_, offset, _, source = piece
         if writer and not offset:
             drafts.writers[source] = writer
+            if to.needs_copy:
+                drafts.jobs[source] = job
 
     def pop(self) -> Drafts:
         return self._drafts.popitem()[1]
@@ -37,6 +50,7 @@ class Audience:
         "_chars",
         "_handout",
         "_has_moved",
+        "_job",
         "_numbers",
         "_outbox",
         "_pieces",
@@ -48,7 +62,11 @@ class Audience:
         "unreported",
     )
 
-    def __init__(self, outbox: DraftOutbox, *, has_moved: bool) -> None:
+    def __init__(
+        self, outbox: DraftOutbox, job: tuple[bytes, str] = (b"", ""), *, has_moved: bool
+    ) -> None:
+        """`job` is its key hash and its id."""
+        self._job = job
         # Names the latest attempt at the step that is shown. Its text is joined only when wanted.
         self.latest: Draft | None = None
         # Its source while only one watcher reads it, and else 0. See `eventloop/listeners.py`.
@@ -73,7 +91,7 @@ class Audience:
     def subscribe(self, now: float, subscriber: Subscriber) -> None:
         self._subscriptions.renew(now, subscriber)
         self._numbers = None
-        if not self._subscriptions.has_only_one:
+        if subscriber.to.needs_copy or not self._subscriptions.has_only_one:
             self.sole_source = 0
         if (held := self.latest) is not None:
             start = subscriber.offset if held.source == subscriber.source else 0
@@ -81,7 +99,7 @@ class Audience:
                 self._pieces = ["".join(self._pieces)]
                 text = self._pieces[0][start : start + MOST_CHARS_A_PIECE]
                 piece = [subscriber.number], held.step, held.attempt, start, text, held.source
-                self._outbox.add(subscriber.to, self._handout, piece, self._writer)
+                self._outbox.add(subscriber.to, self._handout, piece, self._writer, self._job)
         elif self._has_moved:
             self._announce(subscriber)
             self._note_report(subscriber)
@@ -125,9 +143,10 @@ class Audience:
         self.sole_source = source if self._subscriptions.has_only_one else 0
         text = text[:MOST_CHARS_A_PIECE]
         for to, numbers in (self._numbers or self._group()).items():
-            self._outbox.add(
-                to, self._handout, (numbers, step, number, offset, text, source), writer
-            )
+            piece = numbers, step, number, offset, text, source
+            self._outbox.add(to, self._handout, piece, writer, self._job)
+            if writer and to.needs_copy:
+                self.sole_source = 0
 
     def _group(self) -> dict[Addressee, list[int]]:
         self._numbers = numbers = dict[Addressee, list[int]]()

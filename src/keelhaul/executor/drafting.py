@@ -36,6 +36,17 @@ class DraftSender:
     def unfollow(self, attempt: Attempt) -> None:
         self._followed.pop(attempt, None)
 
+    def is_overshadowed(self, branch: Branch, attempt: Attempt) -> bool:
+        """Whether a live step's watchers have another attempt's reasoning, and need this one's."""
+        audience, own = branch.run.audience, self._followed.get(attempt)
+        if not (own and audience and branch.is_live and branch.streaming is None):
+            return False
+        if audience.latest in (None, own):
+            return False
+        return not attempt.is_thinking or audience.latest not in map(
+            self._followed.get, branch.requests
+        )
+
     def send(self, branch: Branch, attempt: Attempt, offset: int, text: str) -> Audience | None:
         """Returns the audience if the step is live, since no other attempt can then take over."""
         draft, run = self._followed.get(attempt), branch.run
@@ -44,8 +55,8 @@ class DraftSender:
         if branch.streaming is not attempt:
             if branch is not run.spotlight or (branch.is_live and branch.streaming is not None):
                 return None
-            if branch.is_live:
+            if branch.is_live and not attempt.is_thinking:
                 branch.streaming = attempt
         writer = attempt.model if attempt.may_be_continued and branch.is_live else ""
         run.audience.add(draft, offset, text, writer)
-        return run.audience if branch.is_live else None
+        return run.audience if branch.streaming is attempt else None

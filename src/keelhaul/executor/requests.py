@@ -47,7 +47,11 @@ class Requests:
             self._running[free.attempt.server] -= 1
 
     def drafted(self, attempt: Attempt, offset: int, text: str) -> Audience | None:
-        return self._drafting.send(cast(Branch, attempt.task), attempt, offset, text)
+        branch = cast(Branch, attempt.task)
+        if offset and branch.streaming is None and self._drafting.is_overshadowed(branch, attempt):
+            self._follow_text(attempt, self.attempts[attempt])
+            return None
+        return self._drafting.send(branch, attempt, offset, text)
 
     def open(self, send: Send) -> None:
         attempt, branch = send.attempt, cast(Branch, send.attempt.task)

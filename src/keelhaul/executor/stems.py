@@ -28,17 +28,23 @@ class StemGate:
         run, audience = branch.run, branch.run.audience
         if not (run.handout and branch.is_live):
             return True
-        is_awaited = audience.unreported if audience else now < self._subscribed_by
-        if is_awaited and not branch.has_awaited_stem:
+        if self._awaits_reports(now, run) and not branch.has_awaited_stem:
             self._waiting[branch], branch.has_awaited_stem = now + REPORTS_WITHIN_S, True
             return False
         if audience is not None and (held := audience.longest) is not None:
             branch.stem, audience.longest = Stem(held.text, held.model), None
         return True
 
-    def take_if_told(self, run: RunningJob) -> Branch | None:
+    def _awaits_reports(self, now: float, run: RunningJob) -> bool:
+        """A client that has just resumed has no text, and may subscribe before the one that has."""
+        audience = run.audience
+        if audience is not None and (audience.unreported or audience.longest):
+            return bool(audience.unreported)
+        return now < self._subscribed_by
+
+    def take_if_told(self, now: float, run: RunningJob) -> Branch | None:
         """The job's waiting step, once all its watchers have reported."""
-        branch, is_told = run.spotlight, not (run.audience and run.audience.unreported)
+        branch, is_told = run.spotlight, not self._awaits_reports(now, run)
         return branch if is_told and branch and self._waiting.pop(branch, None) else None
 
     def take_overdue(self, now: float) -> list[Branch]:

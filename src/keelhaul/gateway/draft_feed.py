@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from weakref import WeakValueDictionary
 
+from msgspec.structs import replace
+
 from keelhaul.eventloop import listeners
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.room import NO_LIMIT
@@ -37,6 +39,7 @@ class Watcher:
         "_feed",
         "_handout",
         "_is_behind",
+        "_is_resumable",
         "_job",
         "_offset",
         "_report",
@@ -49,8 +52,8 @@ class Watcher:
         "number",
     )
 
-    def __init__(self, feed: "DraftFeed", number: int, job: Read) -> None:
-        self.number = number
+    def __init__(self, feed: "DraftFeed", number: int, job: Read, *, is_resumable: bool) -> None:
+        self.number, self._is_resumable = number, is_resumable
         self._feed = feed
         self._job = job
         # It has received `_offset` code points of the attempt `_source`.
@@ -87,6 +90,8 @@ class Watcher:
         self._feed.remove(self)
 
     def wanted(self, to: Addressee) -> WantedDrafts:
+        if to.needs_copy and not self._is_resumable:
+            to = replace(to, needs_copy=False)
         held = self._report if self._feed.now() < self._report_until else None
         job, subscriber = self._job, Subscriber(to, self.number, self._source, self._offset, held)
         return WantedDrafts(subscriber, job.key_hash, job.job_id, job.tenant)
@@ -182,11 +187,11 @@ class DraftFeed:
         # It runs only while there are watchers.
         self._renewing: asyncio.Task[None] | None = None
 
-    def watch(self, job: Read) -> Watcher:
+    def watch(self, job: Read, *, is_resumable: bool = False) -> Watcher:
         if not self._watchers:
             self._renewing = self._loop.create_task(self._keep_subscribed())
             self._renewing.add_done_callback(_drop_cancellation)
-        watcher = Watcher(self, next(self._numbers), job)
+        watcher = Watcher(self, next(self._numbers), job, is_resumable=is_resumable)
         self._watchers[watcher.number] = watcher
         self.renew(watcher)
         return watcher
@@ -227,14 +232,36 @@ class DraftFeed:
                     self._renew_all()
                 continue
             try:
-                if await self._ask(Subscribe([each.wanted(way[0]) for each in due])) is False:
+                request = Subscribe([each.wanted(way[0]) for each in due])
+                if await self._ask_while(way, request) is False:
                     # By the next renewal, a job's new executor would have started its step again.
                     again_at = min(again_at, self._loop.time() + _RETRY_S)
+            except TimeoutError:
+                self._renew_all()
             except Problem:
                 await asyncio.sleep(_RETRY_S)
                 self._renew_all()
             # A leader in this process answers at once, and others must still get their turn.
             await asyncio.sleep(0)
+
+    async def _ask_while(self, way: tuple[Addressee, int], request: Subscribe) -> object:
+        """Gives the request up when the leader changes, since a lost one would never answer."""
+        async with asyncio.timeout(None) as limit:
+            looks: list[asyncio.TimerHandle] = []
+            self._look(way, limit, looks)
+            try:
+                return await self._ask(request)
+            finally:
+                for look in looks:
+                    look.cancel()
+
+    def _look(
+        self, way: tuple[Addressee, int], limit: asyncio.Timeout, looks: list[asyncio.TimerHandle]
+    ) -> None:
+        if self._way() == way:
+            looks[:] = [self._loop.call_later(_RENEWAL_GRAIN_S, self._look, way, limit, looks)]
+        else:
+            limit.reschedule(0)
 
     def _take_due(self) -> list[Watcher]:
         now, renewals, due = self._loop.time(), self._renewals, list[Watcher]()

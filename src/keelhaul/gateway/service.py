@@ -267,9 +267,9 @@ class NodeService(Generic[_Worker]):
         answer = await self._ask(partition, read, Rendered, wait_s=wait_s)
         return await unpacked(self.cpu, read, answer)
 
-    def watch(self, job_id: str, tenant: str | None) -> Watcher:
+    def watch(self, job_id: str, tenant: str | None, *, is_resumable: bool = False) -> Watcher:
         partition, job = self._locate(job_id, tenant)
-        return self._started().drafts(partition).watch(job)
+        return self._started().drafts(partition).watch(job, is_resumable=is_resumable)
 
     async def append(
         self, job_id: str, tenant: str | None, append: Append, from_step: int = 0

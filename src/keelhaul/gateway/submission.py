@@ -48,7 +48,8 @@ async def submit(
     if continues is not None:
         claim = Claim(request.body_digest or b"", continues)
         accept = replace(accept, record=replace(record, body=b""), claim=claim)
-    if request.live:
+    # A client with a key may resume elsewhere, so it gains nothing from an executor beside it.
+    if request.live and not keyed:
         accept = replace(accept, watcher=own)
 
     async def offer(known: Generations, inherited: int) -> Named:

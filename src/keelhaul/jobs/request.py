@@ -292,6 +292,8 @@ class JobRequest(JobFields, frozen=True):
     traceparent: str | None = None
     # Whether a client is sent the output's text as it comes, which cannot be taken back.
     live: bool = False
+    # Whether its client asked for the reasoning that leads to the output.
+    shows_reasoning: bool = False
     # Whether it is cancelled once no request waits for it. See `leader/attendance.py`.
     attended: bool = False
     trial: Trial | None = None

@@ -74,7 +74,7 @@ class StepResult(msgspec.Struct, frozen=True, gc=False):
     # The parts of `prompt_tokens` and of `output_tokens`.
     cached_tokens: int = 0
     reasoning_tokens: int = 0
-    # What led to `tool_calls`. Models that reason between calls need it back with them.
+    # Kept if the client asked for it, and beside `tool_calls`, with which models need it back.
     reasoning: str | None = None
     # The step's own stop string that ended it, if the server said so.
     stop_sequence: str | None = None

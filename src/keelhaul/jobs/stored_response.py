@@ -15,3 +15,4 @@ class StoredResponse(msgspec.Struct, frozen=True, omit_defaults=True):
     text_format: dict[str, Any] | None = None
     # By the name under which a model sees a tool: its namespace and its own name.
     namespaced: dict[str, tuple[str, str]] = {}
+    shows_reasoning: bool = False

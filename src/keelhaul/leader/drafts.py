@@ -32,6 +32,9 @@ class Addressee(msgspec.Struct, frozen=True, array_like=True, gc=False, cache_ha
     machine: str
     worker: int
     node: str
+    # Whether its client may resume elsewhere, so that text from its own machine needs a copy on
+    # another. See `gateway/text_copies.py`.
+    needs_copy: bool = False
 
 
 class Held(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -61,6 +64,10 @@ class Drafts(msgspec.Struct, array_like=True, gc=False, tag=35):
     handout: int | None = None
     # By source: the model of each text that begins in these pieces and could be continued.
     writers: dict[int, str] = {}
+    # If `to.needs_copy`: the key hash and the id of each such text's job.
+    jobs: dict[int, tuple[bytes, str]] = {}
+    # Set by an executor that wants these back, once the node has kept a copy.
+    is_for_copy: bool = False
 
 
 class Subscriptions:

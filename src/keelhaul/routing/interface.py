@@ -172,6 +172,8 @@ class Attempt:
     is_control: bool = field(default=False, kw_only=True)
     # The text that it continues. Its watcher and its completion get that too, as their start.
     stem: Stem | None = field(default=None, kw_only=True, repr=False)
+    # Set by the driver while it passes on only reasoning, which binds the step to nothing.
+    is_thinking: bool = field(default=False, kw_only=True)
     # Set by the driver before it passes on any text: whether another attempt could continue that.
     may_be_continued: bool = field(default=False, kw_only=True)
     # Set by the driver while such an attempt is paused, and at its failure: all its text.
@@ -224,7 +226,7 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     tool_calls: tuple[ToolCall, ...] | None = None
     # If `output_tokens` is an estimate: how many the stream has shown for certain.
     least_tokens: int | None = None
-    # The part of `output_tokens` that was reasoning, and its text if it led to calls.
+    # The part of `output_tokens` that was reasoning, and its text if that is to be kept.
     reasoning_tokens: int = 0
     reasoning: str | None = None
     # Whether any token came with them, though only those of the text make a score.

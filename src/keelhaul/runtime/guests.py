@@ -71,6 +71,7 @@ class Guests:
         # This process is no guest of its own partition, but is one of the other nodes'.
         self.tell_own_process: Callable[[Members | Lead], None] = lambda news: None
         self.take_own_drafts: Callable[[Drafts], None] = lambda drafts: None
+        self.keep_copies: Callable[[Drafts], None] = lambda drafts: None
         self._layout = layout
         self._partition = partition
         self._leader = leader

@@ -33,6 +33,8 @@ from keelhaul.telemetry.alerts import Alert
 _log = logging.getLogger(__name__)
 _HEALTH_S, _SLOW_S = 5.0, 0.2
 _LEAST_QUIET_NODES = Limits().least_quiet_nodes
+# Live text does not wait for a copy on a node that has been silent for longer.
+_SOUND_S = 1.5
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members | Lead | Drafts).decode
 
@@ -241,14 +243,28 @@ class Uplink:
         machine, worker = self._machine, self._guest.profile.worker
         if self._guest.profile.is_runner or self.is_removed:
             node = self.to_others.spare_node(hash((machine, worker)))
-            return Addressee(machine, worker, node), self.to_others.term
-        return Addressee(machine, worker, machine), self.to_own_node.term
+            return Addressee(machine, worker, node, needs_copy=True), self.to_others.term
+        has_others = len(self._newest.peers) > 1
+        return Addressee(machine, worker, machine, has_others), self.to_own_node.term
 
     def take_drafts(self, drafts: Drafts) -> None:
         if self.feed is not None:
             self.feed.receive(drafts)
 
     def _send_drafts(self, executor: Channel, drafts: Drafts) -> None:
+        if drafts.to.needs_copy and drafts.to.machine == self._machine:
+            drafts.is_for_copy = True
+            # The leader is the other node that a process always has a link to.
+            for node in executor.attachment.node or "", *self._told:
+                link = None if node == self._machine else self._link_to(node)
+                if link is not None and (link.is_on_standby or link.silent_s < _SOUND_S):
+                    link.wake()
+                    link.write(_encode(drafts))
+                    return
+        self._deliver_drafts(executor, drafts)
+
+    def _deliver_drafts(self, executor: Channel, drafts: Drafts) -> None:
+        drafts.is_for_copy = False
         if (drafts.to.machine, drafts.to.worker) == (self._machine, self._guest.profile.worker):
             self.take_drafts(drafts)
             return
@@ -286,6 +302,8 @@ class Uplink:
         decoded = _decode(message)
         if isinstance(decoded, Members | Lead):
             self.hear(self._names[link.peer], decoded)
+        elif isinstance(decoded, Drafts) and decoded.is_for_copy and self._executor is not None:
+            self._deliver_drafts(self._executor, decoded)
         elif isinstance(decoded, Drafts):
             self.take_drafts(decoded)
         elif not isinstance(decoded, Orders):

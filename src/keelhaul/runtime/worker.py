@@ -33,6 +33,7 @@ from keelhaul.gateway.budget_check import BudgetObstacles
 from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.paced_calls import serve_own
+from keelhaul.gateway.text_copies import keep_copies
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
 from keelhaul.leader.roster import ROSTER, Roster
@@ -229,6 +230,7 @@ class Worker:
                 self.uplinks[number].hear, own.identity.name
             )
             partition.guests.take_own_drafts = self.uplinks[number].take_drafts
+            partition.guests.keep_copies = lambda drafts: keep_copies(self.drafts(number), drafts)
             self.uplinks[number].to_own_guest = partition.guests.pass_drafts
             partition.peers.first_partition = lambda: self.uplinks[0].own
             partition.path.pass_on = partial(_pass_on, self.uplinks[number].to_others)
