@@ -26,7 +26,7 @@ ROWS = [job_row(0, 1, key="gone"), job_row(0, 2), job_row(0, 3), deletion_row(4,
 class Node:
     def __init__(self, folder):
         self.folder, self.archive = folder, Archive(folder)
-        ledger = SimpleNamespace(expired_through_s=-1.0)
+        ledger = SimpleNamespace(removable_through_s=-1.0)
         self.shard = SimpleNamespace(number=0, ledger=ledger)
         self.replica = Mock(electing=False, shards=[self.shard])
         self.archiver = Archiver(self.archive, self.replica, pump=list, ask_peers=None)
@@ -118,6 +118,6 @@ async def test_a_file_of_nothing_but_erased_jobs_is_freed(tmp_path):
 async def test_it_hears_of_an_expiry_that_has_taken_the_deletion(tmp_path):
     async with pair(tmp_path, ROWS, 2) as (full, peer, ask):
         peer.archive.expire(0, 1.0)
-        peer.shard.ledger.expired_through_s = 1.0
+        peer.shard.ledger.removable_through_s = 1.0
         await ask()
         assert full.archiver._heard_s == {0: 1.0}

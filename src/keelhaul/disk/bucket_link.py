@@ -51,7 +51,7 @@ class BucketLink:
         if (bucket := self._bucket) is None:
             raise BucketError("this node's file has no [archive]")
         times_s = {
-            s.number: max(s.ledger.expired_through_s, s.ledger.uploads.expired_s)
+            s.number: max(s.ledger.removable_through_s, s.ledger.uploads.expired_s)
             for s in self._replica.shards
         }
 

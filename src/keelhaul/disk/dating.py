@@ -22,7 +22,7 @@ def last_entry_at(shard: Shard, archive: Path) -> float:
     """
     ledger, log = shard.ledger, shard.log
     archived = [row for row in _last_job(shard, archive) if row.index <= log.last_index]
-    rows = [row for row in ledger.rows_since(0) if row.job_id][-1:] + archived
+    rows = [row for row in ledger.rows_since(0) if row.is_job][-1:] + archived
     histories = [*ledger.live.values(), *map(readable_history, rows)]
     entries = [*(history[0] for history in histories if history), *log.after(shard.commit)]
     # A deposed leader may add entries long after the last that it shares with the cluster.

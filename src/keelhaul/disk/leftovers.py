@@ -189,7 +189,7 @@ class Leftovers:
             # Another cluster's clock says nothing here, so the wall's must agree.
             is_old = time.time() - job.created_at > replica.retention_s
             if (
-                (is_old and job.ended_s <= ledger.expired_through_s)
+                (is_old and job.ended_s <= ledger.removable_through_s)
                 or job.key_hash in ledger.newest_row
                 or any(low < job.index <= high for low, high in gaps)
             ):

@@ -47,7 +47,7 @@ class MissedDeletions:
             # The rows that have come since may be of jobs whose deletions were passed.
             held, after = shard.archived, shard.archived.whole_through
         while self._is_wanted() and (news := await self._furthest(shard, after)):
-            self._archiver.hear_of_expiry(shard.number, news.expired_through_s)
+            self._archiver.hear_of_expiry(shard.number, news.removable_through_s)
             if news.through <= after:
                 break
             # Deletions that were logged before peer protocol 5 do not name their rows.

@@ -77,7 +77,7 @@ class Remake:
                 async for copies in self._on_disks(min(lacking) - 1, max(lacking)):
                     rows += [row for row in copies.rows.values() if row.index in lacking]
                 lacking.difference_update(row.index for row in rows)
-                keys = remnant.unexpired(lacking, self._shard.ledger.expired_through_s)
+                keys = remnant.unexpired(lacking, self._shard.ledger.removable_through_s)
                 if await self._archiver.undeleted(keys):
                     self._do_without(remnant)
             yield sorted(rows, key=lambda row: row.index)
@@ -112,7 +112,7 @@ class Remake:
                 row.index: row
                 for page in whole[:1] or reached
                 for row in page.rows
-                if row.index <= through and not (row.is_deletion or row.is_lost)
+                if row.index <= through and row.may_be_uploaded
             }
             yield _Copies(rows, through, bool(whole))
             after = through

@@ -117,7 +117,7 @@ class Uploader:
         shard, end, end_s = self._shard, self._shard.commit, self._shard.ledger.last_ended_s
         if (unstored := shard.ledger.unstored.first) is not None:
             end, end_s = unstored.index - 1, unstored.ended_s
-        if end_s <= max(self._done_s, shard.ledger.expired_through_s) or shard.lacks_rows:
+        if end_s <= max(self._done_s, shard.ledger.removable_through_s) or shard.lacks_rows:
             return
         if self._link.settings and self._link.settings.local_s == math.inf:
             # That is how a cluster leaves its bucket.
@@ -321,7 +321,10 @@ class Uploader:
             while after < end and not _is_full(draft, until_s):
                 self._require_lead()
                 page = await self._archiver.read_rows(self._shard.number, after, PART_BYTES)
-                rows = [r for r in page.rows if r.index <= end and not (r.is_deletion or r.is_lost)]
+                rows = [r for r in page.rows if r.index <= end and r.may_be_uploaded]
+                # A job that was not to be stored may have expired, and be on disk still.
+                expired_through_s = self._shard.ledger.expired_through_s
+                rows = [r for r in rows if r.is_part or r.ended_s > expired_through_s]
                 after = min(page.through, end)
                 if rows:
                     # It goes only when its last row has expired.

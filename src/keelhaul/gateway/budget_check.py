@@ -9,9 +9,9 @@ from keelhaul.config.schema import Config, Model
 from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.inputs import Inputs
-from keelhaul.jobs.ledger import History
 from keelhaul.jobs.messages import CHARS_PER_TOKEN
 from keelhaul.jobs.prompt_size import PromptSize, estimate_tokens
+from keelhaul.jobs.records import Entry
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.step_ids import index_of
 from keelhaul.money.amounts import UNITS, cost_of
@@ -31,7 +31,7 @@ class BudgetObstacles:
         self._funds = funds
         self._spent_s, self._period_ends_at = 0.0, -math.inf
 
-    def find(self, history: History, config: Config) -> str:
+    def find(self, history: list[Entry], config: Config) -> str:
         """As `budget_obstacle`, but empty if there is no time for it."""
         now = time.monotonic()
         if now >= self._period_ends_at:
@@ -46,7 +46,7 @@ class BudgetObstacles:
         return obstacle
 
 
-def budget_obstacle(history: History, config: Config, funds: Funds) -> str:
+def budget_obstacle(history: list[Entry], config: Config, funds: Funds) -> str:
     """Names the budget if too little is left for a step of an accepted job that could start."""
     if not funds.balances:
         return ""

@@ -27,6 +27,7 @@ from keelhaul.gateway.listing import list_jobs, room_for_lists, with_log_times
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import shard_of
 from keelhaul.gateway.parked_wait import ParkedWait
+from keelhaul.gateway.part_keeper import PartKeeper
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.results import Results
 from keelhaul.gateway.session_answers import SessionAnswers
@@ -81,6 +82,7 @@ class JobPath:
         self._lists = room_for_lists()
         self.front = Front(replica, jobs, caller, condition, read_barrier)
         self._unstored = UnstoredJobs(replica, self.serve)
+        self._parts = PartKeeper(replica, leader, jobs, pump)
         self._sessions = SessionAnswers(replica, jobs, self.front, read_barrier, self._list_jobs)
 
     def serve_peer(
@@ -213,6 +215,7 @@ class JobPath:
     def tick(self) -> None:
         self._leading.clock.read()
         self._unstored.tick()
+        self._parts.tick()
         if self._condition.tick():
             self._jobs.wake_jobs()
         self._review_lead()
@@ -230,6 +233,7 @@ class JobPath:
         self._review_lead()
         self.front.closing = True
         self._unstored.close()
+        self._parts.close()
         self._jobs.wake_jobs()
 
 

@@ -169,7 +169,7 @@ def _ended(ledger: Ledger, query: ListJobs, floor: float, after_s: float) -> lis
         )
         for row in (() if query.status in _UNFINISHED else ledger.newest_row.values())
         if floor <= row.created_at <= ceiling
-        and row.records
+        and row.is_job
         and (query.tag is None or query.tag in row.tags)
         and row.ended_s > after_s
     ]

@@ -221,7 +221,7 @@ def _jobs_among(
     return [
         row
         for row in rows
-        if row.records
+        if row.is_job
         and read.tenant in (None, row.tenant)
         and row.ended_s > ledger.expired_through_s
         and newest.get(row.key_hash, row).index <= row.index

@@ -12,7 +12,7 @@ from keelhaul.gateway.earlier_sessions import Partitions, SessionPast
 from keelhaul.gateway.naming import Named, key_hash_of_id, new_job_id
 from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState
-from keelhaul.jobs.packing import pack_request
+from keelhaul.jobs.packing import pack_with_turns
 from keelhaul.jobs.problem import FIND_ONLY, OUTGROWN, Problem, key_ended, key_reused
 from keelhaul.jobs.records import Accepted, Call, Claim, generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
@@ -43,11 +43,12 @@ async def submit(
 
     A request that `continues` a job creates none. It claims the key, and gets only that job's id.
     """
-    record, own_ids = _record(key_hash, request), set[str]()
-    accept = Accept(0, record, keyed, affinity(request), follows)
+    body, turns = pack_with_turns(request)
+    record, own_ids = _record(key_hash, request, body), set[str]()
+    accept = Accept(0, record, keyed, affinity(request), follows, turns=turns)
     if continues is not None:
         claim = Claim(request.body_digest or b"", continues)
-        accept = replace(accept, record=replace(record, body=b""), claim=claim)
+        accept = replace(accept, record=replace(record, body=b""), claim=claim, turns=[])
     # A client with a key may resume elsewhere, so it gains nothing from an executor beside it.
     if request.live and not keyed:
         accept = replace(accept, watcher=own)
@@ -178,7 +179,7 @@ def _shown(record: Accepted, request: JobRequest, job: Named) -> Rendered:
     return JobState(accepted, request).render()
 
 
-def _record(key_hash: bytes, request: JobRequest) -> Accepted:
+def _record(key_hash: bytes, request: JobRequest, body: bytes) -> Accepted:
     """Each try gives it an id, and the leader gives it its time."""
     if (objects := object_bytes(request.steps)) > MAX_OBJECT_BYTES:
         raise too_many_values()
@@ -191,7 +192,7 @@ def _record(key_hash: bytes, request: JobRequest) -> Accepted:
         "",
         tenant,
         0.0,
-        pack_request(request),
+        body,
         *request.time_limits_s,
         len(request.steps) if request.open else 0,
         request.listed_tags,

@@ -7,11 +7,11 @@ that, and no node that lacks it can be elected.
 
 from msgspec.structs import replace
 
-from keelhaul.jobs.records import Accepted, Answered, Appended, Entry, StepDone
+from keelhaul.jobs.records import Accepted, Answered, Appended, Entry, Part, StepDone, Unshared
 
 # No packed body begins like this.
 BLANK = b"\0blank"
-_WITH_TEXT = Accepted, StepDone, Appended, Answered
+_WITH_TEXT = Accepted, StepDone, Appended, Answered, Part, Unshared
 
 
 def blanked(entry: Entry) -> Entry:

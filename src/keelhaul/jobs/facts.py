@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.lateness import late_s
 from keelhaul.jobs.packing import model_and_tokens, unpack_head, unpack_history
-from keelhaul.jobs.records import Accepted, Entry, Facts, Failed, StepDone
+from keelhaul.jobs.records import Accepted, Entry, Facts, Failed, Place, StepDone
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, JobRequest
 from keelhaul.jobs.row import Row
 
@@ -47,12 +47,20 @@ def with_facts(row: Row) -> Row:
 
 
 def readable_history(row: Row) -> list[Entry]:
-    """Empty for a deletion, a verdict or a lost job."""
+    """Empty for a deletion, a verdict, a part or a lost job."""
+    if row.is_part:
+        return []
     try:
         history = unpack_history(row.records)
     except _UNREADABLE:
         return []
     return history if isinstance(history[0].record, Accepted) else []
+
+
+def place_of(row: Row) -> Place | None:
+    """That of a job's shared text. A job that cannot be read does not say."""
+    first = next(iter(readable_history(row)), None)
+    return first.record.place if first and isinstance(first.record, Accepted) else None
 
 
 def untimed_facts(request: JobRequest, outputs: Iterable[tuple[str, int]]) -> Facts:

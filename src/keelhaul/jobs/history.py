@@ -26,7 +26,6 @@ from keelhaul.jobs.result import SKIPPED
 from keelhaul.jobs.row import LOST, Row
 from keelhaul.jobs.sessions import SessionCall, unpack_earlier
 from keelhaul.jobs.shown_steps import add_item_texts, awaited_calls, shown_step, shown_steps
-from keelhaul.jobs.template import INPUT
 from keelhaul.jobs.view import (
     Job,
     JobError,
@@ -83,10 +82,6 @@ def in_session(request: JobRequest, job: Accepted) -> JobRequest:
     return replace(request, session=session, deadline_s=left_s or request.deadline_s)
 
 
-def _may_show_input(head: JobRequest) -> bool:
-    return any(INPUT in (test.step, test.use) for step in head.steps if (test := step.skip_if))
-
-
 @dataclass(slots=True)
 class JobState:
     accepted: Accepted
@@ -121,7 +116,11 @@ class JobState:
         accepted = acceptance(history)
         if accepted.body == LOST:
             raise unreadable(accepted.job_id)
-        if with_input or accepted.open_steps or _may_show_input(head := unpack_head(accepted.body)):
+        if (
+            with_input
+            or accepted.open_steps
+            or (head := unpack_head(accepted.body)).is_read_with_input
+        ):
             head = unpack_request(accepted.body)
         job = cls(accepted, in_session(head, accepted), history[0].time_s)
         job.catch_up(history)

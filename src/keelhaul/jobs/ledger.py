@@ -26,6 +26,7 @@ from keelhaul.jobs.records import (
     Answered,
     Appended,
     BucketRecord,
+    Checked,
     Claimed,
     Deleted,
     Document,
@@ -33,18 +34,21 @@ from keelhaul.jobs.records import (
     Expired,
     Failed,
     Labelled,
+    Part,
     Record,
     RetrySpent,
     SessionSaved,
     StepDone,
     Summary,
     Unattended,
+    Unshared,
     Waiting,
     ends_job,
 )
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.session_table import SessionsImage, SessionTable
 from keelhaul.jobs.sessions import is_session_tag
+from keelhaul.jobs.shared_text import SharedText, SharedTextImage, row_of
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.jobs.unstored import Unstored, UnstoredImage, UnstoredJob
 from keelhaul.jobs.uploads import Uploads
@@ -75,6 +79,13 @@ class LedgerImage(msgspec.Struct, array_like=True):
     # See `EarlierReleases.last_ended_s`. Those releases leave it out, since all jobs were theirs.
     earlier_ended_s: float | None = None
     unstored: UnstoredImage = []
+    shared_text: SharedTextImage = msgspec.field(default_factory=SharedTextImage)
+    # None before format 5, when it was `expired_through_s`.
+    held_through_s: float | None = None
+
+    @property
+    def removable_through_s(self) -> float:
+        return self.expired_through_s if self.held_through_s is None else self.held_through_s
 
 
 class History(list[Entry]):
@@ -191,7 +202,10 @@ class Ledger:
         self._rows: list[Row] = []
         for row in image.rows:
             self._add_row(with_facts(row))
+        # Jobs that ended by the first time are gone for clients. Rows may leave the disks and the
+        # bucket only through the second, since later jobs may share their text.
         self.expired_through_s = image.expired_through_s
+        self.removable_through_s = image.removable_through_s
         self.last_ended_s = image.last_ended_s
         self.last_expiry = image.last_expiry
         # The latest of any job. Jobs may be committed in another order than they were created.
@@ -200,6 +214,7 @@ class Ledger:
         self.uploads = image.uploads.copy()
         self.unstored = Unstored(image.unstored)
         jobs = list(map(acceptance, self.live.values()))
+        self.shared_text = SharedText(image.shared_text, jobs)
         self.sessions = SessionTable(image.sessions, jobs)
         self.earlier_releases = EarlierReleases(
             image.saved_sessions,
@@ -251,6 +266,8 @@ class Ledger:
                     self._count_background(begun, begun, 1)
                 if record.open_steps:
                     self._count_growth(record, begun)
+                if record.place is not None:
+                    self.shared_text.note_accepted(record.place)
         elif isinstance(record, _ADDS_TO_A_HISTORY):
             history = self.live.get(record.key_hash)
             if not history or not _comes_next(record, history):
@@ -268,6 +285,10 @@ class Ledger:
             self._add_row(Row(index, record.key_hash, entry.time_s, counted=record.counted))
             self.uploads.note_deletion(record.row)
             self.unstored.jobs.pop(record.key_hash, None)
+            if record.place is not None:
+                self.shared_text.to_check[record.place] = None
+        elif isinstance(record, Part | Unshared | Checked):
+            self._apply_to_shared_text(index, entry.time_s, record)
         elif isinstance(record, Labelled):
             tenant, verdict = record.tenant, record.verdict
             self._add_row(Row(index, record.key_hash, entry.time_s, tenant=tenant, facts=verdict))
@@ -277,7 +298,9 @@ class Ledger:
         elif isinstance(record, Expired):
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
-            self.uploads.expire(record.through_s)
+            removable_s = self.shared_text.expire(self.expired_through_s)
+            self.removable_through_s = max(self.removable_through_s, removable_s)
+            self.uploads.expire(self.removable_through_s)
             self.unstored.expire(record.through_s)
             self._drop_sessions(entry.time_s)
         elif record is None:
@@ -319,9 +342,8 @@ class Ledger:
     @property
     def image_bytes(self) -> int:
         """About the most that every image takes, without its rows."""
-        return (
-            self.live_bytes + self.sessions.size + self.earlier_releases.size + self.unstored.size
-        )
+        tables = self.sessions, self.earlier_releases, self.unstored, self.shared_text
+        return self.live_bytes + sum([table.size for table in tables])
 
     def live_candidates(self, tag: str | None) -> list[History]:
         """Oldest first: the live jobs that have this tag, and perhaps others."""
@@ -367,7 +389,32 @@ class Ledger:
             sessions=self.sessions.image(),
             earlier_ended_s=earlier.last_ended_s,
             unstored=self.unstored.image(),
+            shared_text=self.shared_text.image(),
+            held_through_s=self.removable_through_s,
         )
+
+    def _apply_to_shared_text(
+        self, index: int, time_s: float, record: Part | Unshared | Checked
+    ) -> None:
+        if isinstance(record, Checked):
+            for place in record.places:
+                self.shared_text.to_check.pop(place, None)
+        elif isinstance(record, Part):
+            # Its leader may be lost before the job's acceptance is committed.
+            self.shared_text.to_check[record.place] = None
+            if record.body != BLANK:
+                self._add_row(row_of(index, time_s, record))
+        elif (old := self.live.get(record.key_hash)) and old.nonce == record.nonce:
+            self._unshare(old, record.body)
+
+    def _unshare(self, old: History, body: bytes) -> None:
+        """A snapshot may be reading the old history, so that must not change."""
+        if (job := acceptance(old)).place is not None:
+            self.shared_text.note_unshared(job.place)
+            job = replace(job, body=BLANK if old.is_blank else body, place=None)
+            new = self.live[job.key_hash] = History.of([replace(old[0], record=job), *old[1:]])
+            self.live_bytes += new.size - old.size
+            self._index_call(new)
 
     def _drop_sessions(self, time_s: float) -> None:
         self.sessions.drop_ended(time_s)
@@ -387,6 +434,8 @@ class Ledger:
             self._count_background(history, history, -1)
         if history.may_grow:
             self.growth_order.remove(key_hash)
+        if job.place is not None:
+            self.shared_text.note_ended(job.place, end.time_s)
         if history.is_blank:
             return
         if job.is_unstored:

@@ -5,14 +5,16 @@ But a job's steps have much in common. So when it ends, all of it is compressed 
 which is about a third smaller, and every replica archives that.
 
 A large request is a small head, and then frames with what only a model needs to see. Nodes pass
-those on and store them unread, also when the job ends.
+those on and store them unread, also when the job ends. A conversation's frames are cut where its
+earlier turns ended, so that a leader can leave out those that it has already. See `shared_text.py`.
 """
 
+import hashlib
 import struct
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import starmap
-from typing import Any
+from itertools import islice, pairwise, starmap
+from typing import Any, NamedTuple
 
 import msgspec
 import pybase64
@@ -35,8 +37,12 @@ _TIMES, _TIMES_MARK = struct.Struct("<cdd"), b"t"
 # These precede a large request's head: a mark, the head's size, and that of all the text, expanded.
 _HEAD, _HEAD_MARK = struct.Struct("<cII"), b"h"
 _LEAST_FRAMED_BYTES = 8 << 10
-# No frame depends on another, so the turns of a conversation begin with equal ones.
 _FRAME_BYTES = 64 << 10
+# The text ends with these, after its last message. They are in no turn's frames.
+_CLOSING = b"]]"
+# The turns of a chat may go to any partition, so the last that one has seen may be far back.
+_MOST_TURNS = 64
+_DIGEST_BYTES = 16
 # This precedes a frame that holds base64 decoded. Every other frame is Zstandard's.
 _DECODED_MARK = b"b"
 # A sample of an image has nearly all 64 letters. Text with fewer, such as hex, compresses better.
@@ -73,6 +79,13 @@ class _Input(msgspec.Struct, array_like=True, gc=False):
     messages: tuple[Message, ...] | None
 
 
+class Turn(NamedTuple):
+    """The start of a request's text, as far as an earlier request's may have gone."""
+
+    digest: bytes
+    frames: int
+
+
 _decode_start = msgspec.json.Decoder(_ResultStart).decode
 _decode_input = msgspec.json.Decoder(_Input).decode
 _decode_frames = msgspec.msgpack.Decoder(list[bytes]).decode
@@ -90,18 +103,63 @@ def expanded_bytes(body: bytes) -> int:
 
 
 def pack_request(request: JobRequest) -> bytes:
+    return pack_with_turns(request)[0]
+
+
+def pack_with_turns(request: JobRequest) -> tuple[bytes, list[Turn]]:
+    """If the request may share its text, also its latest turns. The last is the request itself."""
     if request.body_digest is not None:
         request = replace(request, overrides_digest=None)
-    steps = request.steps
-    text = _to_json(_Input([step.tools for step in steps], request.input, request.messages))
-    if len(text) < _LEAST_FRAMED_BYTES:
-        return compress(_to_json(request))
+    steps, texts = request.steps, _texts_of_turns(request)
+    if (size := sum(map(len, texts))) < _LEAST_FRAMED_BYTES:
+        return compress(_to_json(request)), []
     # A client's step is of a stricter type, which refuses a `tool_choice` with no `tools`.
     steps = tuple([replace(StepRequest(*astuple(step)), tools=None) for step in steps])
     rest = _to_json(replace(request, input="", messages=None, steps=steps))
     head = compress(rest)
-    frames = [_frame(text[at : at + _FRAME_BYTES]) for at in range(0, len(text), _FRAME_BYTES)]
-    return _HEAD.pack(_HEAD_MARK, len(head), len(rest) + len(text)) + head + _to_msgpack(frames)
+    head = _HEAD.pack(_HEAD_MARK, len(head), len(rest) + size) + head
+    if len(texts) == 1:
+        return head + _to_msgpack(_frames(texts[0])), []
+    frames, turns, hasher = list[bytes](), [], hashlib.sha256()
+    for text in texts:
+        frames += _frames(text)
+        hasher.update(text)
+        turns.append(Turn(hasher.digest()[:_DIGEST_BYTES], len(frames)))
+    return head + _to_msgpack([*frames, compress(_CLOSING)]), turns
+
+
+def _texts_of_turns(request: JobRequest) -> list[bytes]:
+    """What each adds. A request that may not share has one text, which includes the closing."""
+    tools, messages = [step.tools for step in request.steps], request.messages or ()
+    # A turn ended wherever a model answered.
+    answers = (at for at in range(len(messages) - 1, 0, -1) if messages[at].role == "assistant")
+    ends = sorted(islice(answers, _MOST_TURNS))
+    if not ends or request.is_background or request.is_read_with_input:
+        return [_to_json(_Input(tools, request.input, request.messages))]
+    first = _to_json(_Input(tools, request.input, messages[: ends[0]])).removesuffix(_CLOSING)
+    later = [messages[start:end] for start, end in pairwise([*ends, len(messages)])]
+    return [first, *[b"," + _to_json(each)[1:-1] for each in later]]
+
+
+def split_request(body: bytes, shared_frames: int) -> tuple[bytes, bytes]:
+    """The head of a request that has turns, and its text after that many frames."""
+    end = _end_of_head(body)
+    return body[:end], _to_msgpack(_decode_frames(memoryview(body)[end:])[shared_frames:-1])
+
+
+def join_request(head: bytes, texts: Sequence[bytes]) -> bytes:
+    """The reverse, given the texts that were split from each turn since the first."""
+    frames = [frame for text in texts for frame in _decode_frames(text)]
+    return head + _to_msgpack([*frames, compress(_CLOSING)])
+
+
+def _end_of_head(body: bytes) -> int:
+    size: int = _HEAD.unpack_from(body)[1]
+    return _HEAD.size + size
+
+
+def _frames(text: bytes) -> list[bytes]:
+    return [_frame(text[at : at + _FRAME_BYTES]) for at in range(0, len(text), _FRAME_BYTES)]
 
 
 def _frame(text: bytes) -> bytes:
@@ -123,8 +181,7 @@ def _text_of_frame(frame: bytes) -> bytes:
 def unpack_head(body: bytes) -> JobRequest:
     """The request, which may lack its `input`, its `messages` and its steps' `tools`."""
     if body.startswith(_HEAD_MARK):
-        body = body[_HEAD.size : _HEAD.size + _HEAD.unpack_from(body)[1]]
-        return _decode_request(decompress(body))
+        return _decode_request(decompress(body[_HEAD.size : _end_of_head(body)]))
     request = _decode_request(expand(body))
     if (digest := format_1.digest_after(body)) is not None:
         return replace(request, overrides_digest=digest)
@@ -135,7 +192,7 @@ def unpack_request(body: bytes) -> JobRequest:
     head = unpack_head(body)
     if not body.startswith(_HEAD_MARK):
         return head
-    frames = _decode_frames(memoryview(body)[_HEAD.size + _HEAD.unpack_from(body)[1] :])
+    frames = _decode_frames(memoryview(body)[_end_of_head(body) :])
     rest = _decode_input(b"".join(map(_text_of_frame, frames)))
     steps = [
         step if tools is None else replace(step, tools=tools)

@@ -51,6 +51,16 @@ class Call(_Record, frozen=True):
     earlier: bytes = b""
 
 
+class Place(_Record, frozen=True):
+    """Where a part is in a tree of shared text. See `shared_text.py`."""
+
+    tree: bytes
+    # From the root, the number of each part among its parent's children.
+    path: bytes
+    # On the shard's clock. No part of the tree is older.
+    began_s: float
+
+
 class Accepted(_Record, frozen=True, tag=1):
     key_hash: bytes
     job_id: str
@@ -76,6 +86,8 @@ class Accepted(_Record, frozen=True, tag=1):
     call: Call | None = None
     # See `JobRequest.is_unstored`.
     is_unstored: bool = False
+    # If set, `body` is only a head. The rest is in the parts from the root to this place.
+    place: Place | None = None
 
     @property
     def nonce(self) -> str:
@@ -87,6 +99,32 @@ class Accepted(_Record, frozen=True, tag=1):
         call = self.call
         is_due_with_it = call is not None and call.shares_deadline and call.deadline_s is not None
         return self.deadline_s if is_due_with_it else None
+
+
+class Part(_Record, frozen=True, tag=50):
+    """What is new in a turn's input. It becomes a row at once, and the job's acceptance follows."""
+
+    key_hash: bytes
+    place: Place
+    body: bytes
+    # Those of the job.
+    job_id: str
+    created_at: float
+    is_unstored: bool
+
+
+class Unshared(_Record, frozen=True, tag=51):
+    """A live job's whole request, with which it needs no part any more."""
+
+    key_hash: bytes
+    nonce: str
+    body: bytes
+
+
+class Checked(_Record, frozen=True, tag=52):
+    """The parts that became needless when these places were let go of have been deleted."""
+
+    places: tuple[Place, ...]
 
 
 def generation_of_id(job_id: str) -> int:
@@ -213,6 +251,8 @@ class Deleted(_Record, frozen=True, tag=5):
     row: int = 0
     # None before peer protocol 5.
     counted: "Counted | None" = None
+    # That of the job's text, if it shared any.
+    place: Place | None = None
 
 
 class Facts(_Record, frozen=True, tag=1):
@@ -377,6 +417,9 @@ Record = (
     | Appended
     | Answered
     | Waiting
+    | Part
+    | Unshared
+    | Checked
     | Deleted
     | Labelled
     | Claimed

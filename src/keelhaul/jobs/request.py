@@ -183,6 +183,12 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         return self.priority == "background"
 
     @property
+    def is_read_with_input(self) -> bool:
+        """Whether showing the job, or checking an append to it, may take its input."""
+        tests = [step.skip_if for step in self.steps if step.skip_if is not None]
+        return self.open or any(INPUT in (test.step, test.use) for test in tests)
+
+    @property
     def time_limits_s(self) -> tuple[float, float]:
         """The time-out and the deadline, with their defaults."""
         if self.priority == "background":

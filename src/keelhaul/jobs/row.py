@@ -1,4 +1,4 @@
-"""An ended job, a deletion, a verdict or a claim, as the archive keeps it and peers send it."""
+"""An ended job, a deletion, a verdict, a claim or a part of shared text, as archives keep it."""
 
 import msgspec
 
@@ -7,6 +7,8 @@ from keelhaul.jobs.records import Claim, Counted, Facts, Verdict
 # In place of the records of a row that no node could read. The rest is what its index knew,
 # so its tags are their hashes, in hex.
 LOST = b"?"
+# In place of a job's id, a part has one of these and then the id of the job that added it.
+PART_ID, UNSTORED_PART_ID = "text of ", "unstored text of "
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -41,6 +43,18 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     @property
     def is_lost(self) -> bool:
         return self.records == LOST
+
+    @property
+    def is_part(self) -> bool:
+        return self.job_id.startswith((PART_ID, UNSTORED_PART_ID))
+
+    @property
+    def is_job(self) -> bool:
+        return bool(self.job_id) and not self.is_part
+
+    @property
+    def may_be_uploaded(self) -> bool:
+        return not (self.is_deletion or self.is_lost or self.job_id.startswith(UNSTORED_PART_ID))
 
     @property
     def workflow(self) -> str | None:

@@ -58,6 +58,8 @@ class Handout:
         # The disk's room for outputs, and the size of the last one that did not fit.
         self.room_bytes, self._lacking_bytes = math.inf, 0
         self.output_bytes = 0
+        # The jobs that wait for their input to be read, before they can wait for an executor.
+        self.lacking_input: dict[LiveJob, None] = {}
         self._replica = replica
         # A heap, with the job that is due first on top. An entry is stale if its job no longer
         # needs an executor.
@@ -199,7 +201,9 @@ class Handout:
             self._take_back_from_removed(self.executors.removed.pop())
         waiting, self._ran_at = self._waiting, now
         while waiting and self._may_hand_out():
-            if _needs_executor(job := waiting[0][2]):
+            if _needs_executor(job := waiting[0][2]) and job.record.place is not None:
+                self.lacking_input[job] = None
+            elif _needs_executor(job):
                 goes_on = job.is_open or bool(self._history(job).answers)
                 last = self.executors.placer.if_not_full(job.last_executor) if goes_on else None
                 if (executor := last or self.executors.placer.emptiest()) is None:
@@ -245,8 +249,9 @@ class Handout:
             outbox += appends
             self._bytes_left -= sum([len(append.record.body) for append in appends])
         else:
-            outbox.append(Assign(list(history), now - job.accepted_at, job.handout))
-            self._bytes_left -= job.request_bytes + sum([entry.size for entry in history])
+            whole = job.with_input(history)
+            outbox.append(Assign(whole, now - job.accepted_at, job.handout))
+            self._bytes_left -= job.request_bytes + sum([entry.size for entry in whole])
         self.tell_watched(job)
         self._jobs_left -= 1
 

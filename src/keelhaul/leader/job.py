@@ -2,11 +2,13 @@
 
 import enum
 import math
+from collections.abc import Sequence
 
 import msgspec
+from msgspec.structs import replace
 
-from keelhaul.jobs.packing import expanded_bytes, unpack_head
-from keelhaul.jobs.records import Accepted, Addition, Appended, RetrySpent
+from keelhaul.jobs.packing import Turn, expanded_bytes, unpack_head
+from keelhaul.jobs.records import Accepted, Addition, Appended, Entry, RetrySpent
 from keelhaul.jobs.request import DEFAULT_TIMEOUT_S
 from keelhaul.jobs.session_table import Session
 from keelhaul.jobs.spans import Unsettled
@@ -30,6 +32,7 @@ OFFERED, PROPOSED, ACCEPTED = JobStage.OFFERED, JobStage.PROPOSED, JobStage.ACCE
 
 
 class LiveJob(msgspec.Struct, eq=False):
+    # It has a `place` only while its leader has yet to read its input.
     record: Accepted
     nonce: str
     shard: int
@@ -47,6 +50,8 @@ class LiveJob(msgspec.Struct, eq=False):
     watcher: Profile | None = None
     # For a call of a session: how that stands elsewhere, if it has a past there.
     former: Session | None = None
+    # Until it is proposed: its turns, if it may share their text.
+    turns: Sequence[Turn] = ()
     # Whether it was refused only because its place in its session changed while it was offered.
     is_displaced: bool = False
     # Why it was refused. None if judging it raised an error.
@@ -115,6 +120,10 @@ class LiveJob(msgspec.Struct, eq=False):
             if self.timeout_s == DEFAULT_TIMEOUT_S:
                 self.longest_s = unpack_head(self.record.body).longest_s
         return min(self.progress_at + self.timeout_s, self.accepted_at + self.longest_s)
+
+    def with_input(self, history: list[Entry]) -> list[Entry]:
+        """A copy of the ledger's history, in which the request may be only a head."""
+        return [replace(history[0], record=self.record), *history[1:]]
 
     def note_progress(self, at: float) -> None:
         self.progress_at = max(self.progress_at, at)

@@ -13,7 +13,7 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.blanking import is_blank
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import Ledger, LedgerImage, acceptance
-from keelhaul.jobs.records import Accepted, Claimed, Deleted, Entry, Labelled, Upload, ends_job
+from keelhaul.jobs.records import Accepted, Claimed, Deleted, Entry, Labelled, Part, Upload, ends_job
 from keelhaul.jobs.uploads import Uploads
 from keelhaul.storage.archive import Archive
 
@@ -97,5 +97,5 @@ def _key_of(entry: Entry) -> bytes | None:
 def _makes_a_row(entry: Entry) -> bool:
     record = entry.record
     return record is not None and (
-        isinstance(record, Deleted | Labelled | Claimed) or ends_job(record)
+        isinstance(record, Deleted | Labelled | Claimed | Part) or ends_job(record)
     )

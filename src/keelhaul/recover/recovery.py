@@ -43,6 +43,7 @@ from keelhaul.recover.reused_keys import (
     without_jobs_of,
 )
 from keelhaul.recover.salvage import Findings, hidden_jobs, salvaged
+from keelhaul.recover.shared_text import with_shared_text
 from keelhaul.recover.survivors import Survivor
 from keelhaul.recover.unstored import with_unstored
 from keelhaul.storage import files
@@ -144,6 +145,10 @@ def _delete_succeeded_jobs(data: Path, alone: Identity, partition: int, bucket: 
         with closing(open_archive(worker / "archive", dispensable=False)) as archive:
             reused = uploaded_keys(bucket, uploads, alone, partition)
             checkpoints = without_jobs_of(reused, checkpoints, archive)
+            checkpoints = [
+                with_shared_text(checkpoint, archive, shard)
+                for checkpoint, shard in zip(checkpoints, shards, strict=True)
+            ]
     if errors:
         raise StorageError(f"{worker} gives read errors. Start again once the disk reads")
     _replace_log(worker, founding_batch(alone.shards, checkpoints))
@@ -219,6 +224,10 @@ def _restart(
                 checkpoints.append(with_unstored(first, archive, shard.commit))
             reused = later_keys(data, alone, partition)
             checkpoints = without_jobs_of(reused, checkpoints, salvage.archive)
+            checkpoints = [
+                with_shared_text(checkpoint, salvage.archive, shard)
+                for checkpoint, shard in zip(checkpoints, salvage.shards, strict=True)
+            ]
         if errors and not force:
             raise hidden_jobs(str(data))
     _replace_log(worker_folder(data, partition), founding_batch(alone.shards, checkpoints))

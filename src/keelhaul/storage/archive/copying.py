@@ -92,7 +92,7 @@ def count_jobs(archive: Paged) -> int:
         # By idempotency key: the index of its last lost row.
         lost = {}
         for row in _rows(archive, shard, held):
-            jobs += bool(row.job_id)
+            jobs += row.is_job
             if row.is_lost:
                 lost[row.key_hash[:SHARED_KEY_BYTES]] = row.index
         # A verdict that has outlived its job is of no use, and nothing could delete it.

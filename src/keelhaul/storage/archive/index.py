@@ -35,6 +35,7 @@ class RowKind(IntEnum):
     # Or a claim to a key.
     VERDICT = 1
     DELETION = 2
+    PART = 3
 
 
 class Loss(IntEnum):
@@ -51,7 +52,7 @@ class Address(NamedTuple):
     checksum: int
 
 
-# `failed` is null for a deletion or a verdict, so those are in no list.
+# `failed` is null for all rows but jobs, so those are in no list.
 _SCHEMA = f"""
 PRAGMA page_size = {PAGE_BYTES};
 CREATE TABLE rows (
@@ -256,6 +257,9 @@ def describe(row: Row, start: int, length: int, encoded: bytes, loss: int) -> tu
     if not row.job_id:
         kind = RowKind.DELETION if row.is_deletion else RowKind.VERDICT
         return *place, int(kind), loss * is_lost, row.ended_s, *[None] * 6
+    if row.is_part:
+        named = row.job_id, None, None, row.created_at, None, None
+        return *place, int(RowKind.PART), loss * is_lost, row.ended_s, *named
     tags = None
     if is_lost:
         tags = b"".join([bytes.fromhex(tag)[:_TAG_BYTES] for tag in row.tags])

@@ -1,0 +1,115 @@
+"""The text that a conversation's turns share, and what a shard's log says of it.
+
+A turn's input is a path of parts through a tree. It adds one part, with what is new in it. Each
+part is a row of its own, so deleting or losing a job takes nothing from another. A part is needed
+while the job that added it holds it, or while it has a child. See `spec/shared_text.pml`.
+"""
+
+import hashlib
+import math
+from collections import Counter, deque
+from collections.abc import Iterable
+
+import msgspec
+
+from keelhaul.jobs.records import Accepted, Part, Place
+from keelhaul.jobs.row import PART_ID, UNSTORED_PART_ID, Row
+
+# A reader looks up all the parts on a path, and a check all the children that a part may have.
+MOST_DEPTH, MOST_CHILDREN = 256, 8
+_LONGEST_SPAN_S = 3600.0
+_KEY_HASH_BYTES = 16
+_PLACE_BYTES = 64 + MOST_DEPTH
+
+_decode_records = msgspec.msgpack.Decoder(tuple[Place, bytes]).decode
+
+
+def span_s(retention_s: float) -> float:
+    """A tree takes new parts for this long. Twice that bounds how late it makes files go."""
+    return min(retention_s / 4, _LONGEST_SPAN_S)
+
+
+def key_hash_of(place: Place) -> bytes:
+    return hashlib.blake2b(place.tree + place.path, digest_size=_KEY_HASH_BYTES).digest()
+
+
+def child_of(place: Place, number: int) -> Place:
+    return Place(place.tree, place.path + bytes([number]), place.began_s)
+
+
+def path_to(place: Place) -> list[Place]:
+    """From the root to the place itself."""
+    depths = range(len(place.path) + 1)
+    return [Place(place.tree, place.path[:depth], place.began_s) for depth in depths]
+
+
+def row_of(index: int, time_s: float, part: Part) -> Row:
+    name = (UNSTORED_PART_ID if part.is_unstored else PART_ID) + part.job_id
+    records = msgspec.msgpack.encode((part.place, part.body))
+    return Row(index, part.key_hash, time_s, records, name, created_at=part.created_at)
+
+
+def unpack_part(row: Row) -> tuple[Place, bytes]:
+    return _decode_records(row.records)
+
+
+def owner_of(row: Row) -> str:
+    """The id of the job that added the part. A lost row has it too."""
+    return row.job_id.removeprefix(UNSTORED_PART_ID).removeprefix(PART_ID)
+
+
+class SharedTextImage(msgspec.Struct, frozen=True, array_like=True):
+    to_check: list[Place] = []
+    holds: list[tuple[float, float]] = []
+
+
+class SharedText:
+    """Which parts may have become needless, and how far back the kept jobs' parts reach."""
+
+    def __init__(self, image: SharedTextImage, live: Iterable[Accepted]) -> None:
+        # The places that a job has let go of, or that none has taken yet.
+        self.to_check = dict.fromkeys(image.to_check)
+        # Pairs of times, both rising: a job that ended by the first needs rows from the second on.
+        self._holds = deque(image.holds)
+        # Live jobs, by when their trees began.
+        self._live = Counter([job.place.began_s for job in live if job.place is not None])
+
+    @property
+    def size(self) -> int:
+        """The most that it takes in a checkpoint."""
+        return _PLACE_BYTES * (len(self.to_check) + len(self._holds))
+
+    @property
+    def live_from_s(self) -> float:
+        """No live job needs an earlier row."""
+        return min(self._live, default=math.inf)
+
+    def image(self) -> SharedTextImage:
+        return SharedTextImage(list(self.to_check), list(self._holds))
+
+    def note_accepted(self, place: Place) -> None:
+        self.to_check.pop(place, None)
+        self._live[place.began_s] += 1
+
+    def note_ended(self, place: Place, ended_s: float) -> None:
+        self._live -= Counter([place.began_s])
+        self.hold(ended_s, place.began_s)
+
+    def note_unshared(self, place: Place) -> None:
+        self._live -= Counter([place.began_s])
+        self.to_check[place] = None
+
+    def hold(self, ended_s: float, began_s: float) -> None:
+        holds = self._holds
+        ended_s = max(ended_s, holds[-1][0]) if holds else ended_s
+        while holds and holds[-1][1] >= began_s:
+            holds.pop()
+        holds.append((ended_s, began_s))
+
+    def expire(self, through_s: float) -> float:
+        """Given the time through which jobs have expired, returns that through which rows may go."""
+        holds = self._holds
+        while holds and holds[0][0] <= through_s:
+            holds.popleft()
+        needed_from_s = min(self.live_from_s, holds[0][1] if holds else math.inf)
+        return min(through_s, math.nextafter(needed_from_s, -math.inf))
