@@ -21,6 +21,7 @@ class Case:
 LOST = "committed_entry_is_in_every_later_log"
 THIN = "committed_entry_is_on_a_quorum"
 ACTS_LATE = "answered_call_does_nothing_more"
+LACKS_TEXT, TEXT_STAYS = "kept_job_has_its_text", "no_needless_text_stays"
 STALE = "read_is_stale"
 TWO_LEADERS = "newest["
 
@@ -119,11 +120,17 @@ def claims(name, switches, breaks=None):
     return Case(name, switches, breaks, model="claims.pml")
 
 
+def shared_text(name, switches="", breaks=None, *, large=False):
+    return Case(f"shared text: {name}", switches, breaks, large, "shared_text.pml", depth=100_000)
+
+
 def roster(name, switches="", breaks=None, *, large=False):
     return Case(f"roster: {name}", switches, breaks, large, "roster.pml", depth=1_000_000)
 
 
 MUST_HOLD = [
+    shared_text("one leader", "LEADERS=1"),
+    shared_text("two leaders", large=True),
     roster("two dealers", "REVISIONS=3"),
     roster("two moves", "MOVES=2 LOSSES=2", large=True),
     Case("3 nodes", "N=3 TERMS=2 CRASHES=1"),
@@ -205,6 +212,14 @@ MUST_HOLD = [
 
 # Each removes one safeguard, but for those that show a stated limit.
 MUST_FAIL = [
+    shared_text("one time of expiry", "ONE_TIME", LACKS_TEXT),
+    shared_text("live jobs hold nothing", "LIVE_JOBS_HOLD_NOTHING", LACKS_TEXT),
+    shared_text("a turn joins an old tree", "JOINS_OLD_TREES", LACKS_TEXT),
+    shared_text("a check goes on naming", "GOES_ON_NAMING", LACKS_TEXT),
+    shared_text("a check ignores proposals", "IGNORES_PROPOSALS", LACKS_TEXT),
+    shared_text("a check precedes the job", "CHECKS_AWAITED", LACKS_TEXT),
+    shared_text("no note of new parts", "NO_NOTE_OF_NEW_PARTS", TEXT_STAYS),
+    shared_text("a check stops at one part", "STOPS_AT_ONE_PART", TEXT_STAYS),
     roster("1, no stints", "NO_STINTS", USED_TWICE),
     roster("2, no wait for the roster", "FREES_AT_DETACH", USED_TWICE),
     roster("2, no grace period", "NO_GRACE", USED_TWICE),

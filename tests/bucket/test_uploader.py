@@ -10,7 +10,7 @@ from support.memory_bucket import FaultyStore
 
 from keelhaul.api.service import Mending
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.records import Expired
+from keelhaul.jobs.records import Expired, Part, Place
 from keelhaul.jobs.unstored import UnstoredJob
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.stub import reading
@@ -23,6 +23,17 @@ from keelhaul.storage.errors import BucketError
 @pytest.fixture(autouse=True)
 def small_limits(monkeypatch):
     use_small_limits(monkeypatch)
+
+
+async def test_text_that_unstored_calls_share_stays_out_of_the_bucket(tmp_path):
+    store = FaultyStore(random.Random(0))
+    async with leading(tmp_path, store, b"a") as leader:
+        for is_unstored in True, False:
+            place = Place(b"%d" % is_unstored, b"", 0.0)
+            leader.propose(0, 0, Part(place.tree * 16, place, b"text", "job_1", 0.0, is_unstored))
+        await leader.run(leader.uploader.upload)
+        (uploaded,) = leader.ledger.uploads.kept
+        assert [address.row for address in places_in(store, uploaded)] == [2]
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -5,6 +5,7 @@ What each fault is like is drawn from its place and a seed. `KEELHAUL_SWEEP_SEED
 """
 
 import asyncio
+import math
 import os
 import re
 import shutil
@@ -24,9 +25,11 @@ from support.file_faults import KINDS, Place, intercepted, is_at, places_of, unw
 from support.old_archives import written_by
 
 from keelhaul.disk.copies import check_backup
+from keelhaul.jobs import records
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.records import Deleted, Expired
+from keelhaul.jobs.records import Deleted, Expired, Part
+from keelhaul.jobs.shared_text import owner_of
 from keelhaul.storage.archive import Archive, segment
 from keelhaul.storage.backup import INCOMPLETE_FILE, back_up
 from keelhaul.storage.errors import Damaged, StorageError
@@ -37,8 +40,10 @@ pytestmark = pytest.mark.simulation
 SEEDS = range(int(os.environ.get("KEELHAUL_SWEEP_SEEDS", "1")))
 # Each list is in a segment of its own. The first has expired before the story, and the second does
 # in the course of it. The last segment is open.
-STORED = [["x"], ["y"], ["a", "b", "c"], ["d", "e"], ["f", "g"]]
-DELETED, KEPT = ["b", "f"], ["a", "c", "d", "e", "g"]
+STORED = [["x"], ["y"], ["a", "b", "c", "p"], ["d", "e", "q"], ["f", "g"]]
+DELETED, KEPT = ["b", "f", "q"], ["a", "c", "d", "e", "g", "p"]
+# These stand for parts of shared text.
+PARTS = "p", "q"
 
 
 @pytest.fixture(autouse=True)
@@ -106,6 +111,12 @@ def leader_among(nodes):
     return next((node for node in nodes if node.is_running and node.replica.serves(0)), None)
 
 
+def records_of(key):
+    place = records.Place(key.encode(), b"", math.inf)
+    part = Part(slot_of(key), place, b"text", f"job_{key}_", 1.7e9, False)
+    return [part] if key in PARTS else ended_job(key)
+
+
 async def store_jobs(root, count):
     nodes = nodes_in(root, count)
     for node in nodes:
@@ -113,7 +124,7 @@ async def store_jobs(root, count):
     await asyncio.sleep(5)
     for keys in STORED:
         leader = leader_among(nodes)
-        leader.propose(*[record for key in keys for record in ended_job(key)])
+        leader.propose(*[record for key in keys for record in records_of(key)])
         if keys == STORED[2]:
             leader.propose(Expired((await leader.find("x")).ended_s))
         if keys == STORED[-1]:
@@ -189,7 +200,7 @@ async def read(node, key):
     with suppress(Problem, TimeoutError):
         async with asyncio.timeout(0.4):
             row = await node.find(key)
-        if row is None or row.job_id != f"job_{key}_":
+        if row is None or owner_of(row) != f"job_{key}_":
             return f"{node.data.name} denies {key}"
     return None
 
@@ -231,7 +242,7 @@ def is_overdue(text):
 
 
 def kept_in(archive):
-    return {row.job_id[4:-1] for row in all_rows(archive, 0) if row.job_id and not row.is_lost}
+    return {owner_of(row)[4:-1] for row in all_rows(archive, 0) if row.job_id and not row.is_lost}
 
 
 def back_up_and_check(node, target):

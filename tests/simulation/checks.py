@@ -17,9 +17,11 @@ from keelhaul.jobs.records import (
     Entry,
     Failed,
     Labelled,
+    Part,
     Reconfigured,
     RetrySpent,
     StepDone,
+    Unshared,
     Waiting,
 )
 
@@ -130,7 +132,7 @@ class Checks:
         archive = process.node.disk.archive
         rows = archive.rows[shard.number] | {row.index: row for row in shard.ledger.rows_since(0)}
         held = {
-            index: (row.key_hash, _kept_of(history_of(row)) if row.records else None)
+            index: (row.key_hash, _kept_of(history_of(row)) if row.is_job else None)
             for index, row in rows.items()
             if index <= shard.commit
         }
@@ -261,10 +263,13 @@ def _outcome(entries):
     live, ended = {}, {}
     for index, entry in enumerate(entries, start=1):
         record = entry.record
-        if type(record) in (Deleted, Labelled):
+        if type(record) in (Deleted, Labelled, Part):
             ended[index] = record.key_hash, None
         elif type(record) is Accepted:
             live.setdefault(record.key_hash, [entry])
+        elif type(record) is Unshared and record.key_hash in live:
+            first = (history := live[record.key_hash])[0]
+            history[0] = replace(first, record=replace(first.record, body=record.body, place=None))
         elif type(record) in _OF_A_JOB and record.key_hash in live:
             history = live[record.key_hash]
             done = [each.record.step for each in history if type(each.record) is StepDone]

@@ -18,6 +18,7 @@ from simulation.sessions import SessionWorkload
 from simulation.storm import Storm
 from simulation.tools import ToolWorkload
 from simulation.tuning import draw_setup
+from simulation.turns import TurnWorkload
 
 WORKLOADS = {
     "records": RecordWorkload,
@@ -32,6 +33,7 @@ WORKLOADS = {
     "graphs": GraphWorkload,
     "tools": ToolWorkload,
     "sessions": SessionWorkload,
+    "turns": TurnWorkload,
     "production": ProductionWorkload,
 }
 _ENDINGS = {

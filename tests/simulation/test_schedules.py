@@ -50,6 +50,7 @@ from simulation.tuning import Setup, draw_setup
         ("tools", 1, 16),
         ("tools", 3, 16),
         ("sessions", 3, 10),
+        ("turns", 3, 20),
         ("production", 1, 6),
         ("production", 3, 28),
     ],
@@ -67,6 +68,10 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
         assert counters["stems from another executor"] > count / 10
         assert counters["chats whole"] > 10 * counters["chats superseded"]
     assert workload != "tools" or counters["waits for results"] > count
+    if workload == "turns":
+        for name in "turns that share", "turns that fork", "parts deleted", "inputs read":
+            assert counters[name] > count, name
+        assert counters["jobs unshared"] and counters["inputs read by a new leader"]
     if workload == "sessions":
         assert counters["calls that follow another"] > count
         for cause in "the last call", "the deadline", "idling":

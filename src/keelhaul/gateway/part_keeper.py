@@ -41,7 +41,7 @@ class _Tasks:
     """A bounded number, with one at a time for each key. A key whose task failed rests."""
 
     def __init__(self, most: int, on_end: Callable[[], None]) -> None:
-        self._most, self._on_end = most, on_end
+        self._most, self._on_end, self._loop = most, on_end, asyncio.get_running_loop()
         self._running: dict[Hashable, asyncio.Task[None]] = {}
         self._resting: set[Hashable] = set()
 
@@ -51,7 +51,7 @@ class _Tasks:
 
     def start(self, key: Hashable, work: Callable[[], Awaitable[None]]) -> None:
         if not (self.is_full or key in self._running or key in self._resting):
-            self._running[key] = asyncio.create_task(self._run(key, work))
+            self._running[key] = self._loop.create_task(self._run(key, work))
 
     def close(self) -> None:
         self._most = 0
@@ -65,7 +65,7 @@ class _Tasks:
             if not isinstance(error, Problem):
                 _log.error("reading shared text raised an error", exc_info=error)
             self._resting.add(key)
-            asyncio.get_running_loop().call_later(_RETRY_S, self._resting.discard, key)
+            self._loop.call_later(_RETRY_S, self._resting.discard, key)
         del self._running[key]
         self._on_end()
 

@@ -107,7 +107,7 @@ class SharedText:
         holds.append((ended_s, began_s))
 
     def expire(self, through_s: float) -> float:
-        """Given the time through which jobs have expired, returns that through which rows may go."""
+        """Jobs have expired through that time. Returns the time through which rows may go."""
         holds = self._holds
         while holds and holds[0][0] <= through_s:
             holds.popleft()
