@@ -9,7 +9,7 @@ from itertools import count
 from keelhaul.jobs.problem import Problem
 
 # These are run side by side for a request, which is then refused if one of them is.
-_GATHERED = {"ReadBarrier.catch_up", "LocalJobs.correct"}
+_GATHERED = {"ReadBarrier.catch_up", "LocalJobs.correct", "LocalJobs.part"}
 
 
 class _Future(asyncio.Future):

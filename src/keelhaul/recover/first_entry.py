@@ -13,7 +13,16 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.blanking import is_blank
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import Ledger, LedgerImage, acceptance
-from keelhaul.jobs.records import Accepted, Claimed, Deleted, Entry, Labelled, Part, Upload, ends_job
+from keelhaul.jobs.records import (
+    Accepted,
+    Claimed,
+    Deleted,
+    Entry,
+    Labelled,
+    Part,
+    Upload,
+    ends_job,
+)
 from keelhaul.jobs.uploads import Uploads
 from keelhaul.storage.archive import Archive
 
