@@ -93,6 +93,7 @@ def test_only_its_drivers_and_proposers_can_change_a_replica():
         *("leader/leader", "leader/timekeeping", "runtime/document_log"),
         *("disk/offloader", "disk/uploader"),
         *("gateway/job_path", "gateway/leader_requests", "gateway/read_barrier"),
+        "gateway/part_keeper",
     }
 
 
