@@ -19,7 +19,7 @@ settings: ""
 # Further entries of the file's [cluster], such as retention_s.
 cluster: {}
 # How long a pod that is told to stop lets its steps and chats finish. It exits as soon as they have.
-drainSeconds: 600
+drainSeconds: 900
 clusterDomain: cluster.local
 
 nodes:

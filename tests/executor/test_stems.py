@@ -14,12 +14,12 @@ HANDOUT = 5
 class Moved:
     """A step with two watchers, which the gate has just held back."""
 
-    is_live, has_awaited_stem, stem = True, False, None
+    is_live, has_awaited_stem, stem, step = True, False, None, 0
 
     def __init__(self):
         self.outbox, self.gate = DraftOutbox(), StemGate()
         audience = Audience(self.outbox, has_moved=True)
-        self.run = SimpleNamespace(handout=HANDOUT, audience=audience, spotlight=self)
+        self.run = SimpleNamespace(handout=HANDOUT, audience=audience, spotlight=self, stems={})
         audience.renumber(HANDOUT)
         for number in 1, 2:
             self.report(number, None)

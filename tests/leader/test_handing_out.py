@@ -10,7 +10,7 @@ from keelhaul.admission.load import LoadSignal
 from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.leader.job import JobStage
-from keelhaul.leader.protocol import Offer
+from keelhaul.leader.protocol import Assign, Offer
 from keelhaul.routing.interface import Failure, Fault, Refusal
 
 
@@ -232,7 +232,7 @@ def test_inherited_patient_jobs_neither_count_as_lag_nor_delay_urgent_ones(parti
     second = partition.add_executor()
     partition.kill(first)
     for history in histories:
-        second._inherit(partition.now, second.attachments[0], history, 0.0)
+        second._inherit(partition.now, second.attachments[0], Assign(history, partition.now, 0))
     assert second.ready.lag(partition.now + 60) == 0
     urgent = partition.record(deadline_s=20)
     second.receive(partition.now, "node", [Offer(urgent, is_binding=True)])

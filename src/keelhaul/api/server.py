@@ -1,6 +1,7 @@
 """Starting and stopping the HTTP API."""
 
 import asyncio
+import contextlib
 import math
 import resource
 import socket
@@ -31,6 +32,7 @@ _ARRIVAL_S = 0.5
 _GRACE_S = 3.0
 # A caller's `?wait=` loses nothing by going on at another node, so it holds no stop up for longer.
 _POLLS_S = 22.0
+_FLOW_S, _ASKED_AT_ONCE = 2.0, 64
 
 
 async def start_api(
@@ -94,6 +96,24 @@ class ApiServer:
                     if "wait" in call.http.query:
                         call.interrupt(unavailable("This node is stopping."))
             await asyncio.sleep(_DRAIN_POLL_S)
+
+    async def report_flow(self, after_s: float, on_flow: Callable[[], None]) -> None:
+        """Calls back while a model writes the answer of any stream, even if that is hidden."""
+        await asyncio.sleep(after_s)
+        while streams := self.shared.streams:
+            jobs = list(streams.values())
+            for start in range(0, len(jobs), _ASKED_AT_ONCE):
+                asked = map(self._is_flowing, jobs[start : start + _ASKED_AT_ONCE])
+                if any(await asyncio.gather(*asked)):
+                    on_flow()
+                    break
+            await asyncio.sleep(_FLOW_S)
+
+    async def _is_flowing(self, job_id: str) -> bool:
+        with contextlib.suppress(Problem, TimeoutError):
+            async with asyncio.timeout(_FLOW_S):
+                return await self._service.is_flowing(job_id)
+        return False
 
     async def stop(self, within_s: float = math.inf) -> None:
         """Stop listening, end the waiters, and give other requests a few seconds to finish."""

@@ -37,7 +37,7 @@ from keelhaul.backends.tools_probe import DROPS_TOOLS, SEES_TOOLS
 from keelhaul.config.schema import Model
 from keelhaul.jobs.tool_choice import strict_schemas
 from keelhaul.money.purse import Tokens
-from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Gauges
+from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Gauges, Stem
 
 SCORING_WARNING_GAP_S = 60.0
 
@@ -175,8 +175,10 @@ class ModelClient:
         self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect, *, backs_off: bool
     ) -> None:
         outcome: Completion | Failure
+        assert attempt.stem is not None
         try:
-            join = await self._continuer.join(attempt, prompt, model, dialect, backs_off=backs_off)
+            request = attempt.stem, prompt, model, dialect
+            join = await self._continuer.join(attempt, *request, backs_off=backs_off)
         except CannotContinue as refusal:
             message = f"the server did not show that it can continue a text: {refusal}"
             outcome = Failure(Fault.UNUSABLE, message, is_blameless=True, cannot_continue=True)
@@ -195,6 +197,26 @@ class ModelClient:
             self._on_failed(attempt, outcome)
         else:
             self._on_finished(attempt, outcome)
+
+    def stem_of(self, attempt: Attempt) -> Stem | None:
+        """All its text so far, if another request could go on from that."""
+        stream = self._streams.get(attempt)
+        if stream is None or not may_continue(stream.prompt, stream.model):
+            return attempt.stem
+        return stream.stem() or attempt.stem
+
+    async def would_continue(self, attempt: Attempt) -> bool:
+        """Makes the checks of a continuation on the attempt's own server, while it runs on."""
+        stream, stem = self._streams.get(attempt), self.stem_of(attempt)
+        if stream is None or stem is None:
+            return stem is not None
+        # Unlike `may_send`, a no from this leaves the attempt alone.
+        continuer = Continuer(self._pool, self._probes, self.may_score)
+        try:
+            await continuer.join(attempt, stem, stream.prompt, stream.model, stream.dialect)
+        except (CannotContinue, AttemptError):
+            return False
+        return True
 
     def watch(self, attempt: Attempt, watcher: Watcher) -> None:
         """Give the watcher the answer's text so far, at once, and the rest as it comes.
@@ -238,6 +260,8 @@ class ModelClient:
         self._sweeps.add(stream)
 
     def close(self, attempt: Attempt) -> None:
+        if attempt.task.is_background and attempt in self._streams:
+            attempt.next_stem = self.stem_of(attempt)
         if (stream := self._streams.pop(attempt, None)) is not None:
             self._sweeps.remove(stream)
             self._relays.discard(stream)

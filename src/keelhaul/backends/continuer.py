@@ -33,11 +33,17 @@ class Continuer:
         self._pool, self._probes, self._may_send = pool, probes, may_send
 
     async def join(
-        self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect, *, backs_off: bool
+        self,
+        attempt: Attempt,
+        stem: Stem,
+        prompt: Prompt,
+        model: Model,
+        dialect: Dialect,
+        *,
+        backs_off: bool = True,
     ) -> Join:
         """Raises CannotContinue, or AttemptError if the server may do better later."""
-        stem, asked = attempt.stem, (attempt.server, model, CONTINUES)
-        assert stem is not None
+        asked = attempt.server, model, CONTINUES
         if stem.model != model.name or not continuing.may_continue(prompt, model):
             raise CannotContinue("its model may not continue this text")
         if self._probes.is_due(*asked):

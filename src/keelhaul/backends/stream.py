@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from keelhaul.backends.answer import Answer
 from keelhaul.backends.batching import CLOSING_S, Batching
+from keelhaul.backends.checks import is_blank
 from keelhaul.backends.chunks import decode_text
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.dialect import Dialect
@@ -17,9 +18,10 @@ from keelhaul.backends.intervals import OVERDUE_S, Intervals
 from keelhaul.backends.listings import UNLISTED, OtherModel
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
+from keelhaul.backends.reasoning import USUAL_TAG
 from keelhaul.config.schema import Model
 from keelhaul.eventloop import listeners
-from keelhaul.routing.interface import Attempt, Completion, Fault
+from keelhaul.routing.interface import Attempt, Completion, Fault, Stem
 
 CONNECT_TIMEOUT_S = 5.0
 MAX_ERROR_BYTES = 16 << 10
@@ -308,6 +310,20 @@ class Stream(Exchange):
         self._run_offset = draft.next_offset
         is_plain = self._run_offset and self._answer.has_runs_of_text
         self._audience = draft.audience if is_plain else None
+
+    def stem(self) -> Stem | None:
+        """With all that a listener has been given, which may be more than the answer has read."""
+        if self.model.reasoning_tag or self.connection is None:
+            return None
+        try:
+            self._answer.read(bytearray(), self.connection.inlet)
+        except AttemptError:
+            return None  # Its next read meets the same.
+        if self.draft is not None:
+            self._show(self.draft)
+        stem = self._answer.stem()
+        is_plain = stem and not is_blank(stem.text) and f"{USUAL_TAG}>" not in stem.text
+        return stem if is_plain else None
 
     def _offer_stem(self) -> None:
         # Any more text must go through the executor, which may prefer another attempt's by then.

@@ -47,7 +47,8 @@ def command(
     """Run one node in the foreground.
 
     SIGHUP rereads the file. SIGTERM hands the node's work over, lets running steps finish, and
-    exits within 4 s more than `cluster.drain_s`, which each step of a chat begins again.
+    exits: within 30 s, or 15 minutes for flowing streams and long steps. A second SIGTERM ends
+    that wait, and so does `cluster.drain_s`.
     """
     with foreground():
         from keelhaul.runtime.node_process import NodeProcess, Removed

@@ -126,7 +126,7 @@ def _require_label(value: str, key: str) -> None:
 def _check_cluster(config: Config) -> None:
     cluster = config.cluster
     _require(0 < cluster.retention_s < math.inf, "cluster.retention_s", "must be above 0")
-    holds = 0 <= cluster.drain_s <= MAX_DRAIN_S
+    holds = 0 <= cluster.least_drain_s <= MAX_DRAIN_S
     _require(holds, "cluster.drain_s", f"must be from 0 to {MAX_DRAIN_S}")
     for name, count in ("workers", cluster.workers), ("partitions", cluster.partitions):
         holds = count is None or 1 <= count <= MAX_WORKERS

@@ -31,9 +31,14 @@ class Cluster(Section, frozen=True):
     # on the way. Turn it on where the network, a sidecar or a proxy beside each node encrypts
     # them. See journal/bugs/S70-plain-api-by-default.md.
     plaintext: bool = False
-    # How long a machine that is told to stop lets its steps, chats and streams finish. With this
-    # default it exits within the 30 s that Kubernetes allows unless told otherwise.
-    drain_s: float = 26.0
+    # How long a machine that is told to stop lets its steps, chats and streams finish. Default:
+    # 26 s, and up to 15 minutes for its clients' flowing streams and long steps that cannot move.
+    drain_s: float | None = None
+
+    @property
+    def least_drain_s(self) -> float:
+        """By default a machine exits within the 30 s that Kubernetes allows unless told more."""
+        return 26.0 if self.drain_s is None else self.drain_s
 
     @property
     def secrets(self) -> tuple[str, ...]:

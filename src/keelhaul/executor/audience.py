@@ -126,6 +126,9 @@ class Audience:
         if len(held.text) > len(self.longest.text if self.longest else ""):
             self.longest = held
 
+    def is_on(self, machine: str) -> bool:
+        return any(to.machine == machine for to in self._group())
+
     def has_left(self, now: float) -> bool:
         self._subscriptions.lapse(now)
         return not self._group()

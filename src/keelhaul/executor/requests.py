@@ -79,6 +79,9 @@ class Requests:
         return branch
 
     def unsettled(self, now: float, run: RunningJob) -> Unsettled:
+        for branch in run.branches.values():
+            for attempt in branch.requests:
+                run.note_progress(attempt)
         running = (
             _span(now, attempt, "running")
             for branch in run.branches.values()

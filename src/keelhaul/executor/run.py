@@ -24,7 +24,7 @@ from keelhaul.jobs.spans import NEWS_LASTS_S, Span, Unsettled, flattened
 from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of, item_of
 from keelhaul.leader.protocol import Claim, Output, fingerprints
 from keelhaul.money.usage import Bill
-from keelhaul.routing.interface import Attempt, Task
+from keelhaul.routing.interface import Attempt, Stem, Task
 
 # Each request has a copy of its job's text, so a large job runs fewer steps at once.
 _MOST_BRANCHES, _BRANCHES_BYTES = 512, 256 << 20
@@ -99,6 +99,8 @@ class RunningJob:
     counted_prompts: dict[StepId, tuple[Hashable, int]] = field(default_factory=dict)
     # The failures that its steps have had on other executors.
     inherited: dict[StepId, RetrySpent] = field(default_factory=dict)
+    # What its steps had written on an executor that stops, until they start again.
+    stems: dict[StepId, Stem] = field(default_factory=dict)
     # The branches whose outputs the leader has yet to confirm, by attempt.
     pending: dict[int, Branch] = field(default_factory=dict)
     is_holding_back: bool = False
@@ -294,7 +296,7 @@ class RunningJob:
         elif branch.step != NO_STEP:
             self.branches[branch.step] = branch
         branch.result = branch.pending = branch.spent = None
-        branch.crashes, branch.memo = (), b""
+        branch.crashes, branch.memo, branch.stem = (), b"", None
         branch.failed_on.clear()
         branch.has_made_way = False
         branch.ready_s, branch.spans = now - self.accepted_at, ()
@@ -325,6 +327,11 @@ class RunningJob:
                 return False
             stalled -= len(branch.requests)
         return self.accepted and not stalled
+
+    def stems_to_pass_on(self) -> dict[StepId, Stem]:
+        """A live step's watchers may have more by now than the stem that it came with."""
+        started = {s: b.stem for s, b in self.branches.items() if b.stem and not b.is_live}
+        return started | self.stems
 
     def end(self) -> Iterable[Branch]:
         """Returns its branches, which refer to it and would otherwise keep its text."""

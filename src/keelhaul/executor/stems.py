@@ -26,6 +26,10 @@ class StemGate:
     def admits(self, now: float, branch: Branch) -> bool:
         """Gives the step its stem, if it has one. After a no, it must be taken from here."""
         run, audience = branch.run, branch.run.audience
+        if branch.step in run.stems:
+            # No watcher can have more than its last executor had.
+            branch.stem = run.stems.pop(branch.step)
+            return True
         if not (run.handout and branch.is_live):
             return True
         if self._awaits_reports(now, run) and not branch.has_awaited_stem:

@@ -65,7 +65,7 @@ from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.problem import OUTGROWN, Problem, in_doubt, not_found, unavailable
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
-from keelhaul.jobs.spans import Timing
+from keelhaul.jobs.spans import Timing, Unsettled
 from keelhaul.jobs.tag_bounds import TagBound
 from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
@@ -327,6 +327,11 @@ class NodeService(Generic[_Worker]):
             ask = partial(self._started().ask_any_node, partition, result=object)
             self._leases[partition] = Leases(ask)
         return self._leases[partition]
+
+    async def is_flowing(self, job_id: str) -> bool:
+        partition, job = self._locate(job_id, None)
+        inquiry = requests.ReadUnsettled(0, job.key_hash)
+        return (await self._ask(partition, inquiry, Unsettled)).is_flowing
 
     async def timing(self, job_id: str, tenant: str | None) -> Timing:
         partition, job = self._locate(job_id, tenant)

@@ -24,6 +24,8 @@ Activity = Literal[
 ACTIVITIES: tuple[Activity, ...] = get_args(Activity)
 # Executors look their jobs over once a second, so they tell of one twice in this time.
 NEWS_LASTS_S = 2.5
+# A request flows, and is worth a planned stop's wait, if its server has sent something this lately.
+FLOWING_S = 10.0
 
 
 class Span(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
@@ -58,6 +60,10 @@ class Unsettled(msgspec.Struct, frozen=True, array_like=True):
     obstacle: str = ""
     # Its age when a server last sent output or a keep-alive for it.
     progress_s: float = 0.0
+
+    @property
+    def is_flowing(self) -> bool:
+        return self.progress_s > max(self.age_s - FLOWING_S, 0.0)
 
     def at(self, age_s: float) -> "Unsettled":
         """What the job was doing a moment ago, it is taken to be doing still."""

@@ -36,6 +36,7 @@ class Attached:
     status: Status
     heard_at: float
     load: Load = field(default_factory=Load)
+    started_at: float = 0.0
     # When its link was last on standby, during which nothing is expected of it.
     rested_at: float = -math.inf
     # How long it took to echo the latest ping.

@@ -206,6 +206,11 @@ class Handout:
             elif _needs_executor(job):
                 goes_on = job.is_open or bool(self._history(job).answers)
                 last = self.executors.placer.if_not_full(job.last_executor) if goes_on else None
+                if job.stems is not None:
+                    # One that is not half as old as the executor that stopped.
+                    last = self.executors.placer.restarted(
+                        (self._replica.waking_s + job.stems[1]) / 2
+                    )
                 if (executor := last or self.executors.placer.emptiest()) is None:
                     return
                 self._assign(now, job, executor)
@@ -242,6 +247,7 @@ class Handout:
         parked_steps = self._parked.get(job, 0) if job.last_executor == executor.connection else 0
         if appends := _appends_since(history, parked_steps):
             del self._parked[job]
+        stems = job.stems[0] if job.stems else {}
         self._give(job, executor)
         self._last_handout = job.handout = max(self._last_handout, self._first_of_term()) + 1
         if appends:
@@ -250,13 +256,15 @@ class Handout:
             self._bytes_left -= sum([len(append.record.body) for append in appends])
         else:
             whole = job.with_input(history)
-            outbox.append(Assign(whole, now - job.accepted_at, job.handout))
+            outbox.append(Assign(whole, now - job.accepted_at, job.handout, stems))
             self._bytes_left -= job.request_bytes + sum([entry.size for entry in whole])
+            self._bytes_left -= sum([len(stem.text) for stem in stems.values()])
         self.tell_watched(job)
         self._jobs_left -= 1
 
     def _give(self, job: LiveJob, executor: Attached) -> None:
         self.unpark(job)
+        job.stems = None
         job.executor = job.last_executor = executor.connection
         executor.add(job)
         self.executors.placer.note_placed(executor, job)

@@ -15,7 +15,7 @@ from keelhaul.jobs.spans import Unsettled
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.leader.drafts import Subscriptions
 from keelhaul.leader.protocol import Output, Profile
-from keelhaul.routing.interface import Refusal
+from keelhaul.routing.interface import Refusal, Stem
 
 _NOTHING_HEARD = Unsettled()
 
@@ -67,6 +67,8 @@ class LiveJob(msgspec.Struct, eq=False):
     is_unasked: bool = False
     # The one that had it last. An open job goes back there, to the servers that have it cached.
     last_executor: int | None = None
+    # What a stopping executor has handed over for its next, and when that one had started.
+    stems: tuple[dict[StepId, Stem], float] | None = None
     # Those on their way through the log. The ledger says which are committed.
     outputs: dict[StepId, Output] = {}
     # No step with this id or a higher one has had an output, which spares a look at the ledger.

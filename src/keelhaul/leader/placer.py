@@ -68,6 +68,12 @@ class Placer:
         sound = (executor for executor in self.holders.values() if executor.is_available)
         return min(sound, key=_load, default=None)
 
+    def restarted(self, since: float) -> Attached | None:
+        """The emptiest that has started since then, which a rolling restart is done with."""
+        young = (each for each in self.holders.values() if each.started_at > since)
+        chosen = min(young, key=_load, default=None)
+        return chosen and self.if_not_full(chosen.connection)
+
     def if_not_full(self, connection: int | None) -> Attached | None:
         executor = None if connection is None else self.holders.get(connection)
         if executor is None or not executor.is_available:

@@ -102,7 +102,9 @@ class LocalCluster:
 
     def stop(self, *names: str, timeout_s: float | None = None) -> list[int]:
         """SIGTERM. Returns the exit codes."""
-        return stop_all(self._started(names), timeout_s or self.config.cluster.drain_s + EXIT_S)
+        return stop_all(
+            self._started(names), timeout_s or self.config.cluster.least_drain_s + EXIT_S
+        )
 
     def restart(self, *names: str) -> None:
         """Kill and start again. For a planned restart, `stop` first."""

@@ -24,7 +24,7 @@ _REPORT_AND_RUN = 'echo "+$$" >&0; exec "$@" </dev/null'
 _MOST_OPEN_FILES = 1 << 20
 # What a node may take to exit after its `cluster.drain_s`, with some slack.
 EXIT_S = 6.0
-STOP_S = Cluster().drain_s + EXIT_S
+STOP_S = Cluster().least_drain_s + EXIT_S
 
 
 class StartError(Exception):

@@ -34,7 +34,7 @@ _NEW = JobProgress(JobRequest())
 
 
 class Stem(msgspec.Struct, frozen=True, gc=False):
-    """The start of a live step's output, which a client may have seen. It ends between tokens."""
+    """The start of a step's output, which a client may have seen. It ends between tokens."""
 
     text: str
     # The model or adapter that wrote it. No other may continue it.
@@ -77,7 +77,7 @@ class Task:
     is_background: bool = field(init=False)
     # Set by the driver once it has passed on text of a live step. No other attempt may then win.
     streaming: "Attempt | None" = field(default=None, kw_only=True)
-    # Set by the driver before `advance`: the live step's text from an executor that was lost.
+    # Set by the driver before `advance`: the step's text from an earlier executor.
     stem: Stem | None = field(default=None, kw_only=True)
     # Set by the router once the current step has an output, which it may hold for a grade or a
     # better one. The output is lost if the task is dropped. See also `Router.settle_held`.
@@ -176,7 +176,8 @@ class Attempt:
     is_thinking: bool = field(default=False, kw_only=True)
     # Set by the driver before it passes on any text: whether another attempt could continue that.
     may_be_continued: bool = field(default=False, kw_only=True)
-    # Set by the driver while such an attempt is paused, and at its failure: all its text.
+    # Set by the driver while such an attempt is paused, and at its failure: all its text. Also
+    # when a background step's is closed.
     next_stem: Stem | None = field(default=None, kw_only=True, repr=False)
     # Set by the driver if the attempt has a span of its own.
     traceparent: str | None = field(default=None, kw_only=True)

@@ -234,7 +234,7 @@ class PolicyRouter:
         task.streaming = None
         job.step = Step(job, index, request.steps[index], now, prompt_chars, job.step_tokens[0])
         job.step.attempts = job.step.history.spent = spent
-        if task.stem is not None and task.is_live:
+        if task.stem is not None:
             continuing.inherit(self.state, job.step, task.stem)
         task.obstacle = ""
         if job.last_server:
@@ -298,6 +298,7 @@ class PolicyRouter:
             self._dispatcher.end_side(now, run, draft)
             return
         step.job.note_progress(ended_at)
+        continuing.drop_unless_live(step)
         self._revise(step, model, completion.output_tokens)
         self.state.predictor.judge.keep(step, draft)
         self.state.predictor.voting.count(step)

@@ -42,6 +42,7 @@ from keelhaul.routing.interface import (
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime import tracing
 from keelhaul.runtime.bugs import log_job_bug, stop_process
+from keelhaul.runtime.long_steps import LongSteps
 from keelhaul.runtime.output_batching import OutputBatching
 from keelhaul.runtime.spending import Spending
 from keelhaul.settings.secrets import usable
@@ -90,6 +91,7 @@ class ExecutorHost:
         self._client.may_send, self._client.may_score = self._may_send, self.core.router.allows
         self._client.will_be_watched, self._client.load = will_be_watched, load
         self._client.spare_s = self._spare_s
+        self.long_steps = LongSteps(self.core, self._client, profile.machine, self._pump)
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self.hear_cycle = self._outputs.hear_cycle
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)

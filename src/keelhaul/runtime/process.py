@@ -22,7 +22,7 @@ from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
 from keelhaul.config.paths import anchored
 from keelhaul.config.rules import is_loopback
-from keelhaul.config.schema import Config, Node, split_address
+from keelhaul.config.schema import Cluster, Config, Node, split_address
 from keelhaul.config.throwaway import THROWAWAY, is_throwaway
 from keelhaul.config.tls import api_context
 from keelhaul.config.watching import FileWatch
@@ -90,7 +90,7 @@ class Process(ABC):
         self._stop = asyncio.Event()
         self._starts_again = False
         # Replaced when the stop begins, with the settings of that moment.
-        self._drain = Drain(0.0, self._siblings)
+        self._drain = Drain(Cluster(drain_s=0.0), self._siblings)
         # Why the last reload was refused, if it was.
         self._refusal = ""
         self._reload_wanted = asyncio.Event()
@@ -145,7 +145,7 @@ class Process(ABC):
         """Stops the process as SIGTERM would."""
         if not self._stop.is_set():
             self._starts_again = and_start_again
-            self._drain = Drain(self.service.config.cluster.drain_s, self._siblings)
+            self._drain = Drain(self.service.config.cluster, self._siblings)
             self._stop.set()
             threading.Thread(target=self._end_if_overdue, daemon=True).start()
 
@@ -153,8 +153,13 @@ class Process(ABC):
         if self._profile.worker and not self._stop.is_set():
             # The workers stop together, whichever of them was told to.
             stop_parent()
-        self.stop()
+        self._stop_or_hurry()
         self._starts_again = False
+
+    def _stop_or_hurry(self) -> None:
+        if self._stop.is_set():
+            self._drain.hurry()
+        self.stop()
 
     def _end_if_overdue(self) -> None:
         """To the other nodes this is a crash, which loses nothing."""
@@ -183,7 +188,7 @@ class Process(ABC):
         loop.add_signal_handler(signal.SIGINT, self._terminate)
         loop.add_signal_handler(signal.SIGHUP, self._reload_wanted.set)
         if self._profile.worker:
-            follow_parent(self.stop)
+            follow_parent(self._stop_or_hurry)
         watch = None if self._profile.worker else await _on_thread(partial(FileWatch, self._file))
         await self._reload()
         api, tls = ApiServer(service), api_context(lambda: service.config)

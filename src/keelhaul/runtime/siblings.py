@@ -10,7 +10,6 @@ import socket
 import struct
 import subprocess
 import threading
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -80,14 +79,15 @@ class Siblings:
             with suppress(OSError):
                 os.write(process.stdin.fileno(), b".")
 
-    def note_chat_step(self) -> None:
-        # The new time goes in before the old one comes out, so a reader always finds one.
-        os.write(self._time_sender, _TIME.pack(time.monotonic()))
-        self._time_receiver.recv(_TIME.size)
+    def prolong(self, until: float) -> None:
+        if until > self.prolonged_until:
+            # The new time goes in before the old one comes out, so a reader always finds one.
+            os.write(self._time_sender, _TIME.pack(until))
+            self._time_receiver.recv(_TIME.size)
 
     @property
-    def chat_step_at(self) -> float:
-        """When any worker last called `note_chat_step`, by `time.monotonic`. Safe on any thread."""
+    def prolonged_until(self) -> float:
+        """How long any worker wants the stop to last, by `time.monotonic`. Safe on any thread."""
         return float(_TIME.unpack(self._time_receiver.recv(_TIME.size, socket.MSG_PEEK))[0])
 
     async def meet(self, until: Callable[[], float]) -> None:

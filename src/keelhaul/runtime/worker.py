@@ -314,11 +314,11 @@ class Worker:
         self._usage.hurry()
         await asyncio.gather(*(partition.hand_over() for partition in self.partitions.values()))
 
-    async def finish_steps(self, until: float) -> None:
+    async def finish_steps(self, until: Callable[[], float]) -> None:
         """Start no more steps, and wait for the running ones to be committed."""
         (core := self.executor.core).stop_starting()
         in_touch_at = self._now()
-        while not core.is_idle and self._now() < until:
+        while not core.is_idle and self._now() < until():
             # If an election never ends, the executor drops its jobs and so becomes idle.
             if any(
                 leader.node is not None or self.uplinks[number].reaches_majority
@@ -329,6 +329,7 @@ class Worker:
             elif self._now() - in_touch_at > _STRANDED_S:
                 break
             await asyncio.sleep(_POLL_S)
+        self.executor.long_steps.hand_over_the_rest()
         await self._spending.catch_up(_CATCH_UP_S)
 
     async def report_last_usage(self, until: float) -> None:

@@ -140,3 +140,24 @@ def test_such_a_step_starts_again_if_it_cannot_go_on(trouble):
     task = inherited(pool, "gone" if trouble == "removed" else "small")
     pool.run(SLOTS_WITHIN_S + 5)
     assert task.results[0].routing[-1].stem_chars == 0
+
+
+@pytest.mark.parametrize(("chars", "is_kept"), [(5000, True), (50, False)])
+def test_a_background_step_that_gives_way_keeps_a_long_text(chars, is_kept):
+    pool, _, _ = begin()
+    task = pool.submit(priority="background")
+    pool.run(3)
+    first = next(each for each in pool.sent if each.task is task)
+    pool.router.preempt(pool.now, first)
+    first.next_stem = Stem("x" * chars, first.model)
+    pool.run(30)
+    assert [each.stem_chars for each in task.results[0].routing] == [chars * is_kept]
+
+
+def test_a_stem_that_nobody_has_seen_is_dropped_if_it_leads_to_no_answer():
+    pool, _, _ = begin()
+    pool.fault = lambda attempt: Failure(Fault.UNUSABLE, "a loop") if attempt.stem else None
+    task = Task("job_x", JobRequest("Why?", (StepRequest(),)), pool.now, stem=Stem("So", "small"))
+    pool.router.advance(pool.now, task)
+    pool.run(1)
+    assert [bool(each.stem) for each in pool.sent if each.task is task] == [True, False]

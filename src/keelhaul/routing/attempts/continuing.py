@@ -18,11 +18,14 @@ from keelhaul.routing.state import RouterState
 _INTERRUPTIONS = (Fault.DISCONNECTED, Fault.BROKEN, Fault.OVERLOADED)
 # If only other executors hold servers for it, a step waits this long to get one or to move.
 SLOTS_WITHIN_S = 10.0
+_WORTH_KEEPING_CHARS = 2000
 
 
 def after_failure(state: RouterState, now: float, run: Run, failure: Failure, code: str) -> None:
     """Unpins the step if it can go on. If no server then takes it, its job fails with `code`."""
-    if failure.fault in _INTERRUPTIONS:
+    if failure.fault not in (*_INTERRUPTIONS, Fault.UNREACHABLE):
+        drop_unless_live(run.step)
+    elif run is run.task.streaming:
         _unpin(state, now, run, (code, run.task.obstacle))
 
 
@@ -45,10 +48,26 @@ def _unpin(state: RouterState, now: float, run: Run, problem: tuple[str, str]) -
 
 
 def inherit(state: RouterState, step: Step, stem: Stem) -> None:
-    """The step's last executor was lost, and a watcher has told of the text that it had sent."""
+    """The text is from the step's last executor, or from a watcher if that was lost."""
     for model in fitting.permitted_models(step.job, step.index, state.models):
         if stem.model in (each.name for each in fitting.variants(step, model)):
             step.history.continuation = Continuation(stem, model, step.ready_at, set())
+
+
+def after_giving_way(now: float, step: Step) -> None:
+    """A background step goes on from its text, if that is worth the checks of a continuation."""
+    run, step.history.gave_way = step.history.gave_way, None
+    if run is not None and run.next_stem and len(run.next_stem.text) >= _WORTH_KEEPING_CHARS:
+        drop_unless_live(step)
+        step.history.continuation = Continuation(run.next_stem, run.choice.model, now, set())
+
+
+def drop_unless_live(step: Step) -> None:
+    """For an output or a fault that may be due to the stem. Nobody has seen it, so it can go."""
+    if (continuation := step.history.continuation) is not None and not step.job.task.is_live:
+        for server in continuation.unable:
+            step.history.avoided.pop(server, None)
+        step.history.continuation = None
 
 
 def note_unable(run: Run) -> bool:

@@ -163,6 +163,8 @@ class Dispatcher:
             if not streaming.live:
                 self.end_live_step(now, step, "attempts_exhausted", "Its request was closed.")
             return
+        if step.history.gave_way is not None:
+            continuing.after_giving_way(now, step)
         if continuing.is_hopeless(now, step):
             if problem := continuing.call_off(self._state, now, step):
                 self.end_live_step(now, step, *problem)
@@ -448,6 +450,8 @@ class Dispatcher:
             return
         requests.abandon(self._state, now, run)
         self.room.note_preemption(now, run)
+        if run.task.is_background and not step.runs:
+            step.history.gave_way = run
         step.attempts -= 1
         if step.ticket is not None or not all(other.stalled for other in step.runs):
             return

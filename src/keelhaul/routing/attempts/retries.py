@@ -66,8 +66,7 @@ class Retries:
         if failure.cannot_continue and continuing.note_unable(run):
             self._dispatcher.retry(now, step)
             return
-        if run is run.task.streaming:
-            continuing.after_failure(self._state, now, run, failure, _code(failure))
+        continuing.after_failure(self._state, now, run, failure, _code(failure))
         if run is run.task.streaming:
             if fault is not Fault.CONTEXT:
                 blame.note_failure(self._state, now, run, failure)

@@ -15,6 +15,7 @@ from keelhaul.routing.pool.limits import Fit, ServerProfile
 if TYPE_CHECKING:
     from keelhaul.routing.pool.model import ModelState
     from keelhaul.routing.pool.server import Server
+    from keelhaul.routing.pool.work import Run
 
 DEFAULT_MAX_TOKENS = 8192
 MAX_FAILURES = 8
@@ -24,7 +25,7 @@ SHUN_S = 5.0
 
 
 class Continuation(msgspec.Struct):
-    """What a live step goes on from. See `attempts/continuing.py`."""
+    """What a step goes on from. See `attempts/continuing.py`."""
 
     stem: Stem
     model: ModelState
@@ -61,6 +62,8 @@ class StepHistory(msgspec.Struct, eq=False):
     # Set once only the requests that are still open can save it.
     is_given_up: bool = False
     continuation: Continuation | None = None
+    # Its background request that was preempted, whose text the driver has yet to give.
+    gave_way: Run | None = None
 
     # Servers that failed it and until when to shun them, and those that ran or rejected it.
     avoided: dict[Server, float] = {}
