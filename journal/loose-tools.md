@@ -8,5 +8,4 @@ A `$ref` at the top is followed once, because pydantic writes a recursive model 
 
 This is a narrower promise, and not a fix: a loose call that lacks a nested member now reaches its caller. The search's tests went with it.
 
-Strict schemas are still checked by our own code. A prototype that left whole schemas to `jsonschema-rs`, with patterns handed to the `regex` package, passed the official suite and J144's five cases, and checked a 7.5 kB output in 1.4 ms against 15.6.
-It differed from 25 of the project's tests, on formats, malformed schemas and dialects of patterns. `jsonschema-rs` alone will not do, since its `\w` refuses "été".
+Strict schemas are [checked by libraries](libraries-check-schemas.md).

@@ -12,9 +12,6 @@
 
 **Third fix.** The next tester (a model) found that only `\w` brought that reading, so Hindi still failed `^[^\W\d_]+$` and `^\b.+\b$`. Now `\W`, `\b` and `\B` bring it too.
 
-**Still refused,** though pydantic takes them: a URI with a space or with `{` in its host, a digit beyond ASCII for `\d`, and the word boundaries `\<` and `\>`. The standard rules each out, and the first three are more likely a model's mistake.
-
-A strict schema with `\pL{1,255}` or `\p{Alphabetic}{1,500}` gets 422, which 0.6.0 accepted. Python cannot read those classes, and Rust probably finds the pattern too large. `\p{L}{1,500}` works. No fix was tried, and it has an expected failure.
-The same holds for a dozen patterns like `[\p{Letter} ]{1,150}`, whose compiling uses up the time for an output's check. A later tester (a model) found that.
+**Last fix.** [Libraries now check schemas](../libraries-check-schemas.md). That ended the five cases which were left: a space in `mailto:`, a digit beyond ASCII, `\pL{1,255}`, many patterns that were slow to compile, and a loose format that backtracked.
 
 **Test.** `tests/backends/test_values_of_pydantic.py`, which compares each class with pydantic on every ASCII character.

@@ -3,10 +3,9 @@
 import json
 
 import pytest
+from support.schemas import first_breach
 from support.scripted_server import DONE, answering, delta, finish, streamed
 from support.site import Site
-
-from keelhaul.backends.schemas import first_breach
 
 
 def parrot(body):

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import json
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -13,6 +14,7 @@ import jsonschema
 import psutil
 import pytest
 from support.machines import machines_in
+from support.schemas import first_breach
 from support.scripted_server import answering, until
 from support.waiting import repeating, within
 
@@ -84,8 +86,8 @@ def checker_processes():
         ({"pattern": "^[A-F$]\\$$"}, '"$$"', '"é$"'),
         ({"pattern": "^(?<word>\\w+)$"}, '"été"', '"été !"'),
         ({"pattern": "^\\p{Lu}[\\p{L} ]*\\P{L}$"}, '"Été x!"', '"été x!"'),
-        ({"pattern": "^\\d[\\d.]$"}, '"12"', '"1\u0663"'),
-        ({"pattern": "^\\p{Script=Greek}$", "maxLength": 1}, '"é"', '"éé"'),
+        ({"pattern": "^\\d[\\d.]$"}, '"1\u0663"', '"1a"'),
+        ({"pattern": "^\\p{Script=Greek}$", "maxLength": 1}, '"λ"', '"é"'),
         ({"patternProperties": {"^n": {"type": "integer"}}}, '{"n": 1, "a": ""}', '{"n": ""}'),
         ({"patternProperties": {"^n": {}}, "additionalProperties": False}, '{"n": 1}', '{"a": 1}'),
         ({"const": {"$schema": "x"}}, '{"$schema": "x"}', "{}"),
@@ -135,7 +137,7 @@ def test_each_keyword_is_judged_by_itself(schema, valid, invalid):
             value = schemas.parse(text)
         except ValueError:
             return False
-        return schemas.first_breach(value, schemas.parse(json.dumps(schema))) is None
+        return first_breach(value, schema) is None
 
     assert (is_valid(valid), is_valid(invalid)) == (True, False)
 
@@ -169,7 +171,7 @@ def test_verdicts_agree_with_the_library():
         schema = random_schema(rng, 3, leaves) | {"$defs": {"leaf": rng.choice(leaves)}}
         for value in values:
             is_valid = jsonschema.Draft202012Validator(schema).is_valid(value)
-            is_refused = schemas.first_breach(value, schemas.parse(json.dumps(schema))) is not None
+            is_refused = first_breach(value, schema) is not None
             refusals += is_refused
             assert is_refused != is_valid, (schema, value)
     assert refusals > 500
@@ -189,7 +191,7 @@ async def test_a_deep_expression_tree_is_checked_in_time(checker, union, order):
         for number in range(100):
             term = {"op": "div" if number % 2 else "mul", "left": term, "right": number}
         found = await cause(checker, json.dumps({"term": term}), schema)
-        assert found is None if innermost == 1 else f"`{union}` at $.term" in found
+        assert found is None if innermost == 1 else "breaks the schema" in found
 
 
 async def test_a_long_list_of_choices_is_checked_in_time(checker):
@@ -217,10 +219,10 @@ async def test_a_breach_is_placed_without_the_outputs_own_words(checker):
 @pytest.mark.parametrize(
     ("text", "schema", "expected"),
     [
-        ("{}", forking(), "took too long"),
-        ("{}", forking() | {"description": "Some words. " * 100_000}, "took too long"),
-        (OUTPUT, {"anyOf": [{"maxItems": n} for n in range(3000)]}, "took too long"),
-        (json.dumps({"a" * 60 + "!": 1}), {"patternProperties": {"^(a+)+$": {}}}, "took too long"),
+        ("{}", forking(), "took too"),
+        ("{}", forking() | {"description": "Some words. " * 100_000}, "took too"),
+        (OUTPUT, {"anyOf": [{"maxItems": n} for n in range(3000)]}, "took too"),
+        (json.dumps("a" * 60 + "!"), {"pattern": r"^(a|aa)+\1$"}, "took too long"),
         ("[" * 5000 + "]" * 5000, {"items": {"$ref": "#"}}, "too deeply"),
     ],
     ids=["forks", "padded", "long union", "regular expression", "deep value"],
@@ -231,11 +233,14 @@ async def test_a_check_keeps_to_its_budget_off_the_event_loop(checker, text, sch
             psutil.Process().cpu_times()[2:4]
         )
 
+    others_s = spent_s()
     assert await cause(checker, "1", {}) is None
-    own_s, others_s = time.process_time(), spent_s()
+    # A check that outlasts its trial starts again in a new process.
+    own_s, start_s, others_s = time.process_time(), spent_s() - others_s, spent_s()
     assert expected in await cause(checker, text, schema)
     assert time.process_time() - own_s < 0.2
-    assert spent_s() - others_s < 0.5 + 20e-6 * len(text) + 1e-6 * len(json.dumps(schema))
+    size = len(json.dumps(schema))
+    assert spent_s() - others_s < 2 * start_s + 0.5 + 20e-6 * len(text) + 1e-6 * size
     assert await cause(checker, "1", {}) is None
 
 
@@ -300,14 +305,14 @@ async def test_a_checker_that_is_killed_costs_no_answer(checker):
 
 
 def test_a_check_ends_with_the_process_that_asked_for_it():
-    slow = json.dumps({"padding": " " * (1 << 20)}), json.dumps(forking())
+    slow = json.dumps("a" * 60 + "!" * (1 << 20)), json.dumps({"pattern": r"^(a|aa)+\1$"})
     command = [sys.executable, "-m", "keelhaul.backends.schema_process"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         process.stdin.write(json.dumps([("1", "{}"), slow]).encode() + b"\n")
         process.stdin.flush()
         assert process.stdout.readline() == b"null\n"
         process.stdin.close()
-        assert process.wait() == 0
+        assert process.wait() == -signal.SIGIO
 
 
 def test_one_tenants_schemas_leave_a_cluster_serving_and_reloading(tmp_path):

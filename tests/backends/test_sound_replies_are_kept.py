@@ -4,10 +4,9 @@ import json
 
 import pytest
 from support.model_servers import PAID, answer, chats, listing, model, provider, refusal
+from support.schemas import first_breach
 from support.scripted_server import answering
 from support.site import Site
-
-from keelhaul.backends.schemas import first_breach
 
 
 def outputs_of_base_and_adapter(folder, order, id_in_replies):

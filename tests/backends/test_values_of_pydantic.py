@@ -10,11 +10,11 @@ from typing import Annotated
 
 import pydantic
 import pytest
-from support.open_bugs import open_bug
+from support.schemas import first_breach
 
 from keelhaul.backends.faults import DemandError
 from keelhaul.backends.formats import FormatChecker
-from keelhaul.backends.schemas import first_breach, is_checkable
+from keelhaul.backends.schemas import is_checkable
 
 
 def passes(adapter, value):
@@ -67,7 +67,6 @@ def test_a_strict_check_tries_no_further_reading_once_one_has_matched():
     assert time.thread_time() - began < 1
 
 
-@open_bug("J144", "too long to check")
 async def test_a_loose_format_takes_such_a_value_too():
     wanted = {"type": "json_schema", "json_schema": {"schema": {"pattern": r"^(\w+\s?)+$"}}}
     async with aclosing(FormatChecker()) as checker:
@@ -77,8 +76,6 @@ async def test_a_loose_format_takes_such_a_value_too():
             pytest.fail(str(error))
 
 
-# Not strict, since a fast machine may compile them all in time.
-@open_bug("J144", "too long to check", always=False)
 async def test_many_patterns_that_compile_slowly():
     members = {f"f{n}": {"pattern": rf"^[\p{{Letter}} ]{{1,{150 - n}}}$"} for n in range(20)}
     schema = {"schema": {"properties": members}, "strict": True}
@@ -90,12 +87,10 @@ async def test_many_patterns_that_compile_slowly():
             pytest.fail(str(error))
 
 
-@open_bug("J144", "was called malformed")
 def test_a_long_run_of_a_class_that_only_rust_reads():
     assert is_checkable({"pattern": r"^\pL{1,255}$"}), "the pattern was called malformed"
 
 
-@open_bug("J144", "was refused")
 @pytest.mark.parametrize(
     ("kind", "value"),
     [

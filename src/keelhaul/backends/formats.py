@@ -25,6 +25,8 @@ from keelhaul.backends.schema_limits import (
     LONG_CHECK_S,
     MOST_LONG_CHECKS,
     MOST_PROCESSES,
+    TOO_DEEP,
+    TOO_LARGE,
     TOO_SLOW,
     UNCHECKED,
     Rigour,
@@ -37,6 +39,12 @@ _COMMAND = (sys.executable, "-P", "-m", "keelhaul.backends.schema_process")
 # A process may be killed from outside, or fail to start, which says nothing of the output.
 _MOST_MISHAPS = 5
 _MISHAP_PAUSE_S = 0.2
+# By the signal that ended a process. The library aborts when it is refused memory.
+_CAUSES: dict[int, str] = {
+    signal.SIGPROF: TOO_SLOW,
+    signal.SIGABRT: TOO_LARGE,
+    signal.SIGSEGV: TOO_DEEP,
+}
 
 
 @dataclass(slots=True)
@@ -191,13 +199,13 @@ async def _run_batch(process: asyncio.subprocess.Process, batch: deque[_Check]) 
     while (line := await process.stdout.readline()).endswith(b"\n"):
         if line == b"\n":
             return
-        if (cause := json.loads(line)) is False:
-            batch[0].outlasted_trial = True
-        else:
-            batch.popleft().settle(cause)
-    if await process.wait() != -signal.SIGPROF:
+        batch.popleft().settle(json.loads(line))
+    if (ending := -await process.wait()) == signal.SIGVTALRM:
+        batch[0].outlasted_trial = True
+    elif ending in _CAUSES:
+        batch.popleft().settle(_CAUSES[ending])
+    else:
         raise ChildProcessError
-    batch.popleft().settle(TOO_SLOW)
 
 
 async def _end(process: asyncio.subprocess.Process) -> None:
