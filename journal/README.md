@@ -84,6 +84,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 ## Jobs and the API
 
 - [Usage that can be billed](usage.md)
+- [One ledger for money, quotas and usage](one-ledger.md)
 - [Embeddings are passed on, and are not jobs](embeddings.md)
 - [A tool call in the middle of a job](tools-in-the-middle.md)
 - [The HTTP layer](http-api.md)
@@ -103,6 +104,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 ## Model servers
 
 - [What is checked of a tool that is not strict](loose-tools.md)
+- [Letting libraries check schemas](libraries-check-schemas.md)
 - [Probing servers for tools and for tenants' caches](probes.md)
 - [What counts as an answer](output-check.md)
 - [Whose fault a failure is](blame.md)

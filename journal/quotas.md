@@ -9,3 +9,5 @@
 
 **What failed.** The fail-over test let a job through once, after its tenant had been refused. By reading, the leader's own copy had a batch a second before the others did, and the leader was killed in that second.
 A batch now causes refusals only once it is 1.5 s old, when every copy that is in touch has it. Tokens that no copy has heard of are still forgotten with their leader.
+
+This design has been replaced by [the one ledger](one-ledger.md).

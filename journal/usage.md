@@ -37,6 +37,5 @@ The price is that a request and its commit may be counted by different processes
 
 ## What is left
 
-The aim was one ledger for usage, quotas and money. This is its committed half for tokens. Quotas still replicate their own window (`telemetry/token_window.py`), and money has its own document.
-The next step is to put the quotas' minute into these batches, with the estimates for open requests that it has today, and to delete that window.
+Quotas and money have since joined these pages in [one ledger](one-ledger.md).
 A crashed process's open paid requests are in the money ledger at their worst case, but not in a tenant's `worst_case_cost`.

@@ -1,4 +1,4 @@
-# B179: a node that was off while a quota was spent admits jobs as all nodes start (open)
+# B179: a node that was off while a quota was spent admits jobs as all nodes start
 
 **Found by** the independent tester of budgets and sessions (a model), beside the fix of B177.
 
@@ -6,6 +6,6 @@
 
 **Cause**, by reading. That node has saved no count, and judges by an empty copy until its first report is answered.
 
-**Why it is open.** It could hold each tenant that has a quota until its first news. That would delay or refuse tenants under their quotas at every start, and whenever the first partition has no leader. We had no time to try it.
+**Fix.** Quotas are now in [the one ledger](../one-ledger.md). A process admits no job of a tenant with a quota until its documents have once been current, and those hold the refusals.
 
-**Test.** `test_so_it_does_at_a_node_that_was_off_while_it_was_spent` in `tests/settings/test_quotas.py`, an expected failure.
+**Test.** `test_so_it_does_at_a_node_that_was_off_while_it_was_spent` in `tests/settings/test_quotas.py`.

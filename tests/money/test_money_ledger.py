@@ -39,9 +39,23 @@ class Books:
         purse.hear(self.take(purse.report()))
 
     def balance(self, name="paid", in_touch=()):
-        return Ledger(self.body, self.clock_s, self.models, users=self.users).balances(in_touch)[
-            name
-        ]
+        ledger = Ledger(self.body, self.clock_s, self.models, users=self.users)
+        return ledger.balances(set(in_touch))[next(m.id for m in self.models if m.name == name)]
+
+
+class RunningBooks(Books):
+    """Keeps its ledger open, as a leader does, and compares it with one that is opened afresh."""
+
+    ledger = None
+
+    def take(self, report):
+        if self.ledger is None or self.ledger.is_outdated(self.clock_s):
+            self.ledger = Ledger(self.body, self.clock_s, self.models, users=self.users)
+        grants = self.ledger.take(report)
+        assert grants == super().take(report)
+        in_touch = {report.holder}
+        assert self.ledger.balances(in_touch)[PAID.id] == self.balance(in_touch=in_touch)
+        return grants
 
 
 def most_billed_in_a_day(seed, books):
@@ -58,7 +72,7 @@ def most_billed_in_a_day(seed, books):
             purses[purses.index(purse)] = Purse(next(holders))
         elif draw < 0.3:
             most = Tokens(0, rng.choice((100, 300, 2000)))
-            purse.ask((next(holders), most.output), PAID, most)
+            purse.ask((number := next(holders), most.output), PAID, most, "ab"[number % 2])
         elif draw < 0.4 and own:
             request = rng.choice(own)
             purse.end(request, rng.choice((running.pop(request)[1], None)))
@@ -81,6 +95,11 @@ def most_billed_in_a_day(seed, books):
 def test_no_day_is_billed_more_than_the_budget_through_any_schedule_of_faults():
     peaks = [most_billed_in_a_day(seed, Books()) for seed in range(30)]
     assert 9.5 < max(peaks) <= 10 + 1e-9
+
+
+def test_running_totals_agree_with_the_committed_loans():
+    for seed in range(3):
+        assert 8 < most_billed_in_a_day(seed, RunningBooks({"a", "b"})) <= 10 + 1e-9
 
 
 def test_those_schedules_catch_a_ledger_that_believes_late_reports():

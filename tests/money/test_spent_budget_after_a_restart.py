@@ -9,7 +9,6 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from support.job_calls import ended
 from support.machines import job, machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Config, Cost, Model
@@ -68,7 +67,8 @@ def spending():
 @pytest.fixture
 def submit(spending, monkeypatch):
     servers = ("http://127.0.0.1:1/v1",)
-    config = Config((), (Model("free", servers), Model("paid", servers, **PAID)))
+    config = Config((), (Model("free", servers), Model("paid", servers, id=1, **PAID)))
+    spending.configure(config)
     service = NodeService("r1", config, SimpleNamespace(committed=None), is_runner=True)
     service.worker = Mock(funds=spending.funds, wait_for_balances=spending.wait_for_balances)
     service.worker.generations.partitions, service.worker.load.turn_s = 1, 0
@@ -90,15 +90,14 @@ async def test_only_a_job_that_needs_money_is_refused_while_the_balance_is_unkno
 
 
 async def test_it_is_accepted_if_the_balance_comes_while_it_waits(submit, spending):
-    receipt = Receipt({}, {"paid": Balance(1000 * UNITS, 0)})
+    receipt = Receipt({}, {1: Balance(1000 * UNITS, 0)})
     asyncio.get_running_loop().call_later(0.01, spending._hear, receipt)
     assert await submit("paid", within_s=60) == "accepted"
 
 
-@open_bug("J177", "DID NOT RAISE")
 async def test_a_budget_is_still_spent_just_after_its_model_is_renamed(submit, spending):
-    spent_budget = Balance(1000 * UNITS, 1000 * UNITS)
-    spending._hear(Receipt({}, {"its old name": spent_budget}))
-    asyncio.get_running_loop().call_later(0.01, spending._hear, Receipt({}, {"paid": spent_budget}))
-    with pytest.raises(Problem, match="budget"):
+    spending.configure(Config((), (Model("its old name", id=1, **PAID),)))
+    spending._hear(Receipt({}, {1: Balance(1000 * UNITS, 1000 * UNITS)}))
+    spending.configure(Config((), (Model("paid", id=1, **PAID),)))
+    with pytest.raises(Problem, match="Too little is left"):
         await submit("paid", within_s=60)

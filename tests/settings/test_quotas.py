@@ -6,17 +6,19 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
+from unittest.mock import Mock
 
 import pytest
 from support.machines import job, machines_in
 from support.open_bugs import open_bug
-from support.scripted_server import DONE, END, HEAD, delta, finish, framed, until
+from support.scripted_server import DONE, END, HEAD, delta, finish, framed
 from support.waiting import within
 
 from keelhaul.client import Busy, Client, Step
 from keelhaul.config.schema import Cluster, Tenant
-from keelhaul.runtime.saved_tokens import SavedTokens
-from keelhaul.telemetry.token_window import LeadersWindow, Meter, TokenWindow
+from keelhaul.consensus.messages import Reboot
+from keelhaul.money.quotas import WINDOW_S, Meter, Minute, Notice, Reading
+from keelhaul.runtime.document_log import DocumentLog
 
 # About 1,000 tokens, of a quota of 3,500.
 TEXT = " ".join(f"{number:07}" for number in range(500))
@@ -127,10 +129,8 @@ def test_a_spent_quota_holds_at_every_worker_from_the_first_moment_of_a_restart(
         assert (replies[202], replies[429]) == (0, 120), replies
 
 
-# Not strict, since n3 may hear of the count before it leads.
 @pytest.mark.heavy
 @pytest.mark.idle
-@open_bug("B179", "were admitted", always=False)
 def test_so_it_does_at_a_node_that_was_off_while_it_was_spent(tmp_path):
     settings = SETTINGS | {"cluster": Cluster("s" * 16, workers=2, partitions=6)}
     with machines_in(tmp_path, 3, answer=answer, **settings) as machines:
@@ -154,91 +154,63 @@ def test_a_quota_counts_the_last_tokens_of_a_process_that_dies(tmp_path):
         assert within(5, lambda: is_refused(machines, "n1")), "the tokens were forgotten"
 
 
-@pytest.mark.parametrize(
-    ("down_s", "is_damaged", "wait_s"),
-    [(20, False, 30), (61, False, 0), (-100, False, 0), (20, True, 0)],
-)
-async def test_a_saved_count_ages_while_its_node_is_down(
-    tmp_path, monkeypatch, down_s, is_damaged, wait_s
-):
-    path, before, after = tmp_path / "tokens", TokenWindow(), TokenWindow()
-    saved = SavedTokens(path, before)
-    saving = asyncio.create_task(saved.keep_saved())
-    before.add(time.monotonic() - 10, {"acme": 5000})
-    saved.note_change()
-    await until(path.exists)
-    saving.cancel()
-    if is_damaged:
-        path.write_bytes(path.read_bytes()[:-1])
-    started_at = time.time() + down_s
-    monkeypatch.setattr(time, "time", lambda: started_at)
-    loaded_at = time.monotonic()
-    await SavedTokens(path, after).load()
-    assert after.wait_s(loaded_at, "acme", 3500) == pytest.approx(wait_s, abs=5)
-    assert after.position == (before.position if wait_s else (0, 0))
+@pytest.mark.parametrize(("down_s", "counted"), [(0, 111), (20, 110), (61, 100), (-100, 111)])
+async def test_a_count_ages_while_every_machine_is_off(down_s, counted):
+    """The log's clock stood at 1000 meanwhile, and has run for 5 s since."""
+    now = asyncio.get_running_loop().time()
+    shard = Mock(clock=lambda at: 1005 + at - now, reboot=Reboot(now - 5, 1000 + down_s))
+    documents = DocumentLog(Mock(shards=[shard]), None, condition=None, confirm=None, pump=None)
+    minute = Minute({"acme": {955: 1, 995: 10, 1003: 100}})
+    minute.forget(documents.clock_s_before(WINDOW_S))
+    assert sum(minute.used["acme"].values()) == counted
 
 
-def exchange(now, meter, leader, *, ahead_s=0.0, is_answered=True):
-    """The meter's clock is `ahead_s` ahead of the leader's."""
-    sent = meter.report(now + ahead_s)
-    news = leader.hear(now, meter.copy.position, sent)
-    if is_answered:
-        meter.hear(now + ahead_s, sent, news)
+def wait_s(minute, now_s, quota, tenant="acme"):
+    minute.forget(now_s - WINDOW_S)
+    return Notice(now_s, minute.excesses({tenant: quota})).wait_s(0, tenant, quota)
 
 
-def has_counted(now, meter, total):
-    return meter.copy.wait_s(now, "acme", total) > 0 == meter.copy.wait_s(now, "acme", total + 1)
+def test_a_tenant_waits_until_enough_of_its_tokens_are_a_minute_old():
+    minute = Minute()
+    for number, (now_s, tokens) in enumerate([(0, 60), (10, 30), (20, 30)], 1):
+        minute.take(now_s, 1, [Reading(number, 0, {"acme": tokens})])
+    assert [wait_s(minute, 25, quota) for quota in (121, 120, 60, 1)] == [0, 35, 45, 55]
+    assert wait_s(minute, 25, 1, "birch") == wait_s(minute, 80, 1) == 0
+    assert minute == Minute()
 
 
-def test_copies_follow_the_last_minute_from_one_leader_to_the_next():
-    copy = (meter := Meter(1)).copy
-    exchange(0.0, meter, leader := LeadersWindow(0.0, 1, copy), ahead_s=1000)
-    for now, tokens in (0.0, 60), (10.0, 30), (20.0, 30):
-        meter.note(1000 + now, {"acme": tokens})
-        exchange(now, meter, leader, ahead_s=1000)
-    waits = [copy.wait_s(1025.0, "acme", quota) for quota in (121, 120, 60, 1)]
-    assert waits == [0, 35, 45, 55] and copy.wait_s(1025.0, "birch", 1) == 0
-
-    exchange(1030.0, meter, successor := LeadersWindow(1030.0, 100, copy))
-    meter.note(1030.0, {"acme": 5})
-    exchange(1030.0, meter, successor)
-    assert copy.wait_s(1031.0, "acme", 125) == 0, "other copies may still lack that batch"
-    assert [copy.wait_s(1032.0, "acme", quota) for quota in (126, 125)] == [0, 28]
-    assert copy.wait_s(1090.0, "acme", 1) == 0
+def test_a_refusal_ends_by_itself_or_as_the_quota_is_raised():
+    notice = Notice(10, Minute({"acme": {0: 100}}).excesses({"acme": 100}))
+    assert [notice.wait_s(20, "acme", quota) for quota in (50, 100, 101)] == [30, 30, 0]
+    assert notice.wait_s(50, "acme", 100) <= 0
 
 
 def test_tokens_that_are_reported_late_count_from_their_use():
-    meter = Meter(1)
-    exchange(0.0, meter, leader := LeadersWindow(0.0, 1, meter.copy))
-    meter.note(1.0, {"acme": 9})
-    exchange(41.0, meter, leader)
-    assert meter.copy.wait_s(41.0, "acme", 9) == 20
-
-
-def test_a_leader_with_an_empty_copy_learns_what_a_dead_process_used():
-    dead, survivor, fresh = Meter(1), Meter(2), Meter(3)
-    leader = LeadersWindow(0.0, 1, dead.copy)
-    dead.note(0.0, {"acme": 9})
-    for meter in dead, dead, survivor:
-        exchange(0.0, meter, leader)
-    leader = LeadersWindow(20.0, 100, fresh.copy)
-    fresh.note(20.0, {"acme": 1})
-    for now, meter in enumerate([fresh, fresh, survivor] * 5, 20):
-        exchange(float(now), meter, leader)
-    assert has_counted(40.0, fresh, 10) and has_counted(40.0, survivor, 10)
+    meter, minute = Meter(), Minute()
+    meter.read(1001.0, Counter(acme=9), {"acme"})
+    minute.take(41.0, 1, meter.unconfirmed(1041.0))
+    assert wait_s(minute, 41.0, 9) == 20
 
 
 @pytest.mark.parametrize("seed", range(20))
-@pytest.mark.parametrize("lost_replies", [0, 0.3])
-def test_each_token_counts_once_however_the_lead_moves(seed, lost_replies):
-    rng, meters, total = random.Random(seed), [Meter(number) for number in range(4)], 0
-    leader = LeadersWindow(0.0, 1, meters[0].copy)
+@pytest.mark.parametrize("lost", [0, 0.3])
+def test_each_token_counts_once_however_the_lead_moves(seed, lost):
+    rng, meters, totals = random.Random(seed), [Meter() for _ in range(4)], [0] * 4
+    minute, committed, sent = Minute(), b"", []
     for quarter in range(160):
-        now, meter = quarter / 4, meters[quarter % 4]
-        if now < 30:
-            total += (tokens := rng.choice([0, rng.randrange(1000)]))
-            meter.note(now, {"acme": tokens})
+        now, meter = quarter / 4, meters[process := quarter % 4]
+        if is_stormy := now < 30:
+            totals[process] += rng.choice([0, rng.randrange(1000)])
+            meter.read(now, Counter(acme=totals[process]), {"acme"})
             if rng.random() < 0.2:
-                leader = LeadersWindow(now, 1000 * (1 + quarter), rng.choice(meters).copy)
-        exchange(now, meter, leader, is_answered=now >= 30 or rng.random() >= lost_replies)
-    assert all(has_counted(40.0, meter, total) for meter in meters)
+                minute = Minute.unpack(committed)
+        sent.append((process, meter.unconfirmed(now)))
+        if not is_stormy or rng.random() >= lost:
+            minute.take(now, *sent[-1])
+        minute.take(now, *rng.choice(sent))
+        if not is_stormy or rng.random() < 0.3:
+            committed = minute.pack()
+        if not is_stormy or rng.random() >= lost:
+            meter.note_committed(Minute.unpack(committed).numbers().get(process, 0))
+    assert sum(Minute.unpack(committed).used["acme"].values()) == sum(totals)
+    assert not any(meter.unconfirmed(40.0) for meter in meters)

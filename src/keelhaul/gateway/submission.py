@@ -141,9 +141,9 @@ async def _held(
     """As `Front.claim`, in any of the key's places."""
     question = ReadClaim(key_hash, name)
     for home in reversed(known.homes(key_hash)):
-        found: Claim | bool = await partitions.caller(home).call(question, _HELD, context)
-        if found:
-            return found
+        held: Claim | bool = await partitions.caller(home).call(question, _HELD, context)
+        if held:
+            return held
     return False
 
 

@@ -9,10 +9,12 @@ others. So the last of a budget goes to those that have had least. See journal/s
 """
 
 import math
-from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass, field
 from functools import partial
-from itertools import compress, repeat
+from itertools import accumulate, compress, repeat
+from operator import truediv
 
 import msgspec
 from msgspec.structs import replace
@@ -97,6 +99,26 @@ class _Account(msgspec.Struct, array_like=True):
         own[until] = own.get(until, 0) + amount
 
 
+@dataclass(slots=True)
+class _Open:
+    """Running totals of an account's loans, so that no request goes through every process's."""
+
+    holders: set[int] = field(default_factory=set)
+    held: int = 0
+    held_by: Counter[str] = field(default_factory=Counter)
+
+    def add(self, holder: int, loan: _Loan, sign: int) -> None:
+        self.held += sign * loan.held
+        for tenant, amount in loan.held_by.items():
+            self.held_by[tenant] += sign * amount
+            if not self.held_by[tenant]:
+                del self.held_by[tenant]
+        if sign > 0 and loan.held:
+            self.holders.add(holder)
+        else:
+            self.holders.discard(holder)
+
+
 def paced_share(periods: int = 1) -> float:
     """The most of a budget that steps with another way to run may use in so many periods.
 
@@ -105,8 +127,12 @@ def paced_share(periods: int = 1) -> float:
     return _PACED_SHARE * min(math.log1p(periods / 2) / math.log1p(_PERIODS_A_DAY / 2), 1.0)
 
 
+# By age, in periods.
+_PACE = [paced_share(max(age, 1)) for age in range(_LOAN_COUNTS + 1)]
+
+
 class Ledger:
-    """One revision in the making. Its grants count only once `pack()` is committed."""
+    """For one period and one version of the settings. Grants count once `pack()` is committed."""
 
     def __init__(
         self,
@@ -139,6 +165,23 @@ class Ledger:
         for number, model in self._paid.items():
             if model.name in names:
                 self._accounts.setdefault(number, _Account(model.name))
+        self._open = defaultdict[int, _Open](_Open)
+        for number, account in self._accounts.items():
+            for holder, loan in account.loans.items():
+                self._open[number].add(holder, loan, 1)
+        self._has_news = False
+
+    def is_outdated(self, clock_s: float) -> bool:
+        return clock_s // _PERIOD_S != self._period
+
+    def take_news(self) -> bool:
+        """Whether any report has changed it since the last call."""
+        has_news, self._has_news = self._has_news, False
+        return has_news
+
+    def numbers(self) -> dict[int, int]:
+        """None are needed, since a process hears of each report only once that is committed."""
+        return {}
 
     def pack(self) -> bytes:
         return msgspec.msgpack.encode(self._accounts) if self._accounts else b""
@@ -148,9 +191,9 @@ class Ledger:
             number: self._take(report, number, each) for number, each in report.statements.items()
         }
 
-    def balances(self, in_touch: Collection[int]) -> dict[str, Balance]:
-        """By name. `in_touch` has the holders that have reported lately."""
-        return {model.name: self._balance(model, in_touch) for model in self._paid.values()}
+    def balances(self, in_touch: Set[int]) -> dict[int, Balance]:
+        """By the model's id. `in_touch` has the holders that have reported lately."""
+        return {number: self._balance(model, in_touch) for number, model in self._paid.items()}
 
     def _recent(self, spent: Mapping[int, int]) -> dict[int, int]:
         since = self._period - _SPENDING_COUNTS
@@ -186,16 +229,23 @@ class Ledger:
         # all earlier ones, which know nothing of those requests.
         if any(grants) or loan != last:
             account.loans[report.holder] = replace(loan, sequence=report.sequence)
+            self._open[number].add(report.holder, last, -1)
+            self._open[number].add(report.holder, loan, 1)
+            self._has_news = True
         return grants
 
     def _grants(self, number: int, statement: Statement, last: _Loan) -> list[bool]:
         model = self._paid.get(number)
         if not statement.wanted or model is None or model.cost != statement.cost:
             return [False] * len(statement.wanted)
-        free, grants = self._balance(model, ()).free + last.held - statement.held, []
-        taken, _ = self._taken(model, ())
+        free, grants = self._budget(model) + last.held - statement.held, []
+        taken = Counter(statement.held_by)
         taken.subtract(last.held_by)
-        taken.update(statement.held_by)
+        for account, loans in self._accounts_of(model):
+            free -= sum(account.spent.values()) + loans.held
+            for tenant in set(statement.wanted_by):
+                spent = sum(account.spent_by.get(tenant, {}).values())
+                taken[tenant] += spent + loans.held_by[tenant]
         for amount, tenant in statement.requests():
             grants.append(amount + self._to_leave(model, tenant, taken[tenant]) <= free)
             if grants[-1]:
@@ -207,38 +257,31 @@ class Ledger:
         has_others = any(each != tenant for each in self._users.get(model.id, ()))
         return -(-taken // _TAKEN_FOR_ONE_LEFT) if has_others and tenant != UNKNOWN_TENANT else 0
 
-    def _taken(self, model: Model, in_touch: Collection[int]) -> tuple[Counter[str], Counter[str]]:
-        """By tenant: what a `Balance` calls spent, and what it calls held."""
-        spent, held = Counter[str](), Counter[str]()
-        for account in self._accounts_of(model):
-            spent.update({name: sum(own.values()) for name, own in account.spent_by.items()})
-            for holder, loan in account.loans.items():
-                (held if holder in in_touch else spent).update(loan.held_by)
-        return spent, held
+    def _budget(self, model: Model) -> int:
+        return 0 if self._is_suspended else int((model.budget_per_day or 0) * UNITS)
 
-    def _accounts_of(self, model: Model) -> Iterator[_Account]:
+    def _accounts_of(self, model: Model) -> Iterator[tuple[_Account, _Open]]:
         """A change that leaves a model's identity in doubt gives it a new id, but no new money."""
         for number, account in self._accounts.items():
             if number == model.id or (account.name == model.name and number not in self._paid):
-                yield account
+                yield account, self._open[number]
 
-    def _balance(self, model: Model, in_touch: Collection[int]) -> Balance:
-        budget = 0 if self._is_suspended else int((model.budget_per_day or 0) * UNITS)
+    def _balance(self, model: Model, in_touch: Set[int]) -> Balance:
         by_age, held = [0] * (_LOAN_COUNTS + 1), 0
-        for account in self._accounts_of(model):
+        spent_by, held_by = Counter[str](), Counter[str]()
+        for account, loans in self._accounts_of(model):
             for period, amount in account.spent.items():
                 by_age[max(self._period - period, 0)] += amount
-            for holder, loan in account.loans.items():
-                if holder in in_touch:
-                    held += loan.held
-                else:
-                    by_age[max(self._period - loan.period, 0)] += loan.held
-        spent_by, held_by = self._taken(model, in_touch)
-        leave = partial(self._to_leave, model)
+            spent_by.update({name: sum(own.values()) for name, own in account.spent_by.items()})
+            held += loans.held
+            held_by.update(loans.held_by)
+            for loan in map(account.loans.__getitem__, loans.holders - in_touch):
+                by_age[max(self._period - loan.period, 0)] += loan.held
+                held -= loan.held
+                held_by.subtract(loan.held_by)
+                spent_by.update(loan.held_by)
+        leave, budget = partial(self._to_leave, model), self._budget(model)
         kept = {t: (leave(t, spent_by[t]), leave(t, held_by[t])) for t in spent_by + held_by}
-        spent, pressure = 0, 0.0
-        for age, amount in enumerate(by_age):
-            if amount:
-                spent += amount
-                pressure = max(pressure, spent / paced_share(max(age, 1)))
+        pressure = max(map(truediv, accumulate(by_age), _PACE))
+        spent = sum(by_age)
         return Balance(budget, spent, held, pressure / budget if budget else 1.0, kept_from=kept)

@@ -140,10 +140,15 @@ class Page(msgspec.Struct, array_like=True):
     def pack(self) -> bytes:
         return compress(msgspec.msgpack.encode(self))
 
-    def take(self, batch: Batch) -> None:
-        if batch.number > self.last_batches.get(batch.process, 0):
+    def numbers(self) -> dict[int, int]:
+        return dict(self.last_batches)
+
+    def take(self, batch: Batch) -> bool:
+        """Returns whether it was new."""
+        if is_new := batch.number > self.last_batches.get(batch.process, 0):
             self.last_batches[batch.process] = batch.number
             _add(self.table, batch.table)
+        return is_new
 
     def rows(self, day: Day, tenant: str | None, *, is_for_tenant: bool) -> list[UsageRow]:
         return [

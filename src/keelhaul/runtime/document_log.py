@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.shard import Shard
 from keelhaul.gateway.caller import RETRY_S
 from keelhaul.gateway.condition import Condition
 from keelhaul.jobs.problem import DEPOSED, not_leader
@@ -17,8 +18,8 @@ from keelhaul.peers.requests import Amend, DigestFile
 from keelhaul.runtime.partition_peers import PartitionPeers
 from keelhaul.settings.copy import News
 
-# Only the first partition reads the documents whose names begin so. No process is sent them.
-USAGE_PREFIX = "usage/"
+# The ledger's documents. Only the first partition reads them, and no process is sent them.
+MONEY, MINUTE, USAGE_PREFIX = _UNSENT = "money", "minute", "usage/"
 # By node: the sections in which its file differs from this node's.
 Odd = dict[str, list[str]]
 
@@ -59,12 +60,26 @@ class DocumentLog:
                 await self._commit(request.document, request.known)
         return News.of(self._shared(), request.known, 0.0)
 
-    def read(self, name: str) -> tuple[Document | None, float]:
-        """For the leader: a document that only it revises, and the log's clock."""
+    def read(self, name: str) -> Document | None:
+        """For the leader: a document that only it revises."""
+        return self._led().ledger.documents.get(name)
+
+    def clock_s(self) -> float:
+        return self._led().clock(asyncio.get_running_loop().time())
+
+    def clock_s_before(self, age_s: float) -> float:
+        """What the clock read that long ago. It stands still while every machine is off."""
+        shard, reading_s = self._led(), self.clock_s() - age_s
+        if shard.reboot is None:
+            return reading_s
+        resumed_s = shard.clock(shard.reboot.started_at)
+        lost_s = shard.reboot.expected_clock_s - resumed_s
+        return max(reading_s, min(resumed_s, reading_s + lost_s))
+
+    def _led(self) -> Shard:
         if not self._replica.serves(0):
             raise not_leader()
-        shard = self._replica.shards[0]
-        return shard.ledger.documents.get(name), shard.clock(asyncio.get_running_loop().time())
+        return self._replica.shards[0]
 
     async def current(self, prefix: str) -> dict[str, Document]:
         """Those whose names begin so, with all that was committed before the call."""
@@ -72,19 +87,19 @@ class DocumentLog:
         documents = self._replica.shards[0].ledger.documents
         return {name: each for name, each in documents.items() if name.startswith(prefix)}
 
-    async def revise(self, name: str, last: Document | None, body: bytes) -> int:
+    async def revise(self, name: str, last: Document | None, body: bytes) -> Document | None:
         """Returns the revision that has this body, once it is committed right after `last`.
 
         Its caller revises one document at a time, and so need not wait for the others' turns.
         """
         revision = last.revision if last else 0
         if body == (last.body if last else b""):
-            return revision
+            return last
         document = Document(name, revision + 1, random.getrandbits(63), body)
         await self._commit(document, {name: last.nonce} if last else {})
         if self._replica.shards[0].ledger.documents.get(name) != document:
             raise not_leader(DEPOSED)
-        return document.revision
+        return document
 
     async def compare_files(self, name: str, own: dict[str, bytes], salt: bytes) -> Odd | None:
         """Empty if a majority's files have these digests, and None if too few nodes answer."""
@@ -101,7 +116,7 @@ class DocumentLog:
 
     def _shared(self) -> dict[str, Document]:
         documents = self._replica.shards[0].ledger.documents
-        return {name: each for name, each in documents.items() if not name.startswith(USAGE_PREFIX)}
+        return {name: each for name, each in documents.items() if not name.startswith(_UNSENT)}
 
     async def _commit(self, document: Document, known: dict[str, int]) -> None:
         replica, name = self._replica, document.name

@@ -1,98 +1,70 @@
-"""Tenants' quotas: each process reports the tokens that it uses, and hears of everyone's."""
+"""Refuses the tenants that the ledger has found to be at their quotas."""
 
-import asyncio
 import math
-import random
 import time
-from collections import Counter
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
-from keelhaul.config.schema import Config
-from keelhaul.eventloop.ticks import next_tick
-from keelhaul.jobs.problem import Problem
-from keelhaul.peers.requests import ReportUsage
-from keelhaul.runtime.saved_tokens import SavedTokens
-from keelhaul.telemetry.token_window import LeadersWindow, Meter, UsageNews
+import msgspec
 
-_REPORT_S, _PATIENCE_S = 1.0, 5.0
+from keelhaul.config.schema import Tenant
+from keelhaul.jobs.problem import Problem, busy
+from keelhaul.jobs.records import Document
+from keelhaul.money.quotas import WINDOW_S, Minute, Notice, Reading
+from keelhaul.runtime.cluster_settings import ClusterSettings
+from keelhaul.storage.errors import StorageError
+from keelhaul.storage.files import read_checked
+
+NOTICE = "quotas"
+# The `process` of what release 0.7.0 had counted. Every node has a copy, and only one may count.
+_EARLIER_RELEASE = 0
+_UNHEARD = "This node has yet to hear what is left of the tenant's `tokens_per_minute`."
+
+
+def quotas_of(tenants: Iterable[Tenant]) -> dict[str, int]:
+    return {each.name: each.tokens_per_minute for each in tenants if each.tokens_per_minute}
 
 
 class Metering:
-    def __init__(self) -> None:
-        self._quotas: dict[str, int] = {}
-        self._meter = Meter(random.getrandbits(63))
-        # All that each tenant which has had a quota had used here at the last reading.
-        self._totals = Counter[str]()
-        self._has_read = asyncio.Event()
-        # Only one process of each node saves its copy.
-        self._saved: SavedTokens | None = None
-        # The term in which this process last led the first partition, and what it added up then.
-        self._led: tuple[int, LeadersWindow] | None = None
+    def __init__(self, settings: ClusterSettings) -> None:
+        self.quotas: dict[str, int] = {}
+        self._settings = settings
+        self._document: Document | None = None
+        self._notice, self._heard_at = Notice(), 0.0
+        # With their times on this machine's clock.
+        self._inherited: list[tuple[float, dict[str, int]]] = []
 
-    def configure(self, config: Config) -> None:
-        self._quotas = {t.name: t.tokens_per_minute for t in config.tenants if t.tokens_per_minute}
-        self._totals.update(dict.fromkeys(self._quotas, 0))
+    def hear(self) -> None:
+        """Call when the settings or any other document has changed."""
+        self.quotas, now = quotas_of(self._settings.config.tenants), time.monotonic()
+        if (document := self._settings.documents.get(NOTICE)) != self._document:
+            self._document, self._heard_at = document, now
+            self._notice = Notice.unpack(document.body if document else b"")
+        if document is None and self._inherited:
+            self.add_inherited(minute := Minute(), 0.0)
+            self._notice, self._heard_at = Notice(0.0, minute.excesses(self.quotas)), now
 
     def refusal(self, tenant: str) -> Problem | None:
-        if (quota := self._quotas.get(tenant)) is None:
+        if (quota := self.quotas.get(tenant)) is None:
             return None
-        if not (wait_s := self._meter.copy.wait_s(time.monotonic(), tenant, quota)):
-            return None
-        detail = f"This tenant has used its {quota:,} tokens a minute. Nothing was saved."
-        return Problem(429, "quota_exceeded", detail, math.ceil(wait_s))
+        if not self._settings.are_usable:
+            self._settings.look_at_hand()
+        if (wait_s := self._notice.wait_s(time.monotonic() - self._heard_at, tenant, quota)) > 0:
+            detail = f"This tenant has used its {quota:,} tokens a minute. Nothing was saved."
+            return Problem(429, "quota_exceeded", detail, math.ceil(wait_s))
+        return None if self._settings.are_usable else busy(_UNHEARD, 1.0)
 
-    def add_up(self, report: ReportUsage, term: int) -> UsageNews:
-        """For the first partition's leader."""
+    def inherit(self, file: Path) -> None:
+        """Release 0.7.0 kept the minute in a file on each node, and not in the log."""
+        with suppress(OSError, StorageError, msgspec.DecodeError):
+            saved = msgspec.msgpack.decode(read_checked(file) or b"", type=dict[str, Any])
+            if 0 <= (age_s := time.time() - saved["saved_at"]) < WINDOW_S:
+                saved_at = time.monotonic() - age_s
+                self._inherited = [(saved_at - age_s, used) for age_s, used in saved["news"][1]]
+
+    def add_inherited(self, minute: Minute, now_s: float) -> bool:
         now = time.monotonic()
-        if self._led is None or self._led[0] != term:
-            self._led = term, LeadersWindow(now, random.getrandbits(62), self._meter.copy)
-        return self._led[1].hear(now, report.known, report.readings)
-
-    async def run(
-        self,
-        count: Callable[[Collection[str]], Counter[str]],
-        ask_leader: Callable[[ReportUsage], Awaitable[UsageNews]],
-        file: Path | None,
-        *,
-        saves: bool,
-    ) -> None:
-        """`count` gives all that these tenants have used here, with what is still streaming."""
-        async with asyncio.TaskGroup() as tasks:
-            if file is not None:
-                # Every process reads it, since any of them may admit jobs before it has had news.
-                saved = SavedTokens(file, self._meter.copy)
-                await saved.load()
-                if saves:
-                    self._saved = saved
-                    tasks.create_task(saved.keep_saved())
-            tasks.create_task(self._report(ask_leader))
-            while True:
-                due_at = time.monotonic() + _REPORT_S
-                await next_tick(_REPORT_S)
-                if self._totals:
-                    # After a pause, the tokens were used before it.
-                    self._read(min(due_at, time.monotonic()), count(self._totals))
-
-    def _read(self, used_at: float, totals: Counter[str]) -> None:
-        # An estimate that proved too high is made up for by later readings.
-        used = totals - self._totals
-        self._totals.update(used)
-        if self._quotas:
-            self._meter.note(used_at, {name: used[name] for name in used if name in self._quotas})
-            self._has_read.set()
-
-    async def _report(self, ask_leader: Callable[[ReportUsage], Awaitable[UsageNews]]) -> None:
-        while await self._has_read.wait():
-            self._has_read.clear()
-            sent, known = self._meter.report(time.monotonic()), self._meter.copy.position
-            with suppress(Problem, TimeoutError):
-                async with asyncio.timeout(_PATIENCE_S):
-                    news = await ask_leader(ReportUsage(known, sent))
-                self._meter.hear(time.monotonic(), sent, news)
-                if self._saved is not None and news.batches:
-                    self._saved.note_change()
-                if news.position[0] != known[0]:
-                    # A new leader has only now said what it lacks.
-                    self._has_read.set()
+        readings = [Reading(1, now - at, used) for at, used in self._inherited]
+        return minute.take(now_s, _EARLIER_RELEASE, [r for r in readings if r.age_s < WINDOW_S])

@@ -64,12 +64,10 @@ from keelhaul.runtime.standby import Standby
 from keelhaul.runtime.treasury import Receipt
 from keelhaul.runtime.unplaced import waiting_loads
 from keelhaul.runtime.uplink import Uplink
-from keelhaul.runtime.usage_book import UsageReporter
 from keelhaul.settings.copy import News
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.bucket import bucket_total
 from keelhaul.telemetry.counters import Counters
-from keelhaul.telemetry.token_window import UsageNews
 from keelhaul.telemetry.vitals import RECENT_S, VitalsRecorder
 
 _log = logging.getLogger(__name__)
@@ -113,10 +111,9 @@ class Worker:
         self.cpu = CpuQueue(lambda: load.late_s)
         self.model_ids = ModelIds()
         self._server_ids = ServerIds(self.model_ids, settings, config)
-        self._metering = Metering()
+        self._metering = Metering(settings)
         self._spending = Spending()
         self.funds = self._spending.funds
-        self._usage = UsageReporter(self._spending.tally)
         self._obstacles = BudgetObstacles(self.funds)
         self.executor = ExecutorHost(
             profile, config(), counters, load, self.stir, self.model_ids, self._spending
@@ -126,7 +123,7 @@ class Worker:
         self.executor.core.settings_gate.known = self._known_settings
         if settings.are_usable:
             self.executor.configure(config(), is_committed=True)
-        settings.on_documents = self._read_roster
+        settings.on_documents = self._read_documents
         self._reports_through = profile.worker % generations.partitions
         self.uplinks: dict[int, Uplink] = {}
         # The partitions whose tasks have yet to be started.
@@ -138,7 +135,7 @@ class Worker:
     def configure(self) -> None:
         # An executor has them before it gets its first slot.
         self._server_ids.take_committed()
-        self._metering.configure(self._config())
+        self._metering.hear()
         self._spending.configure(self._config())
         self.executor.configure(self._config(), is_committed=self._settings.are_usable)
         for partition in self.partitions.values():
@@ -158,6 +155,9 @@ class Worker:
         tokens_file: Path | None = None,
     ) -> None:
         """Run the executor until cancelled, and `keep` for each partition that is kept here."""
+        if tokens_file is not None:
+            await asyncio.to_thread(self._metering.inherit, tokens_file)
+            self._metering.hear()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._measure_load())
             tasks.create_task(self._settings.follow(self.layout.id, self))
@@ -165,13 +165,8 @@ class Worker:
             tasks.create_task(self._server_ids.run(self._is_dealer, tell_dealer))
             tasks.create_task(self._record_vitals())
             tasks.create_task(Standby(self.uplinks, self.profile).run())
-            ask_leader = partial(self.ask_any_node, 0, result=UsageNews)
-            saves = self.profile.worker == 0
-            tasks.create_task(
-                self._metering.run(self._tokens_used, ask_leader, tokens_file, saves=saves)
-            )
+            tasks.create_task(self._spending.keep_counting(self._tokens_used))
             tasks.create_task(self._spending.run(partial(self.ask_any_node, 0, result=Receipt)))
-            tasks.create_task(self._usage.run(partial(self.ask_any_node, 0, result=object)))
             if self.profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             tasks.create_task(self.executor.run())
@@ -311,7 +306,7 @@ class Worker:
         self._is_stopping = True
         self.executor.grades_end_at = grades_end_at
         self.executor.drain()
-        self._usage.hurry()
+        self._spending.hurry()
         await asyncio.gather(*(partition.hand_over() for partition in self.partitions.values()))
 
     async def finish_steps(self, until: Callable[[], float]) -> None:
@@ -340,7 +335,7 @@ class Worker:
         settled_by = (self._now() + until) / 2
         while self._now() < settled_by and not all(each.is_settled for each in billings):
             await asyncio.sleep(_POLL_S)
-        await self._usage.catch_up(until - self._now())
+        await self._spending.report_last_usage(until - self._now())
 
     async def report(self, partition: int) -> list[WorkerReport]:
         """Every partition is asked, so a process answers through only one."""
@@ -411,7 +406,8 @@ class Worker:
     def _is_dealer(self) -> bool:
         return 0 in self.partitions and self.partitions[0].replica.serves(0)
 
-    def _read_roster(self) -> None:
+    def _read_documents(self) -> None:
+        self._metering.hear()
         self.executor.hear_roster(Roster.of(self._settings.documents.get(ROSTER)))
 
     def _known_settings(self) -> KnownSettings:

@@ -97,7 +97,7 @@ class PayingEngine(Engine):
         book = ledger.Ledger(self._body, clock_s, [self._paid])
         grants, router = book.take(self._purse.report()), self.routers[0]
         self._body, self._funds.is_in_reach = book.pack(), True
-        self._funds.balances = book.balances([1])
+        self._funds.balances = {self._paid.name: book.balances({1})[self._paid.id]}
         for attempt in self._purse.hear(grants):
             if self._purse.covers(attempt):
                 super()._send(attempt)
