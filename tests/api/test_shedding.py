@@ -5,6 +5,7 @@ import json
 import pytest
 from msgspec.structs import replace
 from support.scripted_api import JOB, scripted_api
+from support.waiting import until
 
 from keelhaul.admission import door
 from keelhaul.admission.refusal import FULL_OF_JOBS
@@ -36,10 +37,10 @@ class Client:
         self.writer.write(request(*arguments, **options))
         return await self.reply()
 
-    async def flood(self, key="hog", cause=FULL_OF_JOBS):
+    async def flood(self, key="hog", cause=FULL_OF_JOBS, body=None):
         for _ in range(5):
             self.api.service.refusals[:] = [busy(cause, 2.0)]
-            assert await self.ask(json.dumps(JOB).encode(), key) == 503
+            assert await self.ask(body or json.dumps(JOB).encode(), key) == 503
         self.api.service.refusals.clear()
 
 
@@ -73,6 +74,51 @@ async def test_later_requests_get_the_same_reply_without_being_parsed(client, pa
     assert (parsed, client.body) == ([], usual) and FULL_OF_JOBS in str(usual)
     assert client.headers.keys() >= headers.keys() - {"Server"} >= {"Retry-After"}
     assert client.api.service.counters.requests_refused["busy"] == refused + 1
+
+
+async def shed_once(client, monkeypatch, body):
+    monkeypatch.setattr("keelhaul.api.repeated_refusals._VALID_S", 1e9)
+    monkeypatch.setattr("keelhaul.api.repeated_refusals._HELD_S", 1e9)
+    await client.flood(body=json.dumps(JOB | {"input": body.decode()}).encode())
+    assert await client.ask(body) == 503
+    return count_parsed(client), client.api.server._shed_heads
+
+
+async def test_a_large_body_is_shed_unparsed_even_on_a_new_connection(client, monkeypatch):
+    parsed, heads = await shed_once(client, monkeypatch, large := b"x" * 700_000)
+    other = Client(client.api, *await client.api.connect())
+    for each in client, other:
+        each.writer.write(request(large)[:1000])
+        await until(lambda: heads.held_bytes)
+        each.writer.write(request(large)[1000:])
+        assert await each.reply() == 503
+    other.writer.close()
+    assert (parsed, heads.held_bytes) == ([], 0)
+
+
+@pytest.mark.parametrize("how", ["is slow", "has no room", "is followed", "names a job"])
+async def test_a_held_body_reaches_the_parser_whole_if_it(client, monkeypatch, how):
+    parsed, heads = await shed_once(client, monkeypatch, BROKEN)
+    data = request(**SPARED["a result for a waiting job"]) if how == "names a job" else request()
+    if how == "is slow":
+        monkeypatch.setattr("keelhaul.api.repeated_refusals._HELD_S", 0.01)
+    elif how == "has no room":
+        monkeypatch.setattr("keelhaul.api.repeated_refusals._MOST_HELD_BYTES", 1)
+    client.writer.write(data[:-3])
+    await until(lambda: parsed if how in ("is slow", "has no room") else heads.held_bytes)
+    client.writer.write(data[-3:] + request(key="other") * (how == "is followed"))
+    assert await client.reply() == (400 if how == "names a job" else 503)
+    if how == "is followed":
+        assert await client.reply() == 400
+    assert parsed and heads.held_bytes == 0
+
+
+async def test_a_client_that_leaves_in_mid_body_leaves_nothing_held(client, monkeypatch):
+    _, heads = await shed_once(client, monkeypatch, BROKEN)
+    client.writer.write(request()[:-3])
+    await until(lambda: heads.held_bytes)
+    client.writer.close()
+    await until(lambda: not heads.held_bytes)
 
 
 async def test_a_full_model_refuses_nothing_unread(client):

@@ -19,6 +19,8 @@ from keelhaul.jobs.sampling import extra_options
 # found.
 _PROBING_JOBS = 4
 _HALF_LIFE_S = 0.25
+# A sparing door lets through twice what is admitted once none of that has been refused for so long.
+_DOUBLING_S = 1.0
 
 
 @dataclass(slots=True)
@@ -26,6 +28,8 @@ class _Lately:
     refusal: Refusal
     offers_wanted: float
     admitted: float = 0.0
+    # When an offer that was let through was last refused.
+    refused_at: float = 0.0
     refused: float = 0.0
 
 
@@ -66,7 +70,9 @@ def likeness(request: JobRequest) -> Hashable:
 
 
 class Door:
-    def __init__(self) -> None:
+    def __init__(self, *, is_sparing: bool = False) -> None:
+        """A sparing door lets through only enough to find new room, and gives routers no choice."""
+        self._is_sparing = is_sparing
         # This holds only the senders that were refused lately.
         self._senders: dict[Hashable, _Lately] = {}
         self._aged_at = 0.0
@@ -76,7 +82,11 @@ class Door:
             self._age(now)
         if (lately := self._senders.get(sender)) is None:
             return None
-        passed = lately.admitted + (lately.offers_wanted - 1) * (lately.admitted + _PROBING_JOBS)
+        if self._is_sparing:
+            surplus = min((now - lately.refused_at) / _DOUBLING_S, 1.0) * (lately.admitted + 1)
+        else:
+            surplus = (lately.offers_wanted - 1) * (lately.admitted + _PROBING_JOBS)
+        passed = lately.admitted + surplus
         if random.random() * (lately.admitted + lately.refused) < passed:
             return None
         lately.refused += 1
@@ -90,10 +100,10 @@ class Door:
         if (lately := self._senders.get(sender)) is not None:
             lately.admitted += 1
 
-    def refused(self, sender: Hashable, busy: Problem) -> None:
+    def refused(self, now: float, sender: Hashable, busy: Problem) -> None:
         refusal = Refusal(busy.detail, busy.retry_after_s, over_share=busy.status == 429)
         lately = self._senders.setdefault(sender, _Lately(refusal, busy.offers_wanted))
-        lately.refusal, lately.offers_wanted = refusal, busy.offers_wanted
+        lately.refusal, lately.offers_wanted, lately.refused_at = refusal, busy.offers_wanted, now
         lately.refused += 1
 
     def _age(self, now: float) -> None:

@@ -19,6 +19,7 @@ from keelhaul.api.capacity import Capacity
 from keelhaul.api.connection import Connection
 from keelhaul.api.dispatch import RequestDispatcher
 from keelhaul.api.listener import Listener
+from keelhaul.api.repeated_refusals import ShedHeads
 from keelhaul.api.service import Service
 from keelhaul.config.schema import split_address
 from keelhaul.eventloop.sockets import bind
@@ -55,7 +56,7 @@ class ApiServer:
     def __init__(self, service: Service) -> None:
         self._service = service
         self.shared = Shared(service, Capacity(_connection_limit()))
-        self._arrivals = Arrivals()
+        self._arrivals, self._shed_heads = Arrivals(), ShedHeads()
         self._dispatcher = RequestDispatcher(self.shared)
         # Handlers are not cancelled when a client leaves: a submission must run to its end.
         self._server = web.Server(self._dispatcher.handle, handler_cancellation=False)
@@ -155,7 +156,9 @@ class ApiServer:
 
     def _connect(self) -> Connection:
         limit = self.shared.capacity.connections
-        return Connection(self._server, limit, self._arrivals, self._dispatcher.refuse)
+        return Connection(
+            self._server, limit, self._arrivals, self._shed_heads, self._dispatcher.refuse
+        )
 
     async def _watch_keys(self) -> None:
         """End each wait, stream and chat whose key has been removed."""

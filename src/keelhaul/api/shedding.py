@@ -10,7 +10,6 @@ See journal/refusing-before-decoding.md.
 import time
 from collections.abc import Hashable, Mapping
 
-from keelhaul.admission.controller import FEWEST_OFFERS_WANTED
 from keelhaul.admission.door import Door
 from keelhaul.admission.refusal import BACKED_UP, FULL_OF_JOBS
 from keelhaul.api import limits
@@ -30,7 +29,7 @@ def may_shed(headers: Mapping[str, str]) -> bool:
 def sender_of(tenant: str | None, body: bytes) -> Hashable:
     """What a request's chance of being refused goes by, or None if it must be decoded."""
     # Only an operator's request can name its tenant.
-    if (tenant is None and b'"tenant"' in body) or may_name_a_job(body):
+    if (tenant is None and body.rfind(b'"tenant"') >= 0) or may_name_a_job(body):
         return None
     # A slow link to the leader holds up only large jobs.
     return tenant, len(body) > limits.PIECE_BYTES
@@ -38,7 +37,7 @@ def sender_of(tenant: str | None, body: bytes) -> Hashable:
 
 class Shedding:
     def __init__(self) -> None:
-        self._door = Door()
+        self._door = Door(is_sparing=True)
 
     def refusal(self, sender: Hashable) -> Problem | None:
         if sender is None or (refusal := self._door.refusal(time.monotonic(), sender)) is None:
@@ -52,5 +51,4 @@ class Shedding:
         if problem is None or problem.code != "busy" or problem.detail not in _SHORT_OF_CPU:
             self._door.admitted(sender)
             return
-        hints = problem.retry_after_s, FEWEST_OFFERS_WANTED
-        self._door.refused(sender, Problem(problem.status, problem.code, problem.detail, *hints))
+        self._door.refused(time.monotonic(), sender, problem)

@@ -156,7 +156,7 @@ class Intake:
                 return
             if waited_s > _MOST_WAIT_S and (rounds >= _MOST_ROUNDS or self._is_starved()):
                 refusal = Refusal(BACKED_UP, _RETRY_S)
-                self._door.refused(tenant, _busy(refusal))
+                self._door.refused(self._now(), tenant, _busy(refusal))
                 raise _busy(refusal)
 
     def _width_after(self, partition: int, round_s: float) -> int:
@@ -177,7 +177,7 @@ class Intake:
             sent = await send()
         except Problem as problem:
             if problem.code == "busy":
-                self._door.refused((tenant, likeness), problem)
+                self._door.refused(self._now(), (tenant, likeness), problem)
                 self._refused_at = self._now()
             raise
         finally:
