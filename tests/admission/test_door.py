@@ -44,7 +44,7 @@ def test_a_sparing_door_lets_through_little_more_than_is_admitted_and_still_find
     for second in range(3):
         offer(door, second, "a", room=100)
     seen = sum(offer(door, second, "a", room=100) for second in range(3, 13))
-    assert 900 < seen < 1200
+    assert 1000 < seen < 1300
     for second in range(13, 17):
         offer(door, second, "a", room=2000)
     assert offer(door, 17, "a", room=2000) == 1000

@@ -5,7 +5,7 @@ import json
 import pytest
 from msgspec.structs import replace
 from support.scripted_api import JOB, scripted_api
-from support.waiting import until
+from support.scripted_server import until
 
 from keelhaul.admission import door
 from keelhaul.admission.refusal import FULL_OF_JOBS

@@ -21,6 +21,8 @@ _PROBING_JOBS = 4
 _HALF_LIFE_S = 0.25
 # A sparing door lets through twice what is admitted once none of that has been refused for so long.
 _DOUBLING_S = 1.0
+# It always lets through this share more, or chance would leave some of the room unused.
+_LEAST_SURPLUS = 0.15
 
 
 @dataclass(slots=True)
@@ -83,7 +85,8 @@ class Door:
         if (lately := self._senders.get(sender)) is None:
             return None
         if self._is_sparing:
-            surplus = min((now - lately.refused_at) / _DOUBLING_S, 1.0) * (lately.admitted + 1)
+            share = min(_LEAST_SURPLUS + (now - lately.refused_at) / _DOUBLING_S, 1.0)
+            surplus = share * (lately.admitted + 1)
         else:
             surplus = (lately.offers_wanted - 1) * (lately.admitted + _PROBING_JOBS)
         passed = lately.admitted + surplus
