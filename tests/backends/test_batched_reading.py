@@ -55,7 +55,7 @@ def test_batching_pays_only_for_many_quick_chunks(chunks, duration_s, worth):
 
 @pytest.mark.parametrize(("duration_s", "worth"), [(0.3, False), (3.0, True)])
 def test_a_late_process_batches_only_streams_that_last_many_turns(duration_s, worth):
-    learned = Batching(streams=(), turn_s=lambda: 0.03)
+    learned = Batching(streams=(), read_gap_s=lambda: 0.03)
     learned.observe_pace("a", 300, duration_s)
     assert learned.pays("a", "url", secure=False) is worth
 

@@ -80,6 +80,8 @@ def random_reads(rng):
 class Reading:
     """A real connection and answer, with a look at their state after every third read."""
 
+    is_patient = False
+
     def __init__(self, inlet_type):
         self.answer, self.seen = Answer(Prompt("job_1", INPUTS, 22), Model("m", ())), []
         self.server, ours = socket.socketpair()

@@ -94,3 +94,9 @@ async def test_outputs_wait_longer_only_while_a_late_process_has_jobs_refused(mo
     await late.pumped.wait()
     await punctual.pumped.wait()
     assert both.events == []
+
+
+async def test_outputs_that_a_cycles_reading_brings_are_delivered_with_no_further_wait():
+    driver = Driver(late_s=0.0)
+    driver.outputs.run(lambda: [driver.outputs.add(attempt, object()) for attempt in "ab"])
+    assert driver.events == ["a", "b", "pump"]

@@ -26,7 +26,7 @@ from keelhaul.backends.prompt import Prompt
 from keelhaul.backends.reasoning import USUAL_TAG, inside_block
 from keelhaul.backends.reply_ids import ReplyIds
 from keelhaul.backends.tool_calls import ToolCalls
-from keelhaul.backends.usage import Usage, count, prompt_in_timings
+from keelhaul.backends.usage import NO_USAGE, Usage, count, prompt_in_timings
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.prompt_size import estimate_tokens
@@ -105,7 +105,7 @@ class Answer:
         self._stop_token: int | None = None
         self._names_stops = False
         self._refused = False
-        self._usage: object = None
+        self._usage = NO_USAGE
         self._running_tokens = self._chars_at_running_count = 0
         self._timings: object = None
         self._score: object = None
@@ -131,9 +131,9 @@ class Answer:
         return self.done or (is_closed and not self._marks_every_chunk)
 
     @property
-    def final_usage(self) -> object:
+    def final_usage(self) -> Usage:
         is_last = self.chars == self._chars_at_usage == self._chars_at_first_finish
-        return self._usage if self.has_ended or (is_last and self._has_body_ended) else None
+        return self._usage if self.has_ended or (is_last and self._has_body_ended) else NO_USAGE
 
     @property
     def has_hit_limit(self) -> bool:
@@ -179,7 +179,7 @@ class Answer:
             raise doubt("the server did not take the rest of the text for text")
         if not self._is_join_in_doubt:
             return
-        read = Usage.of(self._usage).prompt or prompt_in_timings(self._timings)
+        read = self._usage.prompt or prompt_in_timings(self._timings)
         if read is not None or len(self._pieces) < _OPENING_PIECES:
             # A call ends the text that could repeat the stem's end.
             reply = "".join(self._pieces_before_calls()[1:])
@@ -231,7 +231,7 @@ class Answer:
             # What follows an ending may show that it was none, so each such event is judged.
             inlet.expect()
         elif events_with_text and self._envelope_tries and not self._has_logprobs:
-            envelope = envelope_of_last(events_with_text)
+            envelope = envelope_of_last(events_with_text, self._model.name)
             self._envelope_tries -= envelope is None or envelope != self._envelope
             if envelope is not None:
                 self._envelope = envelope
@@ -338,9 +338,9 @@ class Answer:
                 ids.note(chunk.model, chars_before_chunk, chars)
             if chunk.usage is not None:
                 self._chars_at_usage = -1 if self._ending is None else chars
-                self._usage, self._has_closing_usage = chunk.usage, not chunk.choices
+                self._usage, self._has_closing_usage = Usage.of(chunk.usage), not chunk.choices
                 if self._ending is None:
-                    self._add_running_count(chunk.usage, chars)
+                    self._add_running_count(self._usage.output or 0, chars)
             if chunk.timings is not None:
                 self._timings = chunk.timings
             if chunk.quality_score is not None:
@@ -352,9 +352,8 @@ class Answer:
         if chars > MAX_OUTPUT_BYTES:
             self._check_size(chars - self._reasoning_chars)
 
-    def _add_running_count(self, usage: object, chars: int) -> None:
+    def _add_running_count(self, tokens: int, chars: int) -> None:
         """A count that rises while the text does not shows tokens that a parser holds back."""
-        tokens = Usage.of(usage).output or 0
         if self._running_tokens < tokens <= self._prompt.max_tokens:
             self.held_counts += chars == self._chars_at_running_count
             self._running_tokens, self._chars_at_running_count = tokens, chars
@@ -412,7 +411,7 @@ class Answer:
             stops = stops_in(self._prompt.step.sampling)
             checks.require_sound_stop(self._stop_string, stops)
             stop = self._stop_string if self._stop_string in stops else None
-        usage = Usage.of(self._usage)
+        usage = self._usage
         if (join := self._prompt.join) is not None:
             self._check_join(join, is_whole=True)
             usage = join.as_one_request(usage)

@@ -33,9 +33,9 @@ _WEIGHT_OF_NEWEST = 0.05
 
 
 class Batching:
-    def __init__(self, streams: Sized, turn_s: Callable[[], float] = float) -> None:
-        """`turn_s` gives about how long a turn of the loop takes."""
-        self._streams, self._turn_s = streams, turn_s
+    def __init__(self, streams: Sized, read_gap_s: Callable[[], float] = float) -> None:
+        """`read_gap_s` gives the least time between two reads of a stream that is not batched."""
+        self._streams, self._read_gap_s = streams, read_gap_s
         self._reads_saved_by_model: dict[str, float] = {}
         self._late_closes_by_server = OrderedDict[str, int]()
 
@@ -49,8 +49,7 @@ class Batching:
         )
 
     def observe_pace(self, model: str, chunks: int, duration_s: float) -> None:
-        # No stream is read twice in a turn, so a late process has fewer reads to save.
-        least_gap_s = max(1 / MAX_READS_PER_S, self._turn_s())
+        least_gap_s = max(1 / MAX_READS_PER_S, self._read_gap_s())
         saved = min(chunks, duration_s / least_gap_s) - duration_s / SWEEP_S
         mean = self._reads_saved_by_model.get(model, saved)
         self._reads_saved_by_model[model] = mean + _WEIGHT_OF_NEWEST * (saved - mean)

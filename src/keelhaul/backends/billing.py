@@ -11,7 +11,7 @@ from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.prompt import Prompt, chat_body, step_messages
 from keelhaul.backends.prompt_counts import is_too_low
 from keelhaul.backends.stream import Outcome, Stream
-from keelhaul.backends.usage import Usage
+from keelhaul.backends.usage import NO_USAGE, Usage
 from keelhaul.config.schema import Model
 from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import ImagePart, Message
@@ -70,7 +70,7 @@ def billed(stream: Stream, outcome: Outcome) -> Tokens | None:
         return None
     if _was_turned_away(stream, outcome):
         return NOTHING
-    usage = Usage.of(stream.final_usage)
+    usage = stream.final_usage
     is_empty = usage.says_no_output and not (stream.has_output or stream.is_cut_unseen)
     if usage.prompt is None or (usage.output is None and not is_empty):
         return None
@@ -84,7 +84,7 @@ def used(stream: Stream, outcome: Outcome | None) -> Tokens | None:
 
     An output of 0 is not known. A request that is closed before its end has no outcome.
     """
-    usage = Usage.of(stream.final_usage)
+    usage = stream.final_usage
     if usage.prompt is not None or usage.output is not None:
         prompt, output = _counts(stream, usage)
     elif isinstance(outcome, Completion):
@@ -111,7 +111,7 @@ def _was_turned_away(stream: Stream, outcome: Outcome) -> bool:
     if isinstance(outcome, AttemptError) and outcome.fault is Fault.UNREACHABLE:
         return True
     status = stream.status
-    has_begun = stream.attempt.first_heard_at is not None or stream.final_usage is not None
+    has_begun = stream.attempt.first_heard_at is not None or stream.final_usage is not NO_USAGE
     if isinstance(outcome, AttemptError) and outcome.fault in _REFUSALS and not has_begun:
         status = status or outcome.status or 0
     return (300 <= status < 500 and status != _TIMED_OUT) or status in _TURNED_AWAY

@@ -25,6 +25,7 @@ from keelhaul.backends.grading import grading_prompt
 from keelhaul.backends.intervals import Intervals
 from keelhaul.backends.joins import Unrepeated
 from keelhaul.backends.listings import Listings
+from keelhaul.backends.poller import PACED_FROM_CONNECTIONS, Cycle
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool
 from keelhaul.backends.probes import Probes
 from keelhaul.backends.prompt import Prompt, chat_body, has_usual_system, step_messages
@@ -62,7 +63,7 @@ class ModelClient:
         # What each request to a paid model was billed for, if that is known. The caller takes them.
         self.bills: dict[Attempt, Tokens | None] = {}
         # That of the process.
-        self.load = LoadSignal()
+        self.load, self.cycle = LoadSignal(), Cycle()
         self._relays = Relays(lambda: self.load.is_high)
         self._sweeps, self._intervals = Sweeps(), Intervals()
         # Whether an attempt's text is likely to be wanted as it comes.
@@ -83,12 +84,12 @@ class ModelClient:
         # Only unusual ones. Each holds while its model's settings do.
         self._dialects: dict[_DialectKey, tuple[Model, Dialect]] = {}
         self._formats = FormatChecker()
-        self._batching = Batching(self._streams, lambda: self.load.turn_s)
+        self._batching = Batching(self._streams, self._least_read_gap_s)
         self._next_scoring_warning_at = 0.0
 
     @functools.cached_property
     def _pool(self) -> ConnectionPool:
-        return ConnectionPool()
+        return ConnectionPool(self.cycle)
 
     @functools.cached_property
     def _listings(self) -> Listings:
@@ -108,6 +109,10 @@ class ModelClient:
     @functools.cached_property
     def _continuer(self) -> Continuer:
         return Continuer(self._pool, self._probes, lambda attempt: self.may_send(attempt))
+
+    def _least_read_gap_s(self) -> float:
+        is_paced = len(self._streams) >= PACED_FROM_CONNECTIONS
+        return max(self.load.turn_s, self.cycle.length_s * is_paced)
 
     def check_models(self, configured: Callable[[], Iterable[Model]]) -> None:
         """From now on, ask each server which model it runs. `configured` gives all of ours."""
@@ -238,10 +243,10 @@ class ModelClient:
     def _open(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> None:
         listed = self._listings.other_model(attempt.server, model)
         attempt.base_id = self._listings.base_id(attempt.server)
-        interval = None
+        interval, is_watched = None, self.will_be_watched(attempt)
         if model.cost is not None:
             self.bills[attempt] = None
-        elif not self.will_be_watched(attempt):
+        elif not is_watched:
             interval = self._intervals.choose(self._pool.loop.time(), prompt, model, attempt.server)
         stream = Stream(
             self._pool,
@@ -255,6 +260,7 @@ class ModelClient:
             self.may_send,
             listed,
             interval,
+            is_watched=is_watched,
         )
         self._streams[attempt] = stream
         self._sweeps.add(stream)

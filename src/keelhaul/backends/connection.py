@@ -25,6 +25,9 @@ _NOTHING = memoryview(b"")
 
 
 class Reader(Protocol):
+    # Whether even the start of its reply can wait for the poller's cycle.
+    is_patient: bool
+
     def on_body(self) -> None: ...
 
     def on_end(self, *, reusable: bool, cause: str | None) -> None:
@@ -101,6 +104,7 @@ class Connection:
             self._tls.encrypt(request)
             request = self._tls.outgoing.read()
         self._write(request)
+        self._choose_pace()
 
     def close(self) -> None:
         """The reader hears no more."""
@@ -125,8 +129,18 @@ class Connection:
             self._poller.pace(self.inlet.fd)
 
     def read_eagerly(self) -> None:
-        self._is_lazy = self.inlet.is_skimming = False
         self._poller.make_prompt(self.inlet.fd)
+        self._stop_gathering()
+
+    def _choose_pace(self) -> None:
+        """A socket keeps its pace between requests, since most readers are patient."""
+        if self._reader is not None and self._reader.is_patient and not self._unsent:
+            self._poller.pace(self.inlet.fd)
+        else:
+            self._poller.make_prompt(self.inlet.fd)
+
+    def _stop_gathering(self) -> None:
+        self._is_lazy = self.inlet.is_skimming = False
         if self.is_batched:
             self.is_batched = False
             self._set_low_water(1)
@@ -180,6 +194,7 @@ class Connection:
         if self._unsent:
             if self._flush():
                 self._poller.await_room(self.inlet.fd, False)
+                self._choose_pace()
         elif code := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
             self._lose(OSError(code, os.strerror(code)))
         else:
@@ -253,7 +268,7 @@ class Connection:
         self._reader = None
         self._is_between_chunks = False
         if self._keep_alive:
-            self.read_eagerly()
+            self._stop_gathering()
         is_spoiled = self._unsent or self._is_reset
         reader.on_end(reusable=self._keep_alive and not is_spoiled, cause=None)
 

@@ -30,9 +30,27 @@ class Envelope(NamedTuple):
     is_reasoning: bool
 
 
-def envelope_of_last(events: bytearray) -> Envelope | None:
+# By model: the envelope that its last stream had, which the next mostly has too.
+_latest: dict[str, tuple[re.Pattern[bytes], Envelope]] = {}
+
+
+def envelope_of_last(events: bytearray, model: str) -> Envelope | None:
     """`events` are whole, and have been decoded without an error."""
-    last = bytes(events[:-2].rpartition(b"\n\n")[2]) + b"\n\n"
+    start = end + 2 if (end := events.rfind(b"\n\n", 0, -2)) >= 0 else 0
+    if (latest := _latest.get(model)) is not None and latest[0].fullmatch(events, start):
+        return latest[1]
+    if (envelope := _find(bytes(events[start:]))) is not None:
+        _latest[model] = _matcher(envelope), envelope
+    return envelope
+
+
+@functools.lru_cache(maxsize=1024)
+def _matcher(envelope: Envelope) -> re.Pattern[bytes]:
+    pattern = re.escape(envelope.before) + rb'(?:[^"\\]++|\\.)++' + re.escape(envelope.after)
+    return re.compile(pattern.replace(_ANY_DIGIT, b"[0-9]").replace(_ANY_ID, rb"[\w-]*+"))
+
+
+def _find(last: bytes) -> Envelope | None:
     if len(last) > _LONGEST_EVENT_BYTES or _RESERVED.search(last):
         return None
     pattern = _VARYING.sub(_wildcard, last)

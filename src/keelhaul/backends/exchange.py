@@ -28,9 +28,13 @@ class Exchange(abc.ABC):
         "_stale_until",
         "connection",
         "is_open",
+        "is_patient",
     )
 
-    def __init__(self, pool: ConnectionPool, origin: Origin, request: bytes) -> None:
+    def __init__(
+        self, pool: ConnectionPool, origin: Origin, request: bytes, *, is_patient: bool = False
+    ) -> None:
+        self.is_patient = is_patient
         self._pool = pool
         self._origin = origin
         self._request = request

@@ -6,14 +6,13 @@ their own instead, where a read that an inlet deals with by itself costs next to
 
 import asyncio
 import select
+from collections.abc import Callable
 from typing import Protocol
 
 from keelhaul.eventloop.ticks import CYCLE_S, until_tick_s
 
 # With fewer connections than this, few reads would share a cycle, so none waits for one.
 PACED_FROM_CONNECTIONS = 128
-# Paced sockets are read just before the cycle's batch of outputs, so an end seldom misses it.
-_AHEAD_S = CYCLE_S / 2 + 0.001
 _MOST_READY = 4096
 
 
@@ -23,11 +22,23 @@ class Polled(Protocol):
     def on_writable(self) -> None: ...
 
 
+class Cycle:
+    """When paced sockets are read. An executor has them read just before it commits its outputs."""
+
+    length_s = CYCLE_S
+
+    def until_next_s(self) -> float:
+        return until_tick_s(self.length_s)
+
+    def run(self, read: Callable[[], None]) -> None:
+        read()
+
+
 class Poller:
     """A socket is prompt, and wakes the loop, or paced, and is read at most once in each cycle."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self.loop = loop
+    def __init__(self, loop: asyncio.AbstractEventLoop, cycle: Cycle) -> None:
+        self.loop, self._cycle = loop, cycle
         self._polled: dict[int, Polled] = {}
         self._paced_fds: set[int] = set()
         self._timer: asyncio.TimerHandle | None = None
@@ -42,7 +53,7 @@ class Poller:
         self._polled[fd] = polled
 
     def remove(self, fd: int) -> None:
-        self._set_of(fd).unregister(fd)
+        (self._paced if fd in self._paced_fds else self._prompt).unregister(fd)
         self._paced_fds.discard(fd)
         del self._polled[fd]
         if not self._polled:
@@ -51,11 +62,14 @@ class Poller:
             self._paced.close()
 
     def await_room(self, fd: int, on: bool) -> None:
-        self._set_of(fd).modify(fd, select.EPOLLIN | select.EPOLLOUT * on)
+        self.make_prompt(fd)
+        self._prompt.modify(fd, select.EPOLLIN | select.EPOLLOUT * on)
 
     def pace(self, fd: int) -> None:
         """The socket must have nothing to write."""
-        if len(self._polled) >= PACED_FROM_CONNECTIONS and fd not in self._paced_fds:
+        if len(self._polled) < PACED_FROM_CONNECTIONS:
+            self.make_prompt(fd)
+        elif fd not in self._paced_fds:
             self._paced.register(fd, select.EPOLLIN)
             self._prompt.unregister(fd)
             self._paced_fds.add(fd)
@@ -68,17 +82,14 @@ class Poller:
             self._paced.unregister(fd)
             self._paced_fds.remove(fd)
 
-    def _set_of(self, fd: int) -> select.epoll:
-        return self._paced if fd in self._paced_fds else self._prompt
-
     def _poll_paced_later(self) -> None:
-        self._timer = self.loop.call_later(until_tick_s(CYCLE_S, _AHEAD_S), self._poll_paced)
+        self._timer = self.loop.call_later(self._cycle.until_next_s(), self._poll_paced)
 
     def _poll_paced(self) -> None:
         self._timer = None
         if self._paced_fds:
             self._poll_paced_later()
-            self._poll(self._paced)
+            self._cycle.run(lambda: self._poll(self._paced))
 
     def _poll(self, sockets: select.epoll) -> None:
         # A callback may close any socket, and a new one may take its number. So each is looked up

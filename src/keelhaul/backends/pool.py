@@ -9,7 +9,7 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from keelhaul.backends.connection import Connection
-from keelhaul.backends.poller import Poller
+from keelhaul.backends.poller import Cycle, Poller
 from keelhaul.backends.tls import Tls
 from keelhaul.eventloop.lookups import look_up
 
@@ -71,11 +71,11 @@ def own_route(method: str, base: str, path: str, api_key: str | None) -> Endpoin
 
 
 class ConnectionPool:
-    def __init__(self) -> None:
+    def __init__(self, cycle: Cycle | None = None) -> None:
         self.loop = asyncio.get_running_loop()
         self._idle: dict[Origin, list[tuple[float, Connection]]] = {}
         self._addresses: dict[Origin, tuple[float, str]] = {}
-        self._poller = Poller(self.loop)
+        self._poller = Poller(self.loop, cycle or Cycle())
         self._expiry: asyncio.TimerHandle | None = None
 
     @functools.cached_property

@@ -6,7 +6,6 @@ from itertools import chain, islice
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.prompt import step_messages
 from keelhaul.backends.stream import Stream
-from keelhaul.backends.usage import Usage
 from keelhaul.routing.interface import Completion
 
 CUT = (
@@ -29,7 +28,7 @@ def shows_cut(stream: Stream, completion: Completion) -> bool:
     """Whether a server of an unknown kind has dropped part of the prompt."""
     if completion.prompt_tokens is None or "low_prompt_counts" in stream.model.vouched_for:
         return False
-    usage = Usage.of(stream.final_usage)
+    usage = stream.final_usage
     read = completion.prompt_tokens + usage.unexplained + usage.unplaced
     # This count may come from llama.cpp's timings, and not from the usage.
     if completion.cached_tokens is not None and completion.cached_tokens > read:

@@ -19,6 +19,7 @@ from keelhaul.backends.listings import UNLISTED, OtherModel
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
 from keelhaul.backends.reasoning import USUAL_TAG
+from keelhaul.backends.usage import Usage
 from keelhaul.config.schema import Model
 from keelhaul.eventloop import listeners
 from keelhaul.routing.interface import Attempt, Completion, Fault, Stem
@@ -76,6 +77,8 @@ class Stream(Exchange):
         may_send: Callable[[Attempt], bool],
         listed: OtherModel | None,
         interval: int | None,
+        *,
+        is_watched: bool,
     ) -> None:
         """`listed` is the model that the server lists, if that is not the one asked for."""
         self._listed = listed
@@ -108,13 +111,13 @@ class Stream(Exchange):
             closing=self._asks_to_close,
             traceparent=attempt.traceparent or prompt.request.traceparent,
         )
-        super().__init__(pool, chat.origin, request)
+        super().__init__(pool, chat.origin, request, is_patient=not is_watched)
         if model.cost is not None:
             # Its money covers one sending, and a connection that seems stale may have delivered it.
             self._stale_until = 0.0
 
     @property
-    def final_usage(self) -> object:
+    def final_usage(self) -> Usage:
         return self._answer.final_usage
 
     @property
@@ -143,7 +146,9 @@ class Stream(Exchange):
         return self._may_send(self.attempt)
 
     def watch(self, draft: DraftStream) -> None:
-        self.draft = draft
+        self.draft, self.is_patient = draft, False
+        if self.connection is not None and self.attempt.first_heard_at is None:
+            self.connection.read_eagerly()
         self._show(draft)
         if self.attempt.streamed_chars:
             # Not now, since reading may end the attempt, which its watcher is not ready for.

@@ -31,6 +31,8 @@ class Usage(NamedTuple):
             return cls()
         prompt, output = count(usage.get("prompt_tokens")), count(usage.get("completion_tokens"))
         total = count(usage.get("total_tokens"))
+        if len(usage) == 3 and prompt and output and total == prompt + output:
+            return cls(prompt, output)
         # SGLang gives this count beside the others, and not among their details.
         details = usage.get("completion_tokens_details")
         reasoning = count((details if isinstance(details, dict) else usage).get("reasoning_tokens"))
@@ -79,6 +81,9 @@ class Usage(NamedTuple):
         prompt, output = self.prompt or 0, self.output or 0
         thoughts = min(self.unexplained, max(max_tokens - output, 0))
         return prompt + self.unexplained - thoughts, output + thoughts
+
+
+NO_USAGE = Usage()
 
 
 def _counted_apart(prompt: int, read: int, written: int, excess: int) -> int:

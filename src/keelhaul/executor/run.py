@@ -109,6 +109,8 @@ class RunningJob:
     # Its age when a server last sent output or a keep-alive for it, and what the leader was told.
     progress_s: float = 0.0
     told_progress_s: float = 0.0
+    # Before this time only a new obstacle can be news.
+    _look_at: float = -math.inf
     # How often the router raised an error while it was working on this job.
     strikes: int = 0
     # Whether somebody watches its text.
@@ -159,6 +161,13 @@ class RunningJob:
 
     def has_news(self, now: float) -> bool:
         """Whether its leader must hear what it is doing, to time it out and to say why."""
+        if now >= self._look_at:
+            self._look_at = min(
+                self.accepted_at + self.told_progress_s + _PROGRESS_NEWS_S,
+                self.times_out_at - NEWS_LASTS_S,
+            )
+        if now < self._look_at:
+            return self.obstacle != self.told_obstacle
         if now - self.accepted_at - self.told_progress_s > _PROGRESS_NEWS_S:
             for branch in self.branches.values():
                 for attempt in branch.requests:
@@ -177,7 +186,10 @@ class RunningJob:
 
     @property
     def obstacle(self) -> str:
-        return next((branch.obstacle for branch in self.branches.values() if branch.obstacle), "")
+        for branch in self.branches.values():
+            if branch.obstacle:
+                return branch.obstacle
+        return ""
 
     @property
     def failed_on(self) -> set[str]:

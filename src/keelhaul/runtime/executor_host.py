@@ -93,7 +93,7 @@ class ExecutorHost:
         self._client.spare_s = self._spare_s
         self.long_steps = LongSteps(self.core, self._client, profile.machine, self._pump)
         self._outputs = OutputBatching(load, self._deliver, self._pump)
-        self.hear_cycle = self._outputs.hear_cycle
+        self.hear_cycle, self._client.cycle = self._outputs.hear_cycle, self._outputs
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._spending = spending
         self.funds = spending.funds
