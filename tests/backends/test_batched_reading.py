@@ -229,11 +229,11 @@ async def test_text_gathers_for_longer_only_while_cpu_is_short(monkeypatch):
     clocks = SimpleNamespace(monotonic=lambda: now_s, process_time=lambda: cpu_s)
     monkeypatch.setattr(relays, "time", clocks)
     watched = relays.Relays(lambda: is_late)
-    for share in 0.7, 0.9, 0.7, 0.5, 0.1, 0.1:
+    for share in 0.4, 0.6, 0.4, 0.2, 0.1, 0.1:
         now_s, cpu_s, is_late = now_s + 1, cpu_s + share, now_s == 4
         watched._relay_later()
         periods_ms.append(round(1000 * watched.period_s))
-    assert periods_ms == [45, 90, 90, 45, 90, 45]
+    assert periods_ms == [45, 85, 85, 45, 85, 45]
 
 
 @pytest.mark.parametrize("paced_from", [0, 1000])

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from types import SimpleNamespace
 
 import pytest
 from support.scripted_server import DONE, END, HEAD, ScriptedServer, delta, finish, framed, until
@@ -32,6 +33,7 @@ class Process:
     def __init__(self):
         self.outbox, self.pieces, self.clients = DraftOutbox(), [], []
         self.audience = Audience(self.outbox, has_moved=False)
+        self.outbox.wake = lambda: asyncio.get_running_loop().call_soon(self.deliver)
         self.audience.renumber(1)
         self.feed = DraftFeed(self.subscribe, lambda: (HERE, 1), CpuQueue())
 
@@ -43,7 +45,6 @@ class Process:
     def drafted(self, offset, text):
         self.pieces.append(text)
         self.audience.add(Draft(0, 1, 0, "", SOURCE), offset, text)
-        asyncio.get_running_loop().call_soon(self.deliver)
         return self.audience
 
     def deliver(self):
@@ -92,7 +93,10 @@ class Writer:
 
 
 @pytest.mark.parametrize("seed", range(4))
-async def test_a_client_gets_exactly_the_answer(harness, process, monkeypatch, seed):
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+async def test_a_client_gets_exactly_the_answer(harness, process, monkeypatch, seed, is_elsewhere):
+    if is_elsewhere:
+        monkeypatch.setattr(stream, "listeners", SimpleNamespace(by_source={}))
     monkeypatch.setattr(sweeps, "SWEEP_S", 0.01)
     monkeypatch.setattr(stream, "_LONG_S", 0.1)
     monkeypatch.setattr("keelhaul.backends.answer.RUNAWAY_CHARS", 1 << 20)

@@ -20,6 +20,9 @@ class Audience(Protocol):
     # The text's key in `eventloop/listeners.py` while it has just one reader, or else 0.
     sole_source: int
 
+    def relay(self, offset: int, text: str) -> bool:
+        """Takes text ahead of the watcher, which will be given it too. False if it took none."""
+
 
 # Called with an offset in code points, and the text that starts there. It returns an audience if it
 # has passed the text on, and will pass on all the rest.

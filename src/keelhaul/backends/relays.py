@@ -18,8 +18,9 @@ MOST_READ_AT_ONCE = 16
 # More than this many are read in groups, spread over the period, so that no turn is long.
 MOST_IN_A_GROUP = 128
 # Smooth text is given up before second attempts or jobs are. So past the first share of a core, it
-# gathers for twice as long, until the process is back under the second.
-_FULL, _RELIEVED, _MEASURED_S = 0.8, 0.6, 1.0
+# gathers for longer, until the process is back under the second.
+_BUSY, _RELIEVED, _MEASURED_S = 0.5, 0.3, 1.0
+_BUSY_GATHER_S = 0.085
 
 
 class Relays:
@@ -50,8 +51,8 @@ class Relays:
         if (elapsed_s := time.monotonic() - self._measured_at) >= _MEASURED_S:
             used_s = time.process_time() - self._cpu_s
             self._measured_at, self._cpu_s = self._measured_at + elapsed_s, self._cpu_s + used_s
-            is_full = used_s > elapsed_s * (_RELIEVED if self.period_s > GATHER_S else _FULL)
-            self.period_s = 2 * GATHER_S if is_full or self._is_late() else GATHER_S
+            is_busy = used_s > elapsed_s * (_RELIEVED if self.period_s > GATHER_S else _BUSY)
+            self.period_s = _BUSY_GATHER_S if is_busy or self._is_late() else GATHER_S
         asyncio.get_running_loop().call_later(until_tick_s(self.period_s), self._relay)
 
     def _relay(self) -> None:

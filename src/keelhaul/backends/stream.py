@@ -95,7 +95,7 @@ class Stream(Exchange):
         self._batching, self._intervals = batching, intervals
         self._answer = Answer(prompt, model, dialect)
         self.draft: DraftStream | None = None
-        # Set while the inlet's run may go straight to a listener, with the offset of its start.
+        # Set while the inlet's run may go straight to its readers, with the offset of its start.
         self._audience: Audience | None = None
         self._run_offset = 0
         self._gathers = True
@@ -177,9 +177,9 @@ class Stream(Exchange):
             if inlet.chars == inlet.shown_chars:
                 return
             if audience is not None and inlet.chars <= _UNREAD_CHARS:
-                listener = listeners.by_source.get(audience.sole_source)
+                listener = listeners.by_source.get(audience.sole_source) or audience.relay
                 offset = self._run_offset + inlet.shown_chars
-                if listener is not None and listener(offset, decode_text(inlet.show())):
+                if listener(offset, decode_text(inlet.show())):
                     return
         self.on_body()
 
@@ -314,7 +314,7 @@ class Stream(Exchange):
         self._answer.show(draft)
         self._run_offset = draft.next_offset
         is_plain = self._run_offset and self._answer.has_runs_of_text
-        self._audience = draft.audience if is_plain else None
+        self._audience = draft.audience if is_plain and self.attempt.next_stem is None else None
 
     def stem(self) -> Stem | None:
         """With all that a listener has been given, which may be more than the answer has read."""

@@ -1,5 +1,7 @@
 """Who watches a job, and the text that a newcomer has missed. See `leader/drafts.py`."""
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from keelhaul.jobs.view import Draft
@@ -17,6 +19,8 @@ from keelhaul.leader.drafts import (
 class DraftOutbox:
     def __init__(self) -> None:
         self._drafts: dict[tuple[Addressee, int | None], Drafts] = {}
+        # Called when there is a new message to send.
+        self.wake: Callable[[], None] = lambda: None
 
     def __bool__(self) -> bool:
         return bool(self._drafts)
@@ -33,10 +37,10 @@ class DraftOutbox:
             to = replace(to, needs_copy=False)  # Nothing could go on from the copy.
         if (drafts := self._drafts.get((to, handout))) is None:
             drafts = self._drafts[to, handout] = Drafts(to, [], handout)
+            self.wake()
         drafts.pieces.append(piece)
-        *_, offset, _, source = piece
-        if writer and not offset:
-            drafts.writers[source] = writer
+        if writer and not piece[3]:
+            drafts.writers[source := piece[5]] = writer
             if to.needs_copy:
                 drafts.jobs[source] = job
 
@@ -135,21 +139,30 @@ class Audience:
 
     def add(self, attempt: Draft, offset: int, text: str, writer: str = "") -> None:
         """`attempt` names the text's source. `writer` is its model, if it could be continued."""
-        step, number, source, held = attempt.step, attempt.attempt, attempt.source, self.latest
         if offset == 0:
-            self.latest, self._pieces, self._writer = attempt, [], writer
+            self.latest, self._pieces, self._chars, self._writer = attempt, [], 0, writer
             self.longest = None
-        elif held is None or held.source != source or offset != self._chars:
+        elif self.latest is None or self.latest.source != attempt.source:
             return
+        # Its start may have come by `relay`.
+        if 0 <= (seen := self._chars - offset) <= len(text):
+            self.sole_source = attempt.source if self._subscriptions.has_only_one else 0
+            if seen < len(text) or not seen:
+                self.relay(self._chars, text[seen:])
+
+    def relay(self, offset: int, text: str) -> bool:
+        """Sends more of the latest attempt's text. False if that would leave a gap."""
+        if offset != self._chars or (latest := self.latest) is None:
+            return False
         self._pieces.append(text)
-        self._chars = offset + len(text)
-        self.sole_source = source if self._subscriptions.has_only_one else 0
-        text = text[:MOST_CHARS_A_PIECE]
+        self._chars += len(text)
+        text, writer = text[:MOST_CHARS_A_PIECE], self._writer
         for to, numbers in (self._numbers or self._group()).items():
-            piece = numbers, step, number, offset, text, source
+            piece = numbers, latest.step, latest.attempt, offset, text, latest.source
             self._outbox.add(to, self._handout, piece, writer, self._job)
             if writer and to.needs_copy:
                 self.sole_source = 0
+        return True
 
     def _group(self) -> dict[Addressee, list[int]]:
         self._numbers = numbers = dict[Addressee, list[int]]()

@@ -133,6 +133,7 @@ class ExecutorHost:
     def channel(self, partition: int) -> "Channel":
         if partition not in self._channels:
             self._channels[partition] = Channel(self, partition)
+            self.core.attachments[partition].drafts.wake = self._send_soon
         return self._channels[partition]
 
     def receive(self, partition: int, node: str, orders: Iterable[Order]) -> None:
@@ -336,7 +337,6 @@ class ExecutorHost:
         return task.accepted_at + _SCORED_PART * task.request.longest_s - self._now()
 
     def _drafted(self, attempt: Attempt, offset: int, text: str) -> Audience | None:
-        self._send_soon()
         return self.core.drafted(attempt, offset, text)
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
