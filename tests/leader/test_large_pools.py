@@ -1,3 +1,4 @@
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -5,7 +6,9 @@ from support.lone_dealer import dealing, runners
 
 from keelhaul.config.schema import Model
 from keelhaul.leader import dealer
-from keelhaul.leader.protocol import Pool, Profile, Status, digest_of, listing_of
+from keelhaul.leader.attached import Attached
+from keelhaul.leader.placer import Placer
+from keelhaul.leader.protocol import Load, Pool, Profile, Status, digest_of, listing_of
 
 
 def test_a_burst_of_failures_in_a_large_pool_is_dealt_with_once_and_soon(monkeypatch):
@@ -69,3 +72,30 @@ def test_a_small_pool_is_spread_over_three_machines_unless_it_is_tiny(slots, mac
     holders = dealing([Model("m", ("http://a", "http://b"), slots=slots)], profiles).dealer.holders
     assert len(holders) == len({holder.profile.machine for holder in holders}) == machines
     assert all(holder.profile.worker for holder in holders)
+
+
+@pytest.mark.parametrize(("holders", "busiest_partition"), [(240, 1), (50, 1), (240, 8)])
+def test_each_partition_keeps_to_a_few_holders_and_all_are_evenly_used(holders, busiest_partition):
+    def place(number):
+        executor = placers[number].next_in_turn(0)
+        executor.jobs[len(executor.jobs)] = job
+        placers[number].note_placed(executor, job)
+
+    job = SimpleNamespace(affinity=0, held_bytes=1, record=SimpleNamespace(is_background=False))
+    placers = [Placer(number, 16) for number in range(16)]
+    for placer in placers:
+        for number, profile in enumerate(runners(holders)):
+            placer.holders[number] = Attached(number, profile, number, Status(), 0.0)
+    totals = [0] * holders
+    for _ in range(40):
+        for number, placer in enumerate(placers):
+            for each in placer.holders.values():
+                each.load = Load(totals[each.connection] - len(each.jobs), working_slots=1000)
+                each.unreported_jobs = 0
+            placer.weigh_loads()
+            for _ in range(holders // 3 * (1 if number else busiest_partition)):
+                place(number)
+        totals = [sum(len(each.holders[n].jobs) for each in placers) for n in range(holders)]
+    assert max(totals) < 1.2 * sum(totals) / holders
+    counts = sorted(len(each.jobs) for each in placers[8].holders.values())
+    assert sum(counts[-holders // 6 :]) > 0.9 * sum(counts)

@@ -2,11 +2,15 @@
 
 Leaders do not talk to each other. They agree on a conversation's home because they rank executors
 by the same hash, and they avoid a full executor because it reports the jobs of all partitions.
+
+Other jobs go to a few holders that are near the partition. Were they spread over hundreds, each
+message between an executor and a leader would carry a single output.
 """
 
 import heapq
 import math
 import statistics
+from collections.abc import Iterable
 
 from keelhaul.leader.attached import Attached
 from keelhaul.leader.job import LiveJob
@@ -17,16 +21,20 @@ _OVERLOADED = 1.15
 _MOST_SHED = 500
 # A prompt that too many jobs share spreads over this many executors, and only then to any.
 _HOMES_TRIED = 8
+# Each holder is near about this many partitions, and each partition near at least so many holders.
+_NEAR_PARTITIONS, _LEAST_NEAR = 2, 4
 _64_BITS = (1 << 64) - 1
 # The bounds on how far an executor's load changes its part of the new jobs.
 _LEAST_PULL, _MOST_PULL = 0.25, 2.0
 
 
 class Placer:
-    def __init__(self, partitions: int) -> None:
-        self.partitions = partitions
+    def __init__(self, partition: int, partitions: int) -> None:
+        self._partition, self.partitions = partition, partitions
         # The executors that take jobs.
         self.holders: dict[int, Attached] = {}
+        # By connection. Empty if all are near.
+        self._near: dict[int, Attached] = {}
         # The holders' totals at the last weighing. The jobs include those placed since.
         self._jobs = self._slots = self._strained = self._most_text_bytes = 0
 
@@ -51,11 +59,9 @@ class Placer:
             chosen = self._home(affinity)
         elif len(self.holders) > 1 and watcher is not None:
             chosen = self._beside(watcher)
-        if chosen is None:
-            for executor in self.holders.values():
-                if (chosen is None or executor.turn < chosen.turn) and executor.is_available:
-                    chosen = executor
-        if chosen is not None:
+        if chosen is None and self._near:
+            chosen = self._near_or_emptiest()
+        if chosen := chosen or _next_in_turn(self.holders.values()):
             chosen.turn += chosen.stride
         return chosen
 
@@ -82,9 +88,11 @@ class Placer:
 
     def note_placed(self, executor: Attached, job: LiveJob) -> None:
         """Whatever makes this leader choose an executor makes the other leaders choose it too."""
-        executor.unreported_bytes += self.partitions * job.held_bytes
+        is_own_choice = not job.affinity and executor.connection in self._near
+        leaders = _NEAR_PARTITIONS if is_own_choice else self.partitions
+        executor.unreported_bytes += leaders * job.held_bytes
         if not job.record.is_background:
-            executor.unreported_jobs += self.partitions - 1
+            executor.unreported_jobs += leaders - 1
             self._jobs += self.partitions
 
     def weigh_loads(self) -> None:
@@ -96,7 +104,9 @@ class Placer:
         self._most_text_bytes = sum([executor.load.most_text_bytes for executor in holders])
         mean = self._jobs / max(self._slots, 1)
         least_late_s = min((executor.status.late_s for executor in holders), default=0.0)
-        first = min((e.turn for e in holders if e.is_available), default=0.0)
+        self._near = self._find_near()
+        usual = self._near.values() or holders
+        first = min((e.turn for e in usual if e.is_available), default=0.0)
         for executor in holders:
             pull = min(max((mean / _load(executor)) ** 2, _LEAST_PULL), _MOST_PULL)
             if (status := executor.status).strained:
@@ -118,6 +128,25 @@ class Placer:
             if jobs > _OVERLOADED * max(mean, 1) * slots + 1:
                 excesses[connection] = min(math.floor(jobs - mean * slots), _MOST_SHED)
         return excesses
+
+    def _near_or_emptiest(self) -> Attached | None:
+        if (near := _next_in_turn(self._near.values())) is not None:
+            is_holder = self.holders.get(near.connection) is near
+            if is_holder and self._is_within_due(near) and not self._should_be_spared(near):
+                return near
+            near.turn += near.stride
+        sound = (e for e in self.holders.values() if e.is_available and not e.status.strained)
+        return min(sound, key=_load, default=None)
+
+    def _find_near(self) -> dict[int, Attached]:
+        """The partition's stretch of a ring of the holders, on which all leaders agree."""
+        total = len(self.holders)
+        count = max(math.ceil(_NEAR_PARTITIONS * total / self.partitions), _LEAST_NEAR)
+        if 2 * count > total:
+            return {}
+        ring = sorted(self.holders.values(), key=lambda executor: executor.name)
+        first = self._partition * total // self.partitions
+        return {each.connection: each for each in (ring * 2)[first : first + count]}
 
     def _home(self, affinity: int) -> Attached | None:
         """The same executor for each turn of a conversation, by rendezvous hashing."""
@@ -154,6 +183,14 @@ class Placer:
         due = self._jobs / max(self._slots, 1) * executor.load.working_slots
         # Chance alone moves a count by about its root.
         return executor.likely_jobs < due + 2 * math.sqrt(due)
+
+
+def _next_in_turn(executors: Iterable[Attached]) -> Attached | None:
+    chosen = None
+    for executor in executors:
+        if (chosen is None or executor.turn < chosen.turn) and executor.is_available:
+            chosen = executor
+    return chosen
 
 
 def _load(executor: Attached) -> float:
