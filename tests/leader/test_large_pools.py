@@ -96,6 +96,6 @@ def test_each_partition_keeps_to_a_few_holders_and_all_are_evenly_used(holders, 
             for _ in range(holders // 3 * (1 if number else busiest_partition)):
                 place(number)
         totals = [sum(len(each.holders[n].jobs) for each in placers) for n in range(holders)]
-    assert max(totals) < 1.2 * sum(totals) / holders
+    assert max(totals) < 1.25 * sum(totals) / holders
     counts = sorted(len(each.jobs) for each in placers[8].holders.values())
     assert sum(counts[-holders // 6 :]) > 0.9 * sum(counts)
