@@ -10,14 +10,14 @@ from keelhaul.jobs.records import Accepted
 from keelhaul.runtime.starvation import Starvation, StolenTime
 
 
-def starve(cluster, node, seconds, longest_s):
+def starve(cluster, node, seconds, longest_s, runs_s=(0.01, 0.1)):
     """The node stalls again and again, each time for up to half as long again as its worst yet."""
     random, at, worst_s = cluster.random, 0.0, 0.2
     while at < seconds:
         stall_s = random.uniform(0.5, 1) * min(1.5 * worst_s, longest_s)
         cluster.timeline.after(at, node.process.pause)
         cluster.timeline.after(at + stall_s, node.process.resume)
-        at, worst_s = at + stall_s + random.uniform(0.01, 0.1), max(worst_s, stall_s)
+        at, worst_s = at + stall_s + random.uniform(*runs_s), max(worst_s, stall_s)
     return worst_s
 
 
@@ -49,6 +49,28 @@ def test_a_leader_that_dies_is_soon_replaced_though_it_or_a_follower_was_slow(sl
     cluster.wait(10)
     cluster.cut_power(cluster.nodes[0])
     assert cluster.within(bound_s, cluster.is_led)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_starved_node_that_a_bare_majority_needs_soon_gives_up_on_the_dead_leader(seed):
+    cluster = Script(5, shards=1, seed=seed)
+    for node in cluster.nodes:
+        starve(cluster, node, 25, 1.0 if node.number == 4 else 0.3, runs_s=(0.003, 0.003))
+    cluster.wait(10)
+    moves = record_moves(cluster)
+    for node in cluster.nodes[:2]:
+        cluster.cut_power(node)
+    assert cluster.within(7.5, lambda: any(isinstance(event, Gained) for _, event in moves))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_leader_of_a_bare_majority_waits_for_its_slowest_member(seed):
+    cluster = Script(7, shards=1, seed=seed)
+    for node in cluster.nodes[3:6]:
+        cluster.cut_power(node)
+    starve(cluster, cluster.nodes[6], 30, 2.0)
+    cluster.wait(35)
+    assert cluster.moves == 1
 
 
 def test_patience_with_a_node_ends_once_it_has_long_been_punctual():

@@ -18,13 +18,25 @@ IDLE_TICK_S = 0.25
 _EARLY_S = 0.002
 # Read once, so that a wall clock which jumps or stops cannot change how often a timer fires.
 _WALL_OFFSET_S = time.time() - time.monotonic()
+# The workers of a large node take this many turns. The step spreads them over long and short cycles.
+_PHASES, _PHASE_S = 4, 1.25 * CYCLE_S
+_phase_s = 0.0
 _Ticks = dict[float, list[asyncio.Future[None]]]
 _waiting = WeakKeyDictionary[asyncio.AbstractEventLoop, _Ticks]()
 
 
+def stagger(worker: int, partitions: int) -> None:
+    """Shifts this process's timers, if its machine has so many copies that they would queue.
+
+    A partition's copies have the same worker's number on like nodes, and so still wake together.
+    """
+    global _phase_s
+    _phase_s = _PHASE_S * (worker % _PHASES) if partitions > _PHASES else 0.0
+
+
 def until_tick_s(period_s: float, ahead_s: float = 0.0) -> float:
     """The time until `ahead_s` before a multiple of the period."""
-    early_s = min(_EARLY_S, period_s / 3)
+    early_s, ahead_s = min(_EARLY_S, period_s / 3), ahead_s + _phase_s
     return period_s + early_s - (time.monotonic() + _WALL_OFFSET_S + ahead_s + early_s) % period_s
 
 

@@ -26,7 +26,7 @@ from keelhaul.disk.opening import open_once_there_is_room
 from keelhaul.eventloop.cores import usable_memory_bytes
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RELAY_S, in_time
-from keelhaul.eventloop.ticks import IDLE_TICK_S, next_tick, until_tick_s
+from keelhaul.eventloop.ticks import IDLE_TICK_S, next_tick, stagger, until_tick_s
 from keelhaul.executor.memory import most_text_bytes
 from keelhaul.executor.settings_gate import KnownSettings
 from keelhaul.gateway.budget_check import BudgetObstacles
@@ -392,6 +392,7 @@ class Worker:
 
     def _add_partitions(self) -> None:
         profile, count = self.profile, self.generations.opened
+        stagger(profile.worker, count)
         self.kept = range(profile.worker, 0 if profile.is_runner else count, self._workers)
         for number in range(len(self.uplinks), count):
             self.uplinks[number] = self._uplink(number)
