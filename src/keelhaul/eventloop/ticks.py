@@ -18,7 +18,7 @@ IDLE_TICK_S = 0.25
 _EARLY_S = 0.002
 # Read once, so that a wall clock which jumps or stops cannot change how often a timer fires.
 _WALL_OFFSET_S = time.time() - time.monotonic()
-# The workers of a large node take this many turns. The step spreads them over long and short cycles.
+# A large node's workers take this many turns. The step spreads them over long and short cycles.
 _PHASES, _PHASE_S = 4, 1.25 * CYCLE_S
 _phase_s = 0.0
 _Ticks = dict[float, list[asyncio.Future[None]]]
