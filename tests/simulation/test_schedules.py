@@ -71,6 +71,7 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
     if workload == "turns":
         for name in "turns that share", "turns that fork", "parts deleted", "inputs read":
             assert counters[name] > count, name
+        assert counters["turns sent in part"] > counters["turns sent again whole"] > 0
         assert counters["jobs unshared"] and counters["inputs read by a new leader"]
     if workload == "sessions":
         assert counters["calls that follow another"] > count

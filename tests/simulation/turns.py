@@ -46,7 +46,9 @@ class TurnPromises(Promises):
             self._check_kept(shard, [record.job_id])
             owner = self._tenants.setdefault(record.place.tree, record.tenant)
             require(owner == record.tenant, "tenants share no text", record.job_id)
-            body = packing.join_request(record.body, [self._parts[key][2] for key in needs])
+            frames = [each for key in needs for each in packing.unpack_frames(self._parts[key][2])]
+            request = packing.unpack_request(packing.join_request(record.body, frames))
+            body = packing.pack_request(request)
             super().committed(shard, replace(entry, record=replace(record, body=body)))
             counters["turns that share"] += len(needs) > 1
             counters["turns that fork"] += any(record.place.path)
@@ -122,7 +124,9 @@ class TurnWorkload(JobWorkload):
     def __init__(self, cluster):
         super().__init__(cluster)
         self._kinds = {self._submit: 6, self._read_input: 3, self._cancel: 1, self._delete: 4}
-        self._patches.enter_context(patch.object(packing, "_LEAST_FRAMED_BYTES", 0))
+        self._patches.enter_context(
+            patch.multiple(packing, _LEAST_FRAMED_BYTES=0, _LATEST_BYTES=90)
+        )
         self._histories = []
 
     def attach(self, process):
@@ -143,8 +147,15 @@ class TurnWorkload(JobWorkload):
         steps = request.steps[:1] * 2
         return replace(request, input="", messages=messages, tenant=tenant, steps=steps)
 
-    def _pack(self, request):
-        return packing.pack_with_turns(replace(request, traceparent=str(next(self._numbers))))
+    def _new_body(self, request):
+        return packing.pack_request(replace(request, traceparent=str(next(self._numbers))))
+
+    def _as_packed(self, request, **how):
+        request = packing.unpack_request(self._bodies[id(request)])
+        body, turns = packing.pack_with_turns(request, **how)
+        self._cluster.counters["turns sent again whole"] += not how
+        self._cluster.counters["turns sent in part"] += bool(turns) and not turns[0].frames
+        return body, turns
 
     async def _read_input(self, front, wait_s):
         job = self._promises.jobs[self._random.choice(self._acknowledged[-30:])]

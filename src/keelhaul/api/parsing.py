@@ -116,7 +116,7 @@ def decode_body(body: bytes, shape: type[T], marks: int | None = None) -> T:
         _check_values(body)
     try:
         value = msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=shape)
-        if most_marks > 2 * limits.BODY_DEPTH and _is_too_deep(msgspec.to_builtins(value)):
+        if most_marks > 2 * limits.BODY_DEPTH and _is_too_deep(value):
             raise RecursionError
         return value
     except RecursionError:
@@ -179,7 +179,7 @@ def _type_at(shape: type, path: str) -> object:
 
 
 def _is_too_deep(value: Any) -> bool:
-    level = [value]
+    level = [value if type(value) is dict else msgspec.to_builtins(value)]
     for _ in range(limits.BODY_DEPTH):
         level = [
             inner

@@ -13,7 +13,7 @@ from keelhaul.gateway.naming import Named, key_hash_of_id, new_job_id
 from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.packing import pack_with_turns
-from keelhaul.jobs.problem import FIND_ONLY, OUTGROWN, Problem, key_ended, key_reused
+from keelhaul.jobs.problem import FIND_ONLY, LACKS_TURNS, OUTGROWN, Problem, key_ended, key_reused
 from keelhaul.jobs.records import Accepted, Call, Claim, generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.sessions import session_key
@@ -43,7 +43,7 @@ async def submit(
 
     A request that `continues` a job creates none. It claims the key, and gets only that job's id.
     """
-    body, turns = pack_with_turns(request)
+    body, turns = pack_with_turns(request, may_omit=True)
     record, own_ids = _record(key_hash, request, body), set[str]()
     accept = Accept(0, record, keyed, affinity(request), follows, turns=turns)
     if continues is not None:
@@ -64,9 +64,8 @@ async def submit(
             # An earlier try's job may be erased or expired by now, and its id must not return.
             own_ids.add(job_id := new_job_id(key_hash, known.newest))
             aged = former and former.shifted(found_at - now())
-            return replace(
-                accept, record=replace(record, job_id=job_id), follows=named, former=aged
-            )
+            own_record = replace(accept.record, job_id=job_id)
+            return replace(accept, record=own_record, follows=named, former=aged)
 
         caller = partitions.caller(known.home(key_hash, known.newest))
         found = await caller.call(next_try, Named, context)
@@ -84,6 +83,10 @@ async def submit(
         except Problem as problem:
             if problem.code == OUTGROWN:
                 await asyncio.sleep(RETRY_S)
+                continue
+            if problem.code == LACKS_TURNS:
+                body, turns = pack_with_turns(request)
+                accept = replace(accept, record=replace(record, body=body), turns=turns)
                 continue
             if problem.code != "key_ended":
                 raise

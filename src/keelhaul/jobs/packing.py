@@ -11,9 +11,10 @@ earlier turns ended, so that a leader can leave out those that it has already. S
 
 import hashlib
 import struct
-from collections.abc import Sequence
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from itertools import islice, pairwise, starmap
+from itertools import accumulate, islice, pairwise, starmap
 from typing import Any, NamedTuple
 
 import msgspec
@@ -40,9 +41,12 @@ _LEAST_FRAMED_BYTES = 8 << 10
 _FRAME_BYTES = 64 << 10
 # The text ends with these, after its last message. They are in no turn's frames.
 _CLOSING = b"]]"
+_CLOSING_FRAME = compress(_CLOSING)
 # The turns of a chat may go to any partition, so the last that one has seen may be far back.
 _MOST_TURNS = 64
 _DIGEST_BYTES = 16
+# A request that leaves out earlier turns has at most this much but for its last, and saves as much.
+_LATEST_BYTES = 32 << 10
 # This precedes a frame that holds base64 decoded. Every other frame is Zstandard's.
 _DECODED_MARK = b"b"
 # A sample of an image has nearly all 64 letters. Text with fewer, such as hex, compresses better.
@@ -83,6 +87,7 @@ class Turn(NamedTuple):
     """The start of a request's text, as far as an earlier request's may have gone."""
 
     digest: bytes
+    # How many of the request's frames that takes. 0 if it has left them out.
     frames: int
 
 
@@ -106,8 +111,11 @@ def pack_request(request: JobRequest) -> bytes:
     return pack_with_turns(request)[0]
 
 
-def pack_with_turns(request: JobRequest) -> tuple[bytes, list[Turn]]:
-    """If the request may share its text, also its latest turns. The last is the request itself."""
+def pack_with_turns(request: JobRequest, *, may_omit: bool = False) -> tuple[bytes, list[Turn]]:
+    """If the request may share its text, also its latest turns. The last is the request itself.
+
+    `may_omit` is for a reader that probably has the earlier turns' frames.
+    """
     if request.body_digest is not None:
         request = replace(request, overrides_digest=None)
     steps, texts = request.steps, _texts_of_turns(request)
@@ -121,11 +129,21 @@ def pack_with_turns(request: JobRequest) -> tuple[bytes, list[Turn]]:
     if len(texts) == 1:
         return head + _to_msgpack(_frames(texts[0])), []
     frames, turns, hasher = list[bytes](), [], hashlib.sha256()
-    for text in texts:
-        frames += _frames(text)
+    omitted = _count_earlier(texts) if may_omit else 0
+    for count, text in enumerate(texts, 1):
         hasher.update(text)
-        turns.append(Turn(hasher.digest()[:_DIGEST_BYTES], len(frames)))
-    return head + _to_msgpack([*frames, compress(_CLOSING)]), turns
+        if count > omitted:
+            frames += _frames(text)
+        if count >= omitted:
+            turns.append(Turn(hasher.digest()[:_DIGEST_BYTES], len(frames)))
+    return join_request(head, frames), turns
+
+
+def _count_earlier(texts: list[bytes]) -> int:
+    """How many of the first are worth leaving out."""
+    ends = list(accumulate(map(len, texts)))
+    count = min(bisect_left(ends, ends[-1] - _LATEST_BYTES) + 1, len(texts) - 1)
+    return count if ends[count - 1] >= _LATEST_BYTES else 0
 
 
 def _texts_of_turns(request: JobRequest) -> list[bytes]:
@@ -141,16 +159,22 @@ def _texts_of_turns(request: JobRequest) -> list[bytes]:
     return [first, *[b"," + _to_json(each)[1:-1] for each in later]]
 
 
-def split_request(body: bytes, shared_frames: int) -> tuple[bytes, bytes]:
-    """The head of a request that has turns, and its text after that many frames."""
+def split_request(body: bytes) -> tuple[bytes, list[bytes]]:
+    """The head of a request that has turns, and their frames."""
     end = _end_of_head(body)
-    return body[:end], _to_msgpack(_decode_frames(memoryview(body)[end:])[shared_frames:-1])
+    return body[:end], _decode_frames(memoryview(body)[end:])[:-1]
 
 
-def join_request(head: bytes, texts: Sequence[bytes]) -> bytes:
-    """The reverse, given the texts that were split from each turn since the first."""
-    frames = [frame for text in texts for frame in _decode_frames(text)]
-    return head + _to_msgpack([*frames, compress(_CLOSING)])
+def join_request(head: bytes, frames: Iterable[bytes]) -> bytes:
+    return head + _to_msgpack([*frames, _CLOSING_FRAME])
+
+
+def pack_frames(frames: list[bytes]) -> bytes:
+    return _to_msgpack(frames)
+
+
+def unpack_frames(body: bytes) -> list[bytes]:
+    return _decode_frames(body)
 
 
 def _end_of_head(body: bytes) -> int:

@@ -1,19 +1,22 @@
-"""Finds the earlier turn whose text a new job begins with, so that the log takes only the rest."""
+"""Finds the earlier turn whose text a new job begins with, so that only the rest is sent."""
 
 import hashlib
 import math
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from keelhaul.jobs.packing import Turn, split_request
+from keelhaul.jobs.kept import Kept
+from keelhaul.jobs.packing import Turn, join_request, pack_frames, split_request
 from keelhaul.jobs.records import Accepted, Part, Place
 from keelhaul.jobs.shared_text import MOST_CHILDREN, MOST_DEPTH, child_of, key_hash_of, span_s
 
 _MOST_PARTS = 100_000
 _TREE_BYTES = 16
+# An agent may ask some questions on the side before its next turn.
+_HELD_A_TREE = 4
 # Trees that begin close together are given one time, so that a ledger has few to keep.
 _TIMES_A_SPAN = 8
 
@@ -36,6 +39,8 @@ class KnownParts:
         # Oldest first.
         self._parts = OrderedDict[_Name, _Known]()
         self._names: dict[Place, _Name] = {}
+        # By tree: for its latest parts, all the frames from the root on.
+        self._frames = Kept[dict[Place, list[bytes]]]()
         self._span_s = span_s(math.inf)
         self._closed_through_s = -math.inf
 
@@ -43,6 +48,7 @@ class KnownParts:
         """Call it before proposing an expiry, so that no later part joins an expired tree."""
         self._span_s = span_s(retention_s)
         self._closed_through_s = max(self._closed_through_s, clock_s - self._span_s)
+        self._frames.expire(clock_s)
         while self._parts:
             oldest = next(iter(self._parts.values()))
             if oldest.root_s > self._closed_through_s:
@@ -53,29 +59,61 @@ class KnownParts:
         """The part gets no more children."""
         if (name := self._names.pop(place, None)) is not None:
             del self._parts[name]
+        if (held := self._frames.get(place.tree)) and held.pop(place, None) and not held:
+            self._frames.pop(place.tree)
+
+    def complete(self, job: Accepted, turns: list[Turn]) -> tuple[Accepted, list[Turn]] | None:
+        """The job with the frames that its sender left out, and its turns. None if it cannot be."""
+        for at, parent in self._parents(job, turns):
+            if earlier := self._held_frames(parent):
+                head, frames = split_request(job.body)
+                body = join_request(head, earlier + frames[turns[at].frames :])
+                more = len(earlier) - turns[at].frames
+                return replace(job, body=body), [
+                    Turn(t.digest, t.frames + more) for t in turns[at:]
+                ]
+        return None
 
     def split(self, clock_s: float, job: Accepted, turns: Sequence[Turn]) -> tuple[Part, Accepted]:
         """The job's new text, and the job without any. Propose both next, in that order."""
-        for turn in reversed(turns):
-            parent = self._parts.get((job.tenant, job.is_unstored, turn.digest))
-            if parent is not None and self._has_room(parent):
-                known, shared = _Known(child_of(parent.place, parent.children), parent.root_s), turn
-                parent.children += 1
-                break
+        head, frames = split_request(job.body)
+        if (found := next(self._parents(job, turns), None)) is not None:
+            parent, new = found[1], frames[turns[found[0]].frames :]
+            known = _Known(child_of(parent.place, parent.children), parent.root_s)
+            parent.children += 1
+            if earlier := self._held_frames(parent):
+                frames = earlier + new
         else:
             tree = hashlib.blake2b(job.job_id.encode(), digest_size=_TREE_BYTES).digest()
             began_s = clock_s - clock_s % (self._span_s / _TIMES_A_SPAN)
-            known, shared = _Known(Place(tree, b"", began_s), clock_s), Turn(b"", 0)
-        head, new_text = split_request(job.body, shared.frames)
+            known, new = _Known(Place(tree, b"", began_s), clock_s), frames
         self._remember((job.tenant, job.is_unstored, turns[-1].digest), known)
-        place, owner = known.place, (job.job_id, job.created_at, job.is_unstored)
-        return Part(key_hash_of(place), place, new_text, *owner), replace(
-            job, body=head, place=place
-        )
+        self._hold(clock_s, place := known.place, frames)
+        owner = job.job_id, job.created_at, job.is_unstored
+        part = Part(key_hash_of(place), place, pack_frames(new), *owner)
+        return part, replace(job, body=head, place=place)
 
-    def _has_room(self, parent: _Known) -> bool:
-        is_full = parent.children == MOST_CHILDREN or len(parent.place.path) + 1 == MOST_DEPTH
-        return not is_full and parent.root_s > self._closed_through_s
+    def _parents(self, job: Accepted, turns: Sequence[Turn]) -> Iterator[tuple[int, _Known]]:
+        """The turns that may have another child, each with its position, the latest first."""
+        for at in reversed(range(len(turns))):
+            known = self._parts.get((job.tenant, job.is_unstored, turns[at].digest))
+            if (
+                known is not None
+                and known.root_s > self._closed_through_s
+                and known.children < MOST_CHILDREN
+                and len(known.place.path) + 1 < MOST_DEPTH
+            ):
+                yield at, known
+
+    def _held_frames(self, known: _Known) -> list[bytes] | None:
+        return (self._frames.get(known.place.tree) or {}).get(known.place)
+
+    def _hold(self, clock_s: float, place: Place, frames: list[bytes]) -> None:
+        older = list((self._frames.get(place.tree) or {}).items())
+        held = dict([*older, (place, frames)][-_HELD_A_TREE:])
+        # The lists have most of their frames in common.
+        size = sum(map(len, set().union(*held.values())))
+        self._frames.put(clock_s, place.tree, held, size)
 
     def _remember(self, name: _Name, known: _Known) -> None:
         if name in self._parts:
