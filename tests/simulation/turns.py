@@ -9,6 +9,7 @@ from unittest.mock import patch
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.executor import parsed_turns
 from keelhaul.gateway import naming
 from keelhaul.jobs import packing
 from keelhaul.jobs.ledger import Ledger
@@ -127,6 +128,7 @@ class TurnWorkload(JobWorkload):
         self._patches.enter_context(
             patch.multiple(packing, _LEAST_FRAMED_BYTES=0, _LATEST_BYTES=90)
         )
+        self._patches.enter_context(patch.object(parsed_turns, "_LEAST_BYTES", 0))
         self._histories = []
 
     def attach(self, process):

@@ -123,7 +123,10 @@ class RunningJob:
 
     @classmethod
     def from_history(cls, history: list[Entry], accepted_at: float) -> "RunningJob":
-        job = JobState.from_history(history, with_input=True)
+        return cls.of(JobState.from_history(history, with_input=True), history, accepted_at)
+
+    @classmethod
+    def of(cls, job: JobState, history: list[Entry], accepted_at: float) -> "RunningJob":
         record, progress = job.accepted, job.progress
         if metadata := job.request.metadata:
             # It is only passed on, and parsed it can take 40 times the room.

@@ -122,7 +122,13 @@ class JobState:
             or (head := unpack_head(accepted.body)).is_read_with_input
         ):
             head = unpack_request(accepted.body)
-        job = cls(accepted, in_session(head, accepted), history[0].time_s)
+        return cls.of(head, history)
+
+    @classmethod
+    def of(cls, request: JobRequest, history: list[Entry]) -> "JobState":
+        """`request` is what the history's acceptance unpacks to."""
+        accepted = acceptance(history)
+        job = cls(accepted, in_session(request, accepted), history[0].time_s)
         job.catch_up(history)
         return job
 

@@ -42,8 +42,9 @@ _FRAME_BYTES = 64 << 10
 # The text ends with these, after its last message. They are in no turn's frames.
 _CLOSING = b"]]"
 _CLOSING_FRAME = compress(_CLOSING)
+_PACKED_CLOSING = msgspec.msgpack.encode(_CLOSING_FRAME)
 # The turns of a chat may go to any partition, so the last that one has seen may be far back.
-_MOST_TURNS = 64
+MOST_TURNS = 64
 _DIGEST_BYTES = 16
 # A request that leaves out earlier turns has at most this much but for its last, and saves as much.
 _LATEST_BYTES = 32 << 10
@@ -75,7 +76,7 @@ class _ResultStart(msgspec.Struct, array_like=True, gc=False):
     output_tokens: int
 
 
-class _Input(msgspec.Struct, array_like=True, gc=False):
+class Input(msgspec.Struct, array_like=True, gc=False):
     """What the frames hold, with what changes least from turn to turn first."""
 
     tools_by_step: list[tuple[dict[str, Any], ...] | None]
@@ -92,7 +93,8 @@ class Turn(NamedTuple):
 
 
 _decode_start = msgspec.json.Decoder(_ResultStart).decode
-_decode_input = msgspec.json.Decoder(_Input).decode
+_decode_input = msgspec.json.Decoder(Input).decode
+_decode_messages = msgspec.json.Decoder(list[Message]).decode
 _decode_frames = msgspec.msgpack.Decoder(list[bytes]).decode
 
 
@@ -151,12 +153,16 @@ def _texts_of_turns(request: JobRequest) -> list[bytes]:
     tools, messages = [step.tools for step in request.steps], request.messages or ()
     # A turn ended wherever a model answered.
     answers = (at for at in range(len(messages) - 1, 0, -1) if messages[at].role == "assistant")
-    ends = sorted(islice(answers, _MOST_TURNS))
+    ends = sorted(islice(answers, MOST_TURNS))
     if not ends or request.is_background or request.is_read_with_input:
-        return [_to_json(_Input(tools, request.input, request.messages))]
-    first = _to_json(_Input(tools, request.input, messages[: ends[0]])).removesuffix(_CLOSING)
+        return [_to_json(Input(tools, request.input, request.messages))]
+    first = _to_json(Input(tools, request.input, messages[: ends[0]])).removesuffix(_CLOSING)
     later = [messages[start:end] for start, end in pairwise([*ends, len(messages)])]
     return [first, *[b"," + _to_json(each)[1:-1] for each in later]]
+
+
+def has_turns(body: bytes) -> bool:
+    return body.startswith(_HEAD_MARK) and body.endswith(_PACKED_CLOSING)
 
 
 def split_request(body: bytes) -> tuple[bytes, list[bytes]]:
@@ -217,7 +223,19 @@ def unpack_request(body: bytes) -> JobRequest:
     if not body.startswith(_HEAD_MARK):
         return head
     frames = _decode_frames(memoryview(body)[_end_of_head(body) :])
-    rest = _decode_input(b"".join(map(_text_of_frame, frames)))
+    return with_input(head, _decode_input(b"".join(map(_text_of_frame, frames))))
+
+
+def unpack_turns(frames: list[bytes], earlier: Input | None) -> Input:
+    """Takes those of whole turns, which follow `earlier` or else are the first."""
+    text = b"".join(map(_text_of_frame, frames))
+    if earlier is None:
+        return _decode_input(text + _CLOSING)
+    later = _decode_messages(b"[" + text.removeprefix(b",") + b"]")
+    return replace(earlier, messages=(*(earlier.messages or ()), *later))
+
+
+def with_input(head: JobRequest, rest: Input) -> JobRequest:
     steps = [
         step if tools is None else replace(step, tools=tools)
         for step, tools in zip(head.steps, rest.tools_by_step, strict=True)

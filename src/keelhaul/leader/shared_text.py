@@ -64,7 +64,7 @@ class KnownParts:
 
     def complete(self, job: Accepted, turns: list[Turn]) -> tuple[Accepted, list[Turn]] | None:
         """The job with the frames that its sender left out, and its turns. None if it cannot be."""
-        for at, parent in self._parents(job, turns):
+        for at, parent in self._known(job, turns):
             if earlier := self._held_frames(parent):
                 head, frames = split_request(job.body)
                 body = join_request(head, earlier + frames[turns[at].frames :])
@@ -77,8 +77,10 @@ class KnownParts:
     def split(self, clock_s: float, job: Accepted, turns: Sequence[Turn]) -> tuple[Part, Accepted]:
         """The job's new text, and the job without any. Propose both next, in that order."""
         head, frames = split_request(job.body)
-        if (found := next(self._parents(job, turns), None)) is not None:
-            parent, new = found[1], frames[turns[found[0]].frames :]
+        with_room = (each for each in self._known(job, turns) if each[1].children < MOST_CHILDREN)
+        at, parent = next(with_room, (0, None))
+        if parent is not None and len(parent.place.path) + 1 < MOST_DEPTH:
+            new = frames[turns[at].frames :]
             known = _Known(child_of(parent.place, parent.children), parent.root_s)
             parent.children += 1
             if earlier := self._held_frames(parent):
@@ -93,16 +95,11 @@ class KnownParts:
         part = Part(key_hash_of(place), place, pack_frames(new), *owner)
         return part, replace(job, body=head, place=place)
 
-    def _parents(self, job: Accepted, turns: Sequence[Turn]) -> Iterator[tuple[int, _Known]]:
-        """The turns that may have another child, each with its position, the latest first."""
+    def _known(self, job: Accepted, turns: Sequence[Turn]) -> Iterator[tuple[int, _Known]]:
+        """The turns whose trees are open, each with its position, the latest first."""
         for at in reversed(range(len(turns))):
             known = self._parts.get((job.tenant, job.is_unstored, turns[at].digest))
-            if (
-                known is not None
-                and known.root_s > self._closed_through_s
-                and known.children < MOST_CHILDREN
-                and len(known.place.path) + 1 < MOST_DEPTH
-            ):
+            if known is not None and known.root_s > self._closed_through_s:
                 yield at, known
 
     def _held_frames(self, known: _Known) -> list[bytes] | None:
