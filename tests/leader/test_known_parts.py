@@ -21,6 +21,7 @@ class Way:
     def __init__(self):
         self.leader, self.executor, self.parts = KnownParts(), ParsedTurns(), {}
         self.random = Random(1)
+        self.leader.tick(0.0, 1e9)
 
     def turn(self, messages, size=3000):
         text = base64.b85encode(self.random.randbytes(size)).decode() + ' é"]]'

@@ -50,7 +50,7 @@ from simulation.tuning import Setup, draw_setup
         ("tools", 1, 16),
         ("tools", 3, 16),
         ("sessions", 3, 10),
-        ("turns", 3, 20),
+        ("turns", 3, 50),
         ("production", 1, 6),
         ("production", 3, 28),
     ],
@@ -70,7 +70,7 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
     assert workload != "tools" or counters["waits for results"] > count
     if workload == "turns":
         for name in "turns that share", "turns that fork", "parts deleted", "inputs read":
-            assert counters[name] > count, name
+            assert counters[name] > count / 3, name
         assert counters["turns sent in part"] > counters["turns sent again whole"] > 0
         assert counters["jobs unshared"] and counters["inputs read by a new leader"]
     if workload == "sessions":

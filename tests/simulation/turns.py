@@ -1,6 +1,6 @@
 """The jobs workload as turns of conversations, which fork, repeat, are deleted and expire.
 
-Each tenant has the same conversations. A read or a model must get the very messages that were sent.
+Some go on under another tenant. A read or a model must get the very messages that were sent.
 """
 
 import math
@@ -124,12 +124,11 @@ class TurnWorkload(JobWorkload):
 
     def __init__(self, cluster):
         super().__init__(cluster)
-        self._kinds = {self._submit: 6, self._read_input: 3, self._cancel: 1, self._delete: 4}
+        self._kinds = {self._submit: 12, self._read_input: 3, self._cancel: 1, self._delete: 4}
         self._patches.enter_context(
             patch.multiple(packing, _LEAST_FRAMED_BYTES=0, _LATEST_BYTES=90)
         )
         self._patches.enter_context(patch.object(parsed_turns, "_LEAST_BYTES", 0))
-        self._histories = []
 
     def attach(self, process):
         return TurnWorker(process, self._promises, self._retention_s)
@@ -140,14 +139,22 @@ class TurnWorkload(JobWorkload):
     def _new_request(self):
         random, request = self._random, super()._new_request()
         roll, earlier = random.random(), (Message("user", request.input),)
-        if self._histories and roll > 0.05:
-            earlier = random.choice(self._histories[-2:] if roll > 0.3 else self._histories)
+        tenant = request.tenant
+        if self._acknowledged and roll > 0.05:
+            last = random.choice(self._acknowledged[-2:] if roll > 0.2 else self._acknowledged)
+            before = self._promises.jobs[last].request
+            earlier, tenant = before.messages, before.tenant
         new = Message("assistant", "An answer."), Message("user", request.input)
-        self._histories.append(messages := earlier + new * (random.random() < 0.9))
-        tenant = request.tenant if random.random() < 0.8 else "another"
+        messages = earlier + new * (len(earlier) == 1 or random.random() < 0.9)
+        tenant = tenant if random.random() < 0.9 else random.choice(["one", "another"])
         # The number of steps is part of the text.
         steps = request.steps[:1] * 2
         return replace(request, input="", messages=messages, tenant=tenant, steps=steps)
+
+    def _new_key_hash(self):
+        """Only turns in one shard can share."""
+        shards = self._cluster.setup.shards if self._random.random() < 0.9 else 1
+        return naming.hash_call(b"", "", "", None, shards)
 
     def _new_body(self, request):
         return packing.pack_request(replace(request, traceparent=str(next(self._numbers))))

@@ -217,7 +217,9 @@ class Offloader:
         )
         assert self._link.settings is not None
         archive.finish_begun_by(shard.number, clock_s - self._period_s)
-        wanted = archive.to_offload(shard.number, clock_s - self._link.settings.local_s, uploads)
+        # Later jobs must not need the bucket for the text that they share.
+        old_s = shard.ledger.shared_text.unneeded_through_s(clock_s - self._link.settings.local_s)
+        wanted = archive.to_offload(shard.number, old_s, uploads)
         due = await asyncio.to_thread(list, wanted)
         for gone in {each for each in self._postponed if each.info.shard == shard.number} - {*due}:
             del self._postponed[gone]

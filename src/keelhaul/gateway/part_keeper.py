@@ -25,7 +25,6 @@ from keelhaul.jobs.shared_text import (
     child_of,
     owner_of,
     path_to,
-    span_s,
 )
 from keelhaul.leader.job import LiveJob
 from keelhaul.leader.leader import Leader
@@ -111,7 +110,7 @@ class PartKeeper:
         self._pump()
 
     def _start_unsharing(self, shard: Shard) -> None:
-        too_old_s = shard.clock(self._now()) - 2 * span_s(self._replica.retention_s)
+        too_old_s = shard.clock(self._now()) - 2 * self._leader.known_parts[shard.number].span_s
         if shard.ledger.shared_text.live_from_s >= too_old_s:
             return
         for job in map(acceptance, shard.ledger.live.values()):

@@ -24,9 +24,12 @@ _PLACE_BYTES = 64 + MOST_DEPTH
 _decode_records = msgspec.msgpack.Decoder(tuple[Place, bytes]).decode
 
 
-def span_s(retention_s: float) -> float:
-    """A tree takes new parts for this long. Twice that bounds how late it makes files go."""
-    return min(retention_s / 4, _LONGEST_SPAN_S)
+def span_s(on_disk_s: float) -> float:
+    """For how long a tree takes new parts, if ended jobs stay on the disks for `on_disk_s`.
+
+    Twice this bounds how late it makes files expire, or move to the bucket.
+    """
+    return min(on_disk_s / 4, _LONGEST_SPAN_S)
 
 
 def key_hash_of(place: Place) -> bytes:
@@ -108,8 +111,11 @@ class SharedText:
 
     def expire(self, through_s: float) -> float:
         """Jobs have expired through that time. Returns the time through which rows may go."""
-        holds = self._holds
-        while holds and holds[0][0] <= through_s:
-            holds.popleft()
-        needed_from_s = min(self.live_from_s, holds[0][1] if holds else math.inf)
-        return min(through_s, math.nextafter(needed_from_s, -math.inf))
+        while self._holds and self._holds[0][0] <= through_s:
+            self._holds.popleft()
+        return self.unneeded_through_s(through_s)
+
+    def unneeded_through_s(self, ended_by_s: float) -> float:
+        """No live job needs a row up to this time, nor does any that ended after that one."""
+        held_s = next((began_s for end_s, began_s in self._holds if end_s > ended_by_s), math.inf)
+        return min(ended_by_s, math.nextafter(min(self.live_from_s, held_s), -math.inf))

@@ -19,6 +19,8 @@ _TREE_BYTES = 16
 _HELD_A_TREE = 4
 # Trees that begin close together are given one time, so that a ledger has few to keep.
 _TIMES_A_SPAN = 8
+# With less, turns would only be stored twice: as parts, and then whole.
+_LEAST_SPAN_S = 0.5
 
 # A tenant, whether the text is unstored, and the digest of all the text through a part.
 _Name = tuple[str, bool, bytes]
@@ -41,13 +43,18 @@ class KnownParts:
         self._names: dict[Place, _Name] = {}
         # By tree: for its latest parts, all the frames from the root on.
         self._frames = Kept[dict[Place, list[bytes]]]()
-        self._span_s = span_s(math.inf)
+        # Infinite until it is known.
+        self.span_s = math.inf
         self._closed_through_s = -math.inf
 
-    def tick(self, clock_s: float, retention_s: float) -> None:
+    @property
+    def takes_parts(self) -> bool:
+        return _LEAST_SPAN_S <= self.span_s < math.inf
+
+    def tick(self, clock_s: float, on_disk_s: float) -> None:
         """Call it before proposing an expiry, so that no later part joins an expired tree."""
-        self._span_s = span_s(retention_s)
-        self._closed_through_s = max(self._closed_through_s, clock_s - self._span_s)
+        self.span_s = span_s(on_disk_s)
+        self._closed_through_s = max(self._closed_through_s, clock_s - self.span_s)
         self._frames.expire(clock_s)
         while self._parts:
             oldest = next(iter(self._parts.values()))
@@ -87,7 +94,7 @@ class KnownParts:
                 frames = earlier + new
         else:
             tree = hashlib.blake2b(job.job_id.encode(), digest_size=_TREE_BYTES).digest()
-            began_s = clock_s - clock_s % (self._span_s / _TIMES_A_SPAN)
+            began_s = clock_s - clock_s % (max(self.span_s, _LEAST_SPAN_S) / _TIMES_A_SPAN)
             known, new = _Known(Place(tree, b"", began_s), clock_s), frames
         self._remember((job.tenant, job.is_unstored, turns[-1].digest), known)
         self._hold(clock_s, place := known.place, frames)
