@@ -1,13 +1,15 @@
 """How many live chats break, and how long they pause, when one server or node fails under load.
 
-python benchmarks/stream_survival.py kill-server hang-server kill-node pause-node
-The node that fails is the busiest. Its own clients are left out, since their connections end.
+python benchmarks/stream_survival.py kill-server hang-server kill-node pause-node redeploy
+The node that fails is the busiest. Without `--adapter` its own clients are left out, since their
+connections end. `redeploy` kills and starts every server in turn, and then restarts every node.
 """
 
 import argparse
 import asyncio
 import itertools
 import json
+import math
 import random
 import tempfile
 import time
@@ -15,9 +17,10 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import aiohttp
+import httpx2
 import uvloop
 
+from keelhaul.client import sdk
 from keelhaul.local.cluster import LocalCluster
 from keelhaul.local.layout import lay_out, write_config
 from keelhaul.sim.servers.condition import Condition
@@ -50,10 +53,12 @@ async def read(http, cluster, chat):
     body = {"model": "auto", "stream": True, "messages": [{"role": "user", "content": prompt}]}
     url, key = f"{cluster.url(chat.node)}/v1/chat/completions", f"chat-{id(chat)}"
     try:
-        async with http.post(url, json=body, headers={"Idempotency-Key": key}) as reply:
-            chat.error = None if reply.ok else f"HTTP {reply.status}"
-            async for line in reply.content:
-                event = json.loads(line[5:]) if line.startswith(b"data: {") else {}
+        async with http.stream("POST", url, json=body, headers={"Idempotency-Key": key}) as reply:
+            if reply.is_error:
+                chat.error, chat.has_ended = f"HTTP {reply.status_code}", True
+                return
+            async for line in reply.aiter_lines():
+                event = json.loads(line[5:]) if line.startswith("data: {") else {}
                 chat.id, chat.error = event.get("id", chat.id), event.get("error", {}).get("code")
                 if chat.error:
                     break
@@ -62,14 +67,27 @@ async def read(http, cluster, chat):
                 ):
                     chat.text += text
                     chat.times.append(time.monotonic())
-    except aiohttp.ClientError:
+    except httpx2.TransportError:
         chat.error = "cut"
     chat.has_ended = True
 
 
 async def get(http, cluster, node, path):
-    async with http.get(cluster.url(node) + path) as reply:
-        return await reply.json()
+    return (await http.get(cluster.url(node) + path)).json()
+
+
+async def redeploy(cluster, pool, doors):
+    for url in [url for model in cluster.config.models for url in model.servers]:
+        pool.control.set(url, Condition(fault="dead"))
+        await asyncio.sleep(1)
+        pool.control.set(url, Condition())
+        await asyncio.sleep(2)
+    for name in cluster.names:
+        doors.remove(name)
+        await asyncio.to_thread(cluster.stop, name, timeout_s=910)
+        cluster.start(name)
+        await asyncio.to_thread(cluster.wait_ready)
+        doors.append(name)
 
 
 async def strike(http, cluster, pool, fault):
@@ -81,13 +99,15 @@ async def strike(http, cluster, pool, fault):
         pool.control.set(url, Condition(fault=SERVER_FAULTS[fault]))
         return None, lambda: pool.control.set(url, Condition())
     nodes = (await get(http, cluster, node, "/v1/status"))["nodes"]
-    name = max(nodes, key=lambda each: each["load"]["jobs_in_flight"])["name"]
+    jobs = Counter({each["name"]: each["load"]["jobs_in_flight"] for each in nodes})
+    ((name, most),) = jobs.most_common(1)
+    print(f"{fault}: {name} runs {most} of {jobs.total()} jobs")
     do, undo = (cluster.kill, cluster.start) if "kill" in fault else (cluster.pause, cluster.resume)
     do(name)
     return name, lambda: undo(name)
 
 
-async def measure(http, cluster, pool, fault, rate, traffic):
+async def measure(http, cluster, pool, fault, options, traffic):
     chats, doors, tasks, draws = [], list(cluster.names), [], random.Random(1)
 
     async def offer(seconds):
@@ -95,15 +115,22 @@ async def measure(http, cluster, pool, fault, rate, traffic):
         while time.monotonic() < until:
             chats.append(chat := Chat(draws.choice(doors), traffic.next_job().request))
             tasks.append(asyncio.create_task(read(http, cluster, chat)))
-            await asyncio.sleep(draws.expovariate(rate))
+            await asyncio.sleep(draws.expovariate(options.rate))
 
     await offer(WARM_UP_S)
     flowing = [chat for chat in chats if chat.text and not chat.has_ended]
-    lost, undo = await strike(http, cluster, pool, fault)
-    doors[:] = [name for name in doors if name != lost]
-    await offer(FAULT_S)
-    undo()
+    if fault == "redeploy":
+        lost, offering = None, asyncio.create_task(offer(math.inf))
+        await redeploy(cluster, pool, doors)
+        offering.cancel()
+    else:
+        lost, undo = await strike(http, cluster, pool, fault)
+        doors[:] = [name for name in doors if name != lost]
+        await offer(FAULT_S)
+        undo()
     await asyncio.gather(*tasks)
+    flowing = [chat for chat in chats if chat.id] if fault == "redeploy" else flowing
+    lost = None if options.adapter else lost
     await asyncio.to_thread(cluster.wait_ready)
     pauses = []
     for chat in (chat for chat in chats if chat.id and not chat.error):
@@ -125,14 +152,22 @@ async def measure(http, cluster, pool, fault, rate, traffic):
 
 async def run(cluster, pool, options):
     traffic = Traffic(QUILLMARK, options.seed)
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
+    plain = httpx2.AsyncHTTPTransport(limits=httpx2.Limits(max_keepalive_connections=0))
+    if options.adapter:
+        http = sdk.async_http_client(list(map(cluster.url, cluster.names)), transport=plain)
+    else:
+        http = httpx2.AsyncClient(transport=plain)
+    http.timeout = httpx2.Timeout(None)
+    async with http:
         for fault in options.faults:
-            await measure(http, cluster, pool, fault, options.rate, traffic)
+            await measure(http, cluster, pool, fault, options, traffic)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("faults", nargs="+", choices=[*SERVER_FAULTS, "kill-node", "pause-node"])
+    faults = [*SERVER_FAULTS, "kill-node", "pause-node", "redeploy"]
+    parser.add_argument("faults", nargs="+", choices=faults)
+    parser.add_argument("--adapter", action="store_true", help="clients resume their streams")
     parser.add_argument("--rate", type=float, default=30, help="chats a second")
     parser.add_argument("--servers", type=int, default=20)
     parser.add_argument("--seed", type=int, default=1)

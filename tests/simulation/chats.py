@@ -97,6 +97,21 @@ class ChatWorker(Worker):
         self.process.settle()
 
 
+class HandingOverWorker(ChatWorker):
+    """Now and then it hands a job over with its text, as in a planned stop."""
+
+    def _write(self, attempt, stem, writer):
+        branch, text = attempt.task, self._outputs[attempt]
+        is_read = attempt in self.executor.attempts and branch.streaming is attempt
+        if is_read and self._cluster.workload.active and self._random.random() < 0.15:
+            self._cluster.counters["steps handed over"] += 1
+            stems = {branch.step: Stem(text, attempt.model)}
+            self.executor.hand_over(self.process.now, branch.run, stems)
+            self.process.settle()
+        else:
+            super()._write(attempt, stem, writer)
+
+
 class ChatWorkload(JobWorkload):
     make_promises = ChatPromises
     retentions_s = (1000.0,)
@@ -140,6 +155,11 @@ class ChatWorkload(JobWorkload):
                 sent = sent[: draft.offset] + draft.text
         if job.outputs and sent:
             counters["chats whole" if _goes_on(job.outputs[0], sent) else "chats superseded"] += 1
+
+
+class HandingOverWorkload(ChatWorkload):
+    def attach(self, process):
+        return HandingOverWorker(process, self._promises, self._retention_s)
 
 
 def _goes_on(text, sent):

@@ -5,7 +5,7 @@ from random import Random
 
 from simulation import endings
 from simulation.agents import AgentWorkload
-from simulation.chats import ChatWorkload
+from simulation.chats import ChatWorkload, HandingOverWorkload
 from simulation.clients import JobWorkload, LateWorkload
 from simulation.cluster import Cluster
 from simulation.graphs import GraphWorkload
@@ -30,6 +30,7 @@ WORKLOADS = {
     "partitions": GrowingWorkload,
     "agents": AgentWorkload,
     "chats": ChatWorkload,
+    "handovers": HandingOverWorkload,
     "graphs": GraphWorkload,
     "tools": ToolWorkload,
     "sessions": SessionWorkload,

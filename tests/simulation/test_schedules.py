@@ -45,6 +45,7 @@ from simulation.tuning import Setup, draw_setup
         ("agents", 1, 11),
         ("agents", 3, 33),
         ("chats", 3, 20),
+        ("handovers", 3, 20),
         ("graphs", 1, 6),
         ("graphs", 3, 20),
         ("tools", 1, 16),
@@ -63,6 +64,9 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
     assert counters["commits"] > 10 * count
     assert workload not in ("agents", "graphs") or counters["drafts read"] > count
     assert workload != "graphs" or counters["steps committed out of order"] > count
+    if workload == "handovers":
+        assert counters["steps handed over"] > count
+        assert counters["chats whole"] > 4 * counters["chats superseded"]
     if workload == "chats":
         assert counters["continued steps committed"] > count / 5
         assert counters["stems from another executor"] > count / 10

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from contextvars import ContextVar
 
 import httpx2
+import msgspec
 
 _KEY, _RESUME = "Idempotency-Key", "Keelhaul-Resume"
 _CALLS = ("/chat/completions", "/responses", "/messages")
@@ -16,6 +17,10 @@ _SILENCE_S = 15.0
 _CONNECT_S, _PAUSE_S = 2.0, 0.1
 # An SDK repeats a call in the thread or task that made it. This is that call's digest and key.
 _last_call = ContextVar[tuple[int, str]]("_last_call", default=(0, ""))
+
+
+class _Body(msgspec.Struct):
+    stream: object = None
 
 
 class Nodes:
@@ -46,8 +51,9 @@ class Call:
         self._has_own_key = self._is_repeatable and _KEY not in self._headers
         if self._has_own_key:
             self._headers[_KEY] = _key_for(request)
-        if self._is_repeatable:
+        if self._is_repeatable and _is_streamed(request.content):
             self._headers.update({_RESUME: "start", "Accept-Encoding": "identity"})
+            self._timeouts["read"] = min(self._timeouts.get("read") or _SILENCE_S, _SILENCE_S)
         # What has come since the last cursor. A repeat would send it again.
         self._held, self._job_path = bytearray(), ""
         self.has_ended = False
@@ -68,8 +74,6 @@ class Call:
         if response.status_code != 200 or _RESUME not in response.headers:
             return False
         self._job_path = response.headers["Location"]
-        # The stream reads this at its first byte, so it is in time for this reply too.
-        self._timeouts["read"] = min(self._timeouts.get("read") or _SILENCE_S, _SILENCE_S)
         return True
 
     def take(self, data: bytes) -> bytes:
@@ -84,7 +88,8 @@ class Call:
         else:
             self._headers[_RESUME] = cursor.decode()
         events, self._held = _MARK.sub(b"", bytes(self._held[:end])), self._held[end:]
-        self._failures = 0
+        # A node that resumes the stream and then sends nothing has not helped.
+        self._failures = 0 if events else self._failures
         return events
 
     def pause_s(self, refusal: httpx2.Response | None) -> float | None:
@@ -120,6 +125,13 @@ class Call:
     def _move_on(self) -> None:
         self._failures += 1
         self._nodes.turn = self._turn = self._turn + 1
+
+
+def _is_streamed(body: bytes) -> bool:
+    try:
+        return msgspec.json.decode(body, type=_Body).stream is True
+    except msgspec.DecodeError:
+        return False  # The node will say what is wrong with it.
 
 
 def _key_for(request: httpx2.Request) -> str:

@@ -155,7 +155,8 @@ class BucketClaim:
             }
 
         with suppress(TimeoutError):
-            return await asyncio.wait_for(self._link.call(claims), _FIRST_LIST_S)
+            async with asyncio.timeout(_FIRST_LIST_S):
+                return await self._link.call(claims)
         return await self._link.call(claims)
 
     def _is_rival(self, claim: _Claim) -> bool:

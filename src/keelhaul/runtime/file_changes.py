@@ -107,7 +107,8 @@ class FileChanges:
             if saving is not None:
                 await saving
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._has_work.wait(), _IDLE_S)
+                async with asyncio.timeout(_IDLE_S):
+                    await self._has_work.wait()
 
     async def see_through(self, within_s: float) -> None:
         """Call after a reload. What is not committed in time is committed once it can be."""
