@@ -100,6 +100,14 @@ async def test_langgraph(base_url, streaming):
     assert state["messages"][-1].content == ANSWER
 
 
+def test_the_manuals_tool_call(base_url, capsys):
+    page = (Path(__file__).parents[2] / "docs" / "connecting.md").read_text()
+    program = page.split("```python")[1].split("```")[0]
+    exec(program.replace("http://127.0.0.1:7400/v1", base_url), found := {})
+    found["client"].close()
+    assert ANSWER in capsys.readouterr().out
+
+
 @pytest.mark.skipif(
     not (NODE_CLIENT / "node_modules").exists(), reason=f"run `npm install` in {NODE_CLIENT}"
 )
