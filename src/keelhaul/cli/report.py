@@ -6,7 +6,7 @@ import click
 
 from keelhaul.cli._remote import print_json, print_table, remote
 from keelhaul.client import AsyncClient
-from keelhaul.jobs.aggregates import Dimension
+from keelhaul.jobs.aggregates import Dimension, ReportRow
 
 _Z = NormalDist().inv_cdf(0.975)
 
@@ -32,11 +32,12 @@ async def command(
         print_json(report)
         return
     print_table(
-        f"{by}, >ended, >on time, >labelled, >right, >mean s, >p99 s, output tokens",
+        f"{by}, >ended, >on time, >labelled, >right, >score, >mean s, >p99 s, output tokens",
         (
             (
                 *(row.name or "(none)", row.ended, _share(row.on_time, row.ended)),
                 *(row.labelled, _share(row.correct, row.labelled)),
+                _score(row),
                 *(f"{row.mean_s:.1f}", f"{row.p99_s:.1f}"),
                 ", ".join(f"{model} {tokens:,}" for model, tokens in row.tokens.items()),
             )
@@ -50,6 +51,13 @@ def interval(hits: int, trials: int) -> tuple[float, float]:
     middle = (hits + _Z**2 / 2) / (trials + _Z**2)
     half = _Z * math.sqrt(hits * (trials - hits) / trials + _Z**2 / 4) / (trials + _Z**2)
     return max(middle - half, 0.0), min(middle + half, 1.0)
+
+
+def _score(row: ReportRow) -> str:
+    if row.mean_score is None:
+        return ""
+    margin = "" if row.score_error is None else f" ± {_Z * row.score_error:.2f}"
+    return f"{row.mean_score:.2f}{margin} of {row.scored:,}"
 
 
 def _share(hits: int, trials: int) -> str:

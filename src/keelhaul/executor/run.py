@@ -287,7 +287,7 @@ class RunningJob:
         if last and not acceptance(self.history).open_steps:
             repacked = repack_history([*self.history, Entry(0, 0.0, record)])
             results = *self.progress.outputs.values(), result
-            outputs = [(each.model, each.output_tokens) for each in results]
+            outputs = [(each.model, each.output_tokens, each.quality_score) for each in results]
             summary = Summary(repacked or b"", untimed_facts(self.request, outputs))
         took_s = None if self.progress.is_chain else _took_s(result)
         counts = result.model, result.output_tokens

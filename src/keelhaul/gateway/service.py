@@ -67,7 +67,7 @@ from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import DEFAULT_TENANT, AllowedAppend, Append, JobRequest
 from keelhaul.jobs.spans import Timing, Unsettled
 from keelhaul.jobs.tag_bounds import TagBound
-from keelhaul.jobs.trials import draw_trial
+from keelhaul.jobs.trials import draw_trial, is_sampled
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
 from keelhaul.leader.attendance import LEASE_S
 from keelhaul.membership.generations import Generations, partition_of
@@ -182,8 +182,12 @@ class NodeService(Generic[_Worker]):
     ) -> tuple[Rendered, bool]:
         worker, keyed = self._started(), _is_given(key)
         key_hash, past = self._place(request, key, context)
-        if self.config.trials:
-            request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
+        if trials := self.config.trials:
+            tenant, call = request.tenant or DEFAULT_TENANT, request.session
+            session = None if call is None else self._hash(tenant, f"\ntrial {call.id}")
+            trial = draw_trial(trials, session)
+            sampled = is_sampled(trials, trial)
+            request = msgspec.structs.replace(request, trial=trial, is_sampled=sampled)
         tried = request.trial.split if request.trial is not None else ()
         if models := models_named_by(request.steps, self.config.models, tried):
             request = msgspec.structs.replace(request, model_lists=((0, models),))

@@ -19,7 +19,7 @@ _SHORTEST_S = 0.001
 Dimension = Literal["trial", "workflow", "tenant"]
 # A shard's tick, a tenant, a workflow and a trial. The last two are "" for none.
 Group = tuple[int, str, str, str]
-# By measure: `ended`, `on_time`, `labelled`, `correct`, `seconds`, "tokens MODEL" and "bin NUMBER".
+# By measure, such as "ended", "seconds", "tokens MODEL" and "bin NUMBER".
 Sums = dict[str, float]
 
 
@@ -34,6 +34,11 @@ class ReportRow(msgspec.Struct):
     p99_s: float
     # Committed output, by model.
     tokens: dict[str, int]
+    # Of the jobs that were sampled while there was a trial: how many got a score, the mean of
+    # those scores, and that mean's standard error.
+    scored: int = 0
+    mean_score: float | None = None
+    score_error: float | None = None
 
 
 def aggregate(rows: Iterable[Row | Counted]) -> dict[Group, Sums]:
@@ -47,6 +52,10 @@ def aggregate(rows: Iterable[Row | Counted]) -> dict[Group, Sums]:
             sums["on_time"] += facts.on_time
             sums["seconds"] += facts.milliseconds / 1000
             sums[f"bin {int(math.log(max(facts.milliseconds, 1), _BIN_RATIO))}"] += 1
+            if facts.score is not None:
+                sums["scored"] += 1
+                sums["score"] += facts.score
+                sums["score squared"] += facts.score**2
             for model, tokens in facts.tokens.items():
                 sums[f"tokens {model}"] += tokens
         elif isinstance(facts, Verdict) and facts.ended_s is not None:
@@ -62,7 +71,7 @@ def report_row(name: str, sums: Sums) -> ReportRow:
     bins = sorted(((int(key[4:]), n) for key, n in sums.items() if key[:4] == "bin "), reverse=True)
     slower = 0.0
     slowest = next(number for number, count in bins if (slower := slower + count) > ended / 100)
-    return ReportRow(
+    row = ReportRow(
         name or None,
         ended,
         int(sums["on_time"]),
@@ -72,3 +81,10 @@ def report_row(name: str, sums: Sums) -> ReportRow:
         p99_s=round(_SHORTEST_S * _BIN_RATIO ** (slowest + 0.5), 3),
         tokens={key[7:]: int(n) for key, n in sorted(sums.items()) if key[:7] == "tokens "},
     )
+    if scored := int(sums.get("scored", 0)):
+        mean = sums["score"] / scored
+        row.scored, row.mean_score = scored, round(mean, 4)
+        if scored > 1:
+            variance = max(sums["score squared"] / scored - mean**2, 0.0)
+            row.score_error = round(math.sqrt(variance / (scored - 1)), 4)
+    return row

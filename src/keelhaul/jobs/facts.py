@@ -1,14 +1,15 @@
 """Works out what reports count of a job, once, as it ends."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from contextlib import suppress
+from statistics import fmean
 
 import msgspec
 import zstandard
 from msgspec.structs import replace
 
 from keelhaul.jobs.lateness import late_s
-from keelhaul.jobs.packing import model_and_tokens, unpack_head, unpack_history
+from keelhaul.jobs.packing import counts_of, unpack_head, unpack_history
 from keelhaul.jobs.records import Accepted, Entry, Facts, Failed, Place, StepDone
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, JobRequest
 from keelhaul.jobs.row import Row
@@ -19,7 +20,7 @@ _UNREADABLE = zstandard.ZstdError, msgspec.DecodeError
 def facts_of(accepted: Accepted, history: list[Entry]) -> Facts:
     steps = [entry.record for entry in history if isinstance(entry.record, StepDone)]
     try:
-        outputs = [model_and_tokens(step.body) for step in steps]
+        outputs = [counts_of(step.body) for step in steps]
         return timed(untimed_facts(unpack_head(accepted.body), outputs), accepted, history)
     except _UNREADABLE:
         # The leader is failing the job for this very record, and has logged that. It must still
@@ -63,15 +64,16 @@ def place_of(row: Row) -> Place | None:
     return first.record.place if first and isinstance(first.record, Accepted) else None
 
 
-def untimed_facts(request: JobRequest, outputs: Iterable[tuple[str, int]]) -> Facts:
-    """The part that an executor knows. Each output is a model's name and a count of tokens."""
+def untimed_facts(request: JobRequest, outputs: Sequence[tuple[str, int, float | None]]) -> Facts:
+    """The part that an executor knows. Each output is a model's name, its tokens and its score."""
     tokens: dict[str, int] = {}
-    for model, count in outputs:
+    for model, count, _ in outputs:
         if model:
             tokens[model] = tokens.get(model, 0) + count
-    return Facts(
-        request.workflow or "", 0, False, tokens, request.trial.name if request.trial else ""
-    )
+    # The router has other outputs graded when it doubts them, so those are no fair sample.
+    scores = request.is_sampled and [score for _, _, score in outputs if score is not None]
+    trial, score = request.trial.name if request.trial else "", fmean(scores) if scores else None
+    return Facts(request.workflow or "", 0, False, tokens, trial, score=score)
 
 
 def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts:

@@ -265,6 +265,8 @@ class Facts(_Record, frozen=True, tag=1):
     trial: str = ""
     # False for a background job, of which lists still need the workflow.
     is_reported: bool = True
+    # The mean of its steps' scores, if it `is_sampled` and has any.
+    score: float | None = None
 
 
 class Summary(_Record, frozen=True):

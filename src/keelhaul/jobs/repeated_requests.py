@@ -38,6 +38,7 @@ def is_repeat(request: JobRequest, stored: JobRequest) -> bool:
     ignored: tuple[str, ...] = (
         *_INCIDENTAL,
         "attended",
+        "is_sampled",
         "shows_reasoning",
         "options_digest",
         "response",

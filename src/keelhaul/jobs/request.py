@@ -303,6 +303,8 @@ class JobRequest(JobFields, frozen=True):
     # Whether it is cancelled once no request waits for it. See `leader/attendance.py`.
     attended: bool = False
     trial: Trial | None = None
+    # Whether it was drawn for the scores that compare a trial with the other jobs.
+    is_sampled: bool = False
     # For the submit and each append that names a model: the index of its first step, and the models
     # that it was accepted with. A name may mean another model by the time that the step runs.
     model_lists: tuple[tuple[int, ModelList], ...] = ()

@@ -5,6 +5,9 @@ from collections.abc import Sequence
 
 import msgspec
 
+# Of a trial's jobs. Each may cost a judge's request for every step.
+_SAMPLED_SHARE = 0.25
+
 
 class Trial(msgspec.Struct, frozen=True):
     """A job keeps a copy of its trial, so editing the file does not change jobs under way."""
@@ -25,6 +28,15 @@ class Trial(msgspec.Struct, frozen=True):
         return sorted(times, key=times.__getitem__)
 
 
-def draw_trial(trials: Sequence[Trial]) -> Trial | None:
-    place = random.random()
+def draw_trial(trials: Sequence[Trial], session: bytes | None = None) -> Trial | None:
+    """All the calls of one `session` draw the same."""
+    place = random.random() if session is None else int.from_bytes(session[:6]) / (1 << 48)
     return next((trial for trial in trials if (place := place - trial.share) < 0), None)
+
+
+def is_sampled(trials: Sequence[Trial], drawn: Trial | None) -> bool:
+    """Whether to score a job. The jobs in no trial give as many as the largest trial does."""
+    if drawn is not None:
+        return random.random() < _SAMPLED_SHARE
+    shares = [trial.share for trial in trials]
+    return random.random() < _SAMPLED_SHARE * min(max(shares) / max(1 - sum(shares), 1e-9), 1)

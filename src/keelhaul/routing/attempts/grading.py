@@ -235,6 +235,8 @@ class Grading:
 
 
 def _wants_grade(run: Run, judge: ModelState) -> bool:
+    if run.task.request.is_sampled:
+        return judge.reputation.is_trusted(run.step.job.tenant)
     is_first = run.choice.model.scale.total < FIRST_GRADES
     return run.choice.judge is not None or (
         is_first and judge.reputation.is_trusted(run.step.job.tenant)
