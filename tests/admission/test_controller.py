@@ -304,3 +304,21 @@ def test_new_jobs_leave_freed_memory_to_their_tenants_refused_appends(is_backgro
     for _ in range(round(61 / TICK_S)):
         worker.tick(0.0)
     assert admits(0.75, new)
+
+
+def test_long_jobs_that_fill_the_limit_leave_a_few_places_to_new_ones():
+    worker, accepted_at = Worker(), [0.0] * 1000
+    worker.controller = Controller(worker.account, lambda: reversed(accepted_at))
+    worker.hold("a", 1000)
+    while worker.now < 60:
+        worker.tick(0.08)
+    assert worker.controller.is_refusing
+    while not worker.refuses("a"):
+        worker.hold("a", 1)
+        accepted_at.append(worker.now)
+    assert len(accepted_at) == 1065
+    del accepted_at[1000:]
+    assert not worker.refuses("a")
+    for _ in range(10):
+        worker.tick(0.15)
+    assert worker.refuses("a")

@@ -13,6 +13,8 @@ room than a new job, on disk and in memory.
 """
 
 import math
+from collections.abc import Callable, Iterable
+from itertools import islice
 from typing import NamedTuple
 
 from keelhaul.admission.account import Account
@@ -74,6 +76,9 @@ _FEW_JOBS = 8
 # Nor can this many small ones. Refusing them would not relieve a process that is late for other
 # work, such as another tenant's reads or large jobs.
 _FEW_SMALL_JOBS, _SMALL_TEXT_BYTES = 64, 1 << 20
+# So the jobs that are younger than this have as many places past the limit, or one for so many
+# jobs in flight. Long jobs that come that way add to the load slowly, and only up to this lateness.
+_SHORT_S, _JOBS_A_SPARE_PLACE, _SPARE_PLACES_BELOW_S = 10.0, 8, MOST_LATE_S / 2
 # Less than this in a few seconds cannot be the cause either.
 _MUCH_NEW_TEXT_BYTES = 4 << 20
 # The limit on jobs is fair enough until one tenant's are this many times the size of the others'.
@@ -138,8 +143,9 @@ _NEW_JOB = Demand()
 
 
 class Controller:
-    def __init__(self, account: Account) -> None:
-        self._account = account
+    def __init__(self, account: Account, newest: Callable[[], Iterable[float]] = tuple) -> None:
+        """`newest` gives the times at which the jobs in flight were accepted, the latest first."""
+        self._account, self._newest = account, newest
         # The partition's part of the unpacked text that the executors can hold.
         self.executors_bytes = 0
         self._most_jobs = math.inf
@@ -276,7 +282,18 @@ class Controller:
             return None
         if account.total_jobs < few and account.text_bytes[tenant] < _SMALL_TEXT_BYTES:
             return None
+        if self._has_place_beside_long_jobs(tenant):
+            return None
         return Refusal(FULL_OF_JOBS, 2.0, account.is_over_share(tenant))
+
+    def _has_place_beside_long_jobs(self, tenant: str) -> bool:
+        """Long streams can hold the whole limit, and refusing short jobs would not end them."""
+        account = self._account
+        if self._late_s > _SPARE_PLACES_BELOW_S or tenant in account.new_text_bytes:
+            return False
+        places = min(_FEW_SMALL_JOBS, account.total_jobs // _JOBS_A_SPARE_PLACE)
+        last = next(islice(self._newest(), places, None), math.inf)
+        return last < self._clock.ticked_at - _SHORT_S
 
     def _takes_others_cpu_with_text(self, tenant: str) -> bool:
         """A few large jobs cost more than many small ones, which the limit on jobs would refuse."""
