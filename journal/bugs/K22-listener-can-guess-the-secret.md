@@ -16,4 +16,7 @@ It costs what the old one did, 76 µs for each end, where `spake2` would have co
 During a rotation the two ends may have different first secrets. So the dialler offers a key and a proof for each of its first eight, and the listener uses its first. Trying them on one connection after another would have logged false refusals.
 Guessable secrets are still refused, since a stranger can guess online.
 
+**The old proof could not go altogether.** A sole voter's snapshot that still runs 0.6.0 or 0.7.0 learns that its disk is old only from a greeting, in its own handshake. Without one it served beside its cluster, which `test_snapshot_from_before_the_upgrade.py` caught.
+So a node still gives the old proof to a member's address that claims such a release, but never with a guessable secret on an exposed network. A cluster with such a secret loses that guard instead, until the secret is rotated.
+
 **Tests.** `tests/peers/test_proof_confirms_a_guess.py` shows that only the staked guess can be checked. `test_guessable_secrets.py` has the refusals.

@@ -3,13 +3,19 @@
 The manual promises that of callers. This asks the same of a listener at an address that is dialled.
 """
 
+import asyncio
 import socket
+from contextlib import closing, suppress
+from unittest.mock import Mock
 
 import pytest
+from support.scripted_server import until
 from support.site import CLUSTER, Site
 
 from keelhaul.config.schema import split_address
-from keelhaul.peers.link import FORMAT, framed
+from keelhaul.peers.link import EARLIER_FORMAT, FORMAT, framed
+from keelhaul.peers.mesh import Mesh, Security
+from keelhaul.peers.protocol import FULL_STOP
 from keelhaul.peers.sealing import OneTimeKey, Seal, point_for
 
 
@@ -49,3 +55,22 @@ def test_the_base_point_is_that_of_rfc_9380_and_never_on_the_twist():
     prime = 2**255 - 19
     for x in map(point_for, range(1, 50)):
         assert pow(x**3 + 486662 * x**2 + x, (prime - 1) // 2, prime) == 1
+
+
+@pytest.mark.parametrize("is_strong", [False, True])
+async def test_a_listener_that_claims_an_earlier_release_gets_its_proof_only_if_allowed(is_strong):
+    openings = []
+
+    async def answer(reader, writer):
+        with closing(writer), suppress(ConnectionError, asyncio.IncompleteReadError):
+            writer.write(framed(EARLIER_FORMAT + OneTimeKey(None).public))
+            openings.append((await reader.readexactly(4 + len(FORMAT)))[4:])
+
+    async with await asyncio.start_server(answer, "127.0.0.1", 0) as server:
+        address = server.sockets[0].getsockname()
+        mesh = Mesh(lambda: {1: (address,)}, bytes, Security(lambda: [b"secret"]), Mock())
+        mesh.may_warn_earlier_release = lambda: is_strong
+        dialling = asyncio.create_task(mesh.dial())
+        await until(lambda: len(openings) >= 3 and 1 in mesh.refusals)
+        dialling.cancel()
+    assert (EARLIER_FORMAT in openings) == is_strong and mesh.refusals[1] == FULL_STOP

@@ -33,9 +33,13 @@ class Agreement(NamedTuple):
 
 
 class OneTimeKey:
-    def __init__(self, secret: bytes) -> None:
+    def __init__(self, secret: bytes | None) -> None:
+        """With None it is a plain X25519 key, which lets the other end test guesses offline."""
         self._private = X25519PrivateKey.generate()
-        self.public = self._private.exchange(_base_point(secret))
+        if secret is None:
+            self.public = self._private.public_key().public_bytes_raw()
+        else:
+            self.public = self._private.exchange(_base_point(secret))
 
     def agree(self, theirs: bytes, *, dialled: bool) -> Agreement:
         """Raises `ValueError` for a key of the wrong size, or one that would fix the result."""
