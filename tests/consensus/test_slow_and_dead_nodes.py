@@ -151,8 +151,14 @@ def test_a_late_node_is_shown_as_up_and_a_lost_one_soon_as_down():
 
 @pytest.mark.parametrize(
     ("gap_s", "cpu_share", "ticks", "is_starved"),
-    [(0.31, 0.03, 20, True), (1.0, 0.03, 4, True), (0.31, 1.0, 200, False), (60.0, 0.0, 1, False)],
-    ids=["throttled", "throttled under load", "overloaded", "paused once"],
+    [
+        (0.31, 0.03, 20, True),
+        (1.0, 0.03, 4, True),
+        (0.1, 0.33, 60, True),
+        (0.31, 1.0, 200, False),
+        (60.0, 0.0, 1, False),
+    ],
+    ids=["throttled", "throttled under load", "held to a third", "overloaded", "paused once"],
 )
 def test_only_a_process_that_is_late_for_long_and_gets_little_cpu_is_starved(
     gap_s, cpu_share, ticks, is_starved

@@ -13,7 +13,9 @@ import psutil
 from keelhaul.admission.load import AIM_S
 from keelhaul.consensus.limits import TICK_S
 
-_LEAST_CPU_SHARE = 0.25
+# A process that is late by its own work uses a whole core. With less than the first share it would
+# do better elsewhere. With the second it still works its way through a backlog.
+_FED_CPU_SHARE, _LEAST_CPU_SHARE = 0.5, 0.25
 _AVERAGED_S = 3.0
 # One pause counts for no more than the first, however long it was. A starved process has one long
 # gap after another, and each of those counts for up to the second.
@@ -38,7 +40,7 @@ class Starvation:
         """Call on each tick, with the process's CPU time and how late its timers run."""
         gap_s, used_s = now - self._observed_at, cpu_s - self._cpu_s
         self._observed_at, self._cpu_s = now, cpu_s
-        is_starved = late_s > AIM_S and used_s < _LEAST_CPU_SHARE * gap_s
+        is_starved = late_s > AIM_S and used_s < _FED_CPU_SHARE * gap_s
         self.is_busy = late_s > AIM_S and used_s >= _LEAST_CPU_SHARE * max(gap_s, TICK_S)
         weight_s = min(gap_s, max(_MOST_WEIGHT_S, self._last_gap_s), _MOST_WEIGHT_IN_A_ROW_S)
         self._last_gap_s = gap_s
