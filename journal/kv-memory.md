@@ -221,7 +221,6 @@ The real clients had a fault of their own, which these runs did not meet. They t
 - A cold pool still admits too many requests whose outputs are long, since no speed is known yet.
 - Requests that are left unread show nothing where a model hides its reasoning. Streams that a
   server's own limit on requests holds up can make the guess too small, until hits raise it.
-- A cluster that restarts as a whole has no router to hand on the size, and may overfill its servers once.
 - Other clients' use of a server's memory is not read from its gauges.
 - A headerless turn bids as a whole job, and a session's turn as a small part of one. So the first
   kind wins the strong model's last room.

@@ -43,6 +43,7 @@ def test_past_the_limit_a_new_tenant_gets_only_a_few_branches(monkeypatch):
 
 
 def test_large_prompts_share_a_limit_and_give_their_room_back(monkeypatch):
+    monkeypatch.setattr("keelhaul.routing.kv_memory.FIRST_READING_S", 0.0)
     monkeypatch.setattr(branching, "_PROMPT_BYTES", 1 << 20)
     monkeypatch.setattr(branching, "_SMALL_PROMPT_BYTES", 1000)
     partition = ScriptedPartition(pool((4, 128)))
@@ -59,6 +60,7 @@ def test_large_prompts_share_a_limit_and_give_their_room_back(monkeypatch):
 
 
 def test_a_job_at_its_own_limit_sizes_only_the_prompts_that_it_starts(monkeypatch):
+    monkeypatch.setattr("keelhaul.routing.kv_memory.FIRST_READING_S", 0.0)
     monkeypatch.setattr("keelhaul.executor.run._BRANCHES_BYTES", 70_000)
     sized = []
     monkeypatch.setattr(branching, "_prompt_bytes", lambda _, step: sized.append(step) or 0)
@@ -72,6 +74,7 @@ def test_a_job_at_its_own_limit_sizes_only_the_prompts_that_it_starts(monkeypatc
 
 
 def test_large_prompts_for_one_model_leave_room_for_those_for_another(monkeypatch):
+    monkeypatch.setattr("keelhaul.routing.kv_memory.FIRST_READING_S", 0.0)
     monkeypatch.setattr(branching, "_PROMPT_BYTES", 1 << 20)
     monkeypatch.setattr(branching, "_SMALL_PROMPT_BYTES", 1000)
     partition = ScriptedPartition(pool((4, 128), (4, 128)))

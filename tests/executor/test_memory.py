@@ -1,7 +1,9 @@
+import pytest
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.admission.account import Account
 from keelhaul.admission.controller import Controller, Storage
+from keelhaul.routing.interface import Gauges
 
 MB = 1_000_000
 
@@ -73,3 +75,16 @@ def test_a_partition_admits_what_its_executors_can_hold():
     while not controller.refusal("a", Storage("", False, 0)):
         account.add("a", MB)
     assert 7_900 < account.total_jobs < 8_000
+
+
+@pytest.mark.parametrize("kv_tokens", [100_000, None])
+def test_a_cold_router_reads_a_servers_gauges_before_it_sends_a_backlog(kv_tokens):
+    partition = ScriptedPartition(pool((1, 16)))
+    executor = partition.add_executor()
+    for number in range(12):
+        partition.submit(f"{number} word" * 15_000, deadline_s=3000)
+    assert len(partition.sent) == 1
+    if kv_tokens:
+        executor.router.gauged(partition.now, "http://m0-0", Gauges(kv_tokens=kv_tokens))
+    partition.run(1.0)
+    assert 1 < len(partition.sent) <= 5 if kv_tokens else len(partition.sent) == 12

@@ -11,12 +11,14 @@ from keelhaul.routing.pool.prefill import QUICK_READING_S
 from keelhaul.routing.pool.prefixes import EDGES
 from keelhaul.routing.pool.prompts import Prefix
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import SILENCE_S, Run
+from keelhaul.routing.pool.work import SILENCE_S, Choice, Run, Step
 from keelhaul.routing.server_choice import memory_fit
 from keelhaul.routing.state import RouterState
 
 # A model's servers are asked for their memory only while it gets requests of this many tokens.
 LARGE_TOKENS, LARGE_FOR_S = 3000, 600.0
+# Further ones wait this long at most for the first answer.
+FIRST_READING_S = 0.5
 # No real server has less, so a gauge that says so is wrong.
 LEAST_TOKENS = 2048
 TICKS_PER_ROUND = 5
@@ -65,11 +67,24 @@ def note_start(state: RouterState, now: float, run: Run) -> None:
             memory.passing_tokens += run.passing_tokens
     if prefix is not None or memory.tokens < math.inf:
         memory.evict()
-    if step.prompt_chars / 4 + run.choice.tokens > LARGE_TOKENS:
+    if _is_large(step, run.choice):
         if now - model.had_large_at > LARGE_FOR_S:
             for each in model.servers:
                 state.read_gauges(now, each)
+            if server.gauges.read_at == -math.inf and not (model.has_known_memory or model.is_paid):
+                state.unmeasured[model] = now + FIRST_READING_S
         model.had_large_at = now
+
+
+def awaits_size(state: RouterState, now: float, step: Step, choice: Choice) -> bool:
+    """A cold router would otherwise send a whole backlog before its first gauges came back."""
+    if now >= state.unmeasured.get(choice.model, math.inf):
+        del state.unmeasured[choice.model]
+    return choice.model in state.unmeasured and _is_large(step, choice)
+
+
+def _is_large(step: Step, choice: Choice) -> bool:
+    return step.prompt_chars / 4 + choice.tokens > LARGE_TOKENS
 
 
 def _end_solitude(now: float, run: Run) -> None:

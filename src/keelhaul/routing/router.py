@@ -347,6 +347,7 @@ class PolicyRouter:
         if (known := self.state.servers.get(server) or self.state.leaving.get(server)) is not None:
             size = known.gauges.latest.kv_tokens
             known.gauges.note(now, gauges)
+            self.state.unmeasured.pop(known.model, None)
             if gauges.kv_tokens != size:
                 kv_memory.measure(self.state, known.model)
 

@@ -48,6 +48,8 @@ class RouterState:
         # Servers whose slots this router no longer holds, but that still run some of its requests.
         self.leaving: dict[str, Server] = {}
         self.model_ids = ModelIds()
+        # The models whose first gauges are awaited, each with until when.
+        self.unmeasured: dict[ModelState, float] = {}
         # When a model was last removed, and the most context of those that have gone lately.
         self.removed_at, self.removed_context_tokens = -math.inf, 0
         # The same time, not counting the change from a file's models to the cluster's at a start.

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 
 from keelhaul.config.permitted import step_objection
 from keelhaul.jobs.step_ids import title_of
+from keelhaul.routing import kv_memory
 from keelhaul.routing.attempts import (
     continuing,
     copies,
@@ -627,6 +628,9 @@ class Dispatcher:
 
     def _place(self, now: float, step: Step, choice: Choice) -> None:
         model = choice.model
+        if self._state.unmeasured and kv_memory.awaits_size(self._state, now, step, choice):
+            self.postpone(step, now + TICK_S / 2)
+            return
         if step.job.task.is_background:
             self._place_background(now, step, choice)
             return
