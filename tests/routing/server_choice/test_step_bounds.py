@@ -10,7 +10,7 @@ from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.records import Appended
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.trials import Trial
-from keelhaul.leader.drafts import Subscriber
+from keelhaul.leader.drafts import Addressee, Subscriber
 from keelhaul.leader.protocol import Watch
 from keelhaul.routing.interface import Completion, Failure, Fault
 from keelhaul.settings.changes import applied, first_settings
@@ -323,7 +323,9 @@ def test_a_request_outlasts_a_reload_that_gives_its_models_name_to_another(has_s
     (attempt,) = node.attempts
     attempt.model_id = old.name
     node.receive(
-        partition.now, "node", [Watch(job.record.key_hash, job.nonce, [Subscriber(None, 1)])]
+        partition.now,
+        "node",
+        [Watch(job.record.key_hash, job.nonce, [Subscriber(Addressee("n", 0, "n"), 1)])],
     )
     if has_streamed:
         node.drafted(attempt, 0, "Be")
