@@ -7,12 +7,13 @@ import shutil
 import time
 
 import pytest
+from support.disk_faults import flip_bit
 from support.faulty_bucket import NEEDS_WEED, objects, only_in_the_bucket
 from support.job_calls import ended
 from support.machines import machines_in, unique_answer
 from support.power_loss import Disk, TracedMachines, read_trace
 from support.recovering import back_up, recover, restore
-from support.stored_jobs import feed, files_holding, patiently
+from support.stored_jobs import feed, files_holding, only_archived, patiently
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -121,6 +122,31 @@ def test_a_turn_outlives_the_others_and_takes_their_text_with_it(tmp_path):
         assert within(60, lambda: not is_stored(m, ["n1"], ids))
         talk.go_on("n1", 1).check("n1")
         assert "raised an error" not in m.log("n1")
+
+
+@pytest.mark.slow
+def test_damage_costs_a_lone_node_only_what_it_held_and_can_be_deleted(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        talk = Conversation(m, 1).go_on("n1", 6)
+        ids = list(talk.sent)
+        only_archived(m, ["n1"], 1)
+        # A row names its job after its records, and a part's row comes before its job's.
+        (rows,) = files_holding(m.folder("n1"), ids[-1])
+        content = rows.read_bytes()
+        for at in content.rindex(ids[2].encode()), content.rindex(ids[5].encode()):
+            flip_bit(rows, at)
+        for at in content.index(ids[4].encode()), content.index(ids[5].encode()):
+            flip_bit(rows, at)
+
+        def statuses(query):
+            return [m.call("n1", f"/v1/jobs/{job_id}{query}")[0] for job_id in ids]
+
+        assert statuses("") == [200, 200, 503, 200, 200, 503]
+        assert statuses("?include=request") == [200, 200, 503, 200, 503, 503]
+        talk.delete("n1", [ids[2], ids[4], ids[5]])
+        talk.check("n1")
+        assert within(60, lambda: not is_stored(m, ["n1"], [each[1:] for each in ids[4:]]))
+        back_up(m, "n1")
 
 
 @pytest.mark.slow

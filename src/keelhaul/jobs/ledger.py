@@ -48,7 +48,7 @@ from keelhaul.jobs.records import (
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.session_table import SessionsImage, SessionTable
 from keelhaul.jobs.sessions import is_session_tag
-from keelhaul.jobs.shared_text import SharedText, SharedTextImage, row_of
+from keelhaul.jobs.shared_text import SharedText, SharedTextImage, key_hash_of, row_of
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.jobs.unstored import Unstored, UnstoredImage, UnstoredJob
 from keelhaul.jobs.uploads import Uploads
@@ -458,6 +458,8 @@ class Ledger:
                 job.created_at,
                 facts,
                 job.tags,
+                None,
+                b"" if job.place is None else key_hash_of(job.place),
             )
         )
 

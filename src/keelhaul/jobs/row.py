@@ -7,7 +7,7 @@ from keelhaul.jobs.records import Claim, Counted, Facts, Verdict
 # In place of the records of a row that no node could read. The rest is what its index knew,
 # so its tags are their hashes, in hex.
 LOST = b"?"
-# In place of a job's id, a part has one of these and then the id of the job that added it.
+# In place of a job's id, a part has one of these and then its name. See `shared_text.row_of`.
 PART_ID, UNSTORED_PART_ID = "text of ", "unstored text of "
 
 
@@ -32,6 +32,8 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     tags: tuple[str, ...] = ()
     # Of the row that a deletion erases.
     counted: Counted | None = None
+    # The key hash of a job's part, if it has one. Indexes keep it after the hashes of the tags.
+    part: bytes = b""
 
     def as_counted(self) -> Counted:
         return Counted(self.index, self.ended_s, self.tenant, self.facts)

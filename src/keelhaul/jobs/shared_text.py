@@ -9,6 +9,7 @@ import hashlib
 import math
 from collections import Counter, deque
 from collections.abc import Iterable
+from itertools import groupby
 
 import msgspec
 
@@ -20,8 +21,6 @@ MOST_DEPTH, MOST_CHILDREN = 256, 8
 _LONGEST_SPAN_S = 3600.0
 _KEY_HASH_BYTES = 16
 _PLACE_BYTES = 64 + MOST_DEPTH
-
-_decode_records = msgspec.msgpack.Decoder(tuple[Place, bytes]).decode
 
 
 def span_s(on_disk_s: float) -> float:
@@ -47,18 +46,28 @@ def path_to(place: Place) -> list[Place]:
 
 
 def row_of(index: int, time_s: float, part: Part) -> Row:
-    name = (UNSTORED_PART_ID if part.is_unstored else PART_ID) + part.job_id
-    records = msgspec.msgpack.encode((part.place, part.body))
-    return Row(index, part.key_hash, time_s, records, name, created_at=part.created_at)
-
-
-def unpack_part(row: Row) -> tuple[Place, bytes]:
-    return _decode_records(row.records)
+    """Its name is in the archive's index, so a part whose text is lost can still be deleted."""
+    place, kind = part.place, UNSTORED_PART_ID if part.is_unstored else PART_ID
+    runs = [f"{number}x{len(list(run))}" for number, run in groupby(place.path)]
+    name = " ".join([kind + part.job_id, "at", place.tree.hex(), repr(place.began_s), *runs])
+    return Row(index, part.key_hash, time_s, part.body, name, created_at=part.created_at)
 
 
 def owner_of(row: Row) -> str:
-    """The id of the job that added the part. A lost row has it too."""
-    return row.job_id.removeprefix(UNSTORED_PART_ID).removeprefix(PART_ID)
+    """The id of the job that added the part."""
+    return row.job_id.removeprefix(UNSTORED_PART_ID).removeprefix(PART_ID).partition(" at ")[0]
+
+
+def place_of_part(row: Row) -> Place:
+    tree, began_s, *runs = row.job_id.partition(" at ")[2].split()
+    counts = [map(int, run.split("x")) for run in runs]
+    path = b"".join([bytes([number]) * count for number, count in counts])
+    return Place(bytes.fromhex(tree), path, float(began_s))
+
+
+def part_of_lost_job(row: Row) -> bytes:
+    """What `Row.part` was, if it was set. Otherwise no part has this key hash."""
+    return bytes.fromhex("".join(row.tags[-2:]))
 
 
 class SharedTextImage(msgspec.Struct, frozen=True, array_like=True):

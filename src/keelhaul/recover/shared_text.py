@@ -14,7 +14,7 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.facts import place_of
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.records import Place
-from keelhaul.jobs.shared_text import SharedText, owner_of, span_s, unpack_part
+from keelhaul.jobs.shared_text import SharedText, owner_of, place_of_part, span_s
 from keelhaul.recover.merging import rows_of
 from keelhaul.storage.archive import Archive
 
@@ -29,8 +29,8 @@ def with_shared_text(checkpoint: Transfer, archive: Archive, shard: Shard) -> Tr
         through > shard.commit for _, through in archive.stub_ranges(shard.number)
     )
     for row in chain(rows_of(archive, shard.number), image.rows):
-        if row.is_part and not row.is_lost:
-            unheld[owner_of(row)] = unpack_part(row)[0]
+        if row.is_part:
+            unheld[owner_of(row)] = place_of_part(row)
         elif row.index > deleted.get(row.key_hash, 0):
             unheld.pop(row.job_id, None)
         if row.index > shard.commit:

@@ -263,8 +263,8 @@ def describe(row: Row, start: int, length: int, encoded: bytes, loss: int) -> tu
     tags = None
     if is_lost:
         tags = b"".join([bytes.fromhex(tag)[:_TAG_BYTES] for tag in row.tags])
-    elif row.tags:
-        tags = b"".join([_both_keys(tag, row.tenant) for tag in row.tags])
+    elif row.tags or row.part:
+        tags = b"".join([_both_keys(tag, row.tenant) for tag in row.tags]) + row.part
     listed = row.job_id, row.tenant, row.failed, row.created_at, row.workflow, tags
     return *place, 0, loss * is_lost, row.ended_s, *listed
 

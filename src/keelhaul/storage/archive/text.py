@@ -68,8 +68,8 @@ class Batch(NamedTuple):
 
 
 def encode_row(row: Row) -> bytes:
-    """A repair knows a row by its bytes, so only one that needs the last field has it."""
-    return _encode(row if row.counted else astuple(row)[:-1])
+    """A repair knows a row by its bytes, so only one that needs the last two fields has them."""
+    return _encode(row if row.part else astuple(row)[: -1 if row.counted else -2])
 
 
 def batches(path: Path, mark: int, start: int = 0) -> Iterator[Batch]:
