@@ -3,6 +3,7 @@
 import collections
 import json
 import math
+import re
 
 import toy
 from cluster import PRICES, TOKENS_PER_MINUTE
@@ -26,7 +27,7 @@ class Record:
             self.of[event["kind"]].append(event)
         self.options = self.of["options"][0]
         self.calls = {call["call"]: call for call in self.of["call"]}
-        self.call_of = {t["job"]: self.calls[t["call"]] for t in self.of["try"] if t["job"]}
+        self.call_of = {t["job"]: self.calls[t["call"]] for t in self.of["try"][::-1] if t["job"]}
         self.submitted = {job["ids"][0]: job for job in self.of["job"]}
         self.reads = collections.defaultdict(list)
         for read in self.of["read"]:
@@ -74,7 +75,7 @@ def clients_get_the_committed_text(record):
         if flaw := toy.flaw(record.calls[each["call"]]["prompt"], text, is_whole=each["is_whole"]):
             yield f"{each['job']} at {each['machine']}: {flaw}"
         read = record.last.get(each["job"])
-        if each["is_whole"] and read and [text] != list(map(whole_text, read["steps"])):
+        if each["is_whole"] and read and text not in list(map(whole_text, read["steps"])):
             yield f"{each['job']}: the client's answer is not the job's"
 
 
@@ -90,10 +91,12 @@ def requests_are_kept_as_sent(record):
 
 @check
 def one_key_is_one_job(record):
-    for call, count in collections.Counter(c["call"] for c in record.call_of.values()).items():
+    pairs = {(each["call"], each["job"]) for each in record.of["try"] if each["job"]}
+    for call, count in collections.Counter(call for call, _ in pairs).items():
         if count > 1:
             yield f"call {call} made {count} jobs"
     yield from (f"{job['ids']}" for job in record.of["job"] if len(set(job["ids"])) > 1)
+    yield from (f"{each}" for each in record.of["expected"] if each["got"] != each["wanted"])
 
 
 @check
@@ -162,12 +165,10 @@ def requests_are_answered(record):
         is_frozen = any(f["name"].startswith("pause") for f in faults)
         said = f"{each.get('path', each.get('call'))} at {each['machine']}: {each['status']}"
         reason = each.get("detail") or each.get("error") or ""
-        is_refusal = "busy" in f"{each.get('code')} {reason}"
+        is_refusal = re.search("busy|key_reused", f"{each.get('code')} {reason}")
         if each["kind"] == "request" and each["at"] - each["began"] > 12 and not is_frozen:
             yield f"{said} after {each['at'] - each['began']:.1f} s"
-        elif each["status"] in (400, 422, 500) or (
-            each["status"] in (503, 504) and not (faults or is_refusal)
-        ):
+        elif not is_refusal and each["status"] in (400, 422, 500, *(() if faults else (503, 504))):
             yield f"{said} {reason}"
 
 

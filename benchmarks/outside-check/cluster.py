@@ -13,12 +13,17 @@ from pathlib import Path
 import aiohttp
 import psutil
 import tomli_w
+from protocols import CHAT_TOOL
 
 HERE = Path(__file__).parent
 TENANTS = "ann", "bob", "limited", "payer"
 TOKENS_PER_MINUTE = 4000
 PRICES = {"input": 1000.0, "output": 4000.0}
 MOST_PARTITIONS = 8
+WORKFLOW_STEPS = [
+    *[{"instruction": "[words=8 pace=30 call=1]", "tools": [CHAT_TOOL]}] * 2,
+    {"instruction": "[words=20 pace=30]"},
+]
 SERVER_KINDS = "counts", "counts", "counts-late", "counts", "restarts"
 
 
@@ -99,6 +104,7 @@ class Cluster:
             "keys": [{"token": key_of("operator")}]
             + [{"token": key_of(tenant), "tenant": tenant} for tenant in TENANTS],
             "tenants": [{"name": "limited", "tokens_per_minute": TOKENS_PER_MINUTE}],
+            "workflows": [{"name": "review", "steps": WORKFLOW_STEPS}],
             "nodes": [
                 {
                     "name": node,

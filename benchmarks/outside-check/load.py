@@ -5,7 +5,7 @@ import secrets
 
 import toy
 from clients import PASSING, summary
-from protocols import PARAMETERS, PROTOCOLS, Turn
+from protocols import CHAT_TOOL, PROTOCOLS, Turn
 
 # What becomes of a conversation's turns.
 FATES = "kept", "some deleted", "previous deleted", "all deleted", "some erased", "some unstored"
@@ -26,6 +26,7 @@ class Load:
         options = self.options
         users = [self.agent] * options.agents + [self.stream] * options.streams
         users += [self.job] * options.jobs + [self.reader, self.reader, self.limited, self.payer]
+        users += [self.workflow] * options.jobs * (not options.upgrade_from)
         await asyncio.gather(*map(self.repeat, users))
 
     async def repeat(self, user):
@@ -161,10 +162,9 @@ class Load:
         """Several steps, of which some call a tool and wait for its result."""
         random, clients = self.random, self.clients
         tenant, text = random.choice(["ann", "bob"]), toy.user_text(random.choice([100, 20_000]))
-        tool = {"type": "function", "function": {"name": "look", "parameters": PARAMETERS}}
         steps = [
             {"instruction": toy.user_text(1) + self.order(tenant, random.randint(4, 40), call=True)}
-            | ({"tools": [tool]} if self.chance(0.3) else {})
+            | ({"tools": [CHAT_TOOL]} if self.chance(0.3) else {})
             for _ in range(random.randint(2, 5))
         ]
         key = {"Idempotency-Key": secrets.token_hex(8)}
@@ -190,6 +190,41 @@ class Load:
             seen += [step["text"], step["arguments"], results.get(place, "")]
         about = {"input": toy.digest(text), "prompts": prompts}
         self.record("job", ids=ids, tenant=tenant, **about)
+
+    async def workflow(self):
+        """A chat whose job waits twice for a tool. Two results race under each later key."""
+        tenant, name = self.random.choice(["ann", "bob"]), self.random.choice(list(PROTOCOLS))
+        session = {"Keelhaul-Session": secrets.token_hex(6)} if self.chance(0.5) else {}
+        turns, call_id, sent = [], "", []
+
+        def body(asked):
+            return {"model": "review", **PROTOCOLS[name].body(asked, False)}
+
+        for rivals in 1, 2, 2:
+            headers = session | {"Idempotency-Key": secrets.token_hex(8)}
+            size = self.random.choice([100, 12_000])
+            asks = [[*turns, Turn("user", toy.user_text(size), call_id)] for _ in range(rivals)]
+            calls = [self.call(tenant, name, asked, body(asked), headers) for asked in asks]
+            answers = zip(asks, await asyncio.gather(*calls), strict=True)
+            won = [(asked, answer) for asked, answer in answers if answer]
+            self.record("expected", what="answers under one key", wanted=1, got=len(won))
+            if not won:
+                return
+            asked, answer = won[0]
+            turns, call_id = [*asked, answer], answer.call_id
+            sent.append((asked, headers, answer))
+
+        async def expect(what, asked, headers, wanted):
+            path = PROTOCOLS[name].path
+            reply, about = await self.clients.surely(tenant, "POST", path, body(asked), headers)
+            self.record("expected", what=what, wanted=wanted, got=about["code"] or reply["id"])
+
+        asked, headers, answer = self.random.choice(sent)
+        await expect("a repeat", asked, headers, answer.id)
+        await expect("another body", [Turn("user", toy.user_text(9))], headers, "key_reused")
+        if self.chance(0.5):
+            await self.clients.delete(tenant, answer.job)
+            await expect("a repeat after the deletion", asked, headers, "key_ended")
 
     async def reader(self):
         """Reads a job's request back, which is most often that of a recent job."""

@@ -5,6 +5,7 @@ import re
 from dataclasses import dataclass, field
 
 PARAMETERS = {"type": "object", "properties": {"query": {"type": "string"}}, "required": ["query"]}
+CHAT_TOOL = {"type": "function", "function": {"name": "look", "parameters": PARAMETERS}}
 
 
 @dataclass
@@ -36,7 +37,7 @@ class Chat:
     path = "/v1/chat/completions"
 
     def body(self, turns, has_tools):
-        tools = [{"type": "function", "function": {"name": "look", "parameters": PARAMETERS}}]
+        tools = [CHAT_TOOL]
         return {
             "messages": list(map(self.message, turns)),
             **({"tools": tools} if has_tools else {}),
