@@ -74,6 +74,10 @@ def clients_get_the_committed_text(record):
         text = whole_text(each) if each["is_whole"] else each["text"]
         if flaw := toy.flaw(record.calls[each["call"]]["prompt"], text, is_whole=each["is_whole"]):
             yield f"{each['job']} at {each['machine']}: {flaw}"
+        if flaw := toy.flaw_in_reasoning(each["reasoning"], text):
+            yield f"{each['job']} at {each['machine']}: {flaw}"
+        if each["sequence"] != sorted(set(each["sequence"])):
+            yield f"{each['job']} at {each['machine']}: its sequence numbers do not rise"
         read = record.last.get(each["job"])
         if each["is_whole"] and read and text not in list(map(whole_text, read["steps"])):
             yield f"{each['job']}: the client's answer is not the job's"
@@ -115,8 +119,9 @@ def jobs_end_for_a_reason(record):
         call, code = record.call_of.get(job, {}), (read["error"] or {}).get("code")
         if read.get("audit") and read["state"] not in ("completed", "failed"):
             yield f"{job} never ended"
+        is_keyed = job in record.submitted or "Idempotency-Key" in call.get("headers", ())
         is_excused = (
-            (code == "cancelled" and call and "Idempotency-Key" not in call["headers"])
+            (code == "cancelled" and not is_keyed)
             or (code == "timed_out" and "budget" in read["error"]["message"])
             # A live step fails with its server if it cannot be continued.
             or (code == "unusable_output" and "had begun to stream" in read["error"]["message"])
@@ -325,6 +330,7 @@ def figures(events):
         "deleted": len(record.deleted),
         "reads": len(record.of["read"]),
         "streams": len(streams),
+        "resumed": sum(max(each.get("connections", 0) - 1, 0) for each in streams),
         "joined": sum(step["joined"] for read in record.last.values() for step in read["steps"]),
         "ended in an error": len(broken),
         "faults": len(record.of["fault"]),

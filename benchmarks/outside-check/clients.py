@@ -111,6 +111,13 @@ class Clients:
         self.record("try", call=call["call"], job=answer.job, **about, **vars(answer))
         return answer, status
 
+    async def resumed_chat(self, way, call, body, headers):
+        answer, began = Answer(), time.time()
+        status = await way(self, call, body, headers, answer)
+        about = {"machine": way.__name__, "began": began, "status": status}
+        self.record("try", call=call["call"], job=answer.job, **about, **vars(answer))
+        return answer, status
+
     async def delete(self, tenant, job):
         self.record("deleting", jobs=[job])
         _, about = await self.surely(tenant, "DELETE", f"/v1/jobs/{job}")

@@ -6,6 +6,7 @@ import secrets
 import toy
 from clients import PASSING, summary
 from protocols import CHAT_TOOL, PROTOCOLS, Turn
+from resuming import by_cursor, by_sdk, by_sequence_number
 
 # What becomes of a conversation's turns.
 FATES = "kept", "some deleted", "previous deleted", "all deleted", "some erased", "some unstored"
@@ -40,15 +41,18 @@ class Load:
     def order(self, tenant, words, *, call=False, think=0):
         return f" [words={words} pace=30 call={int(call)} think={think} who={tenant}]"
 
-    async def call(self, tenant, protocol, turns, body, headers, *, tries=40, hang_up_s=None):
+    async def call(self, tenant, protocol, turns, body, headers, *, hang_up_s=None, way=None):
         """Repeats a call that has a key until it is answered. Gives the answer, or None."""
         texts = texts_of(turns)
         call = {"call": secrets.token_hex(6), "tenant": tenant, "protocol": protocol}
         options = {name: body.get(name) for name in ("stream", "store", "previous_response_id")}
         about = {"prompt": toy.digest(*texts), "marks": toy.marks(*texts), "headers": headers}
         self.record("call", **call, **about, **options, tools="tools" in body)
-        for _ in range(tries if "Idempotency-Key" in headers else 1):
-            answer, status = await self.clients.chat(call, body, headers, hang_up_s)
+        for _ in range(40 if "Idempotency-Key" in headers else 1):
+            if way:
+                answer, status = await self.clients.resumed_chat(way, call, body, headers)
+            else:
+                answer, status = await self.clients.chat(call, body, headers, hang_up_s)
             if answer.job:
                 self.jobs[answer.job] = tenant
             if answer.is_whole:
@@ -136,13 +140,18 @@ class Load:
     async def stream(self):
         random = self.random
         tenant, protocol = random.choice(["ann", "bob"]), random.choice(list(PROTOCOLS))
-        think, has_tools = random.choice([0, 0, 0, 30]), self.chance(0.5)
+        think, has_tools = random.choice([0, 0, 60]), self.chance(0.5)
         order = self.order(tenant, random.randint(60, 250), call=self.chance(0.5), think=think)
         turns = [Turn("user", toy.user_text(random.choice([100, 3000])) + order)]
         body = {"model": "auto", "stream": True, **PROTOCOLS[protocol].body(turns, has_tools)}
         headers = {"Idempotency-Key": secrets.token_hex(8)} if self.chance(0.7) else {}
         hang_up_s = random.uniform(0.1, 2) if self.chance(0.1) else None
-        await self.call(tenant, protocol, turns, body, headers, hang_up_s=hang_up_s)
+        ways = [None, by_cursor, by_sdk, *[by_sequence_number] * (protocol == "responses")]
+        way = None
+        if not self.options.upgrade_from:
+            body |= PROTOCOLS[protocol].asks_for_reasoning if self.chance(0.6) else {}
+            way = random.choice(ways) if headers else None
+        await self.call(tenant, protocol, turns, body, headers, hang_up_s=hang_up_s, way=way)
 
     async def small_call(self, tenant, model):
         turns = [
@@ -150,7 +159,7 @@ class Load:
         ]
         body = {"model": model, "max_tokens": 30, "timeout_s": 20}
         body |= PROTOCOLS["chat"].body(turns, False)
-        await self.call(tenant, "chat", turns, body, {}, tries=1)
+        await self.call(tenant, "chat", turns, body, {})
 
     async def limited(self):
         await self.small_call("limited", "auto")

@@ -39,10 +39,11 @@ def deltas(prompt, order, stem, *, is_greedy, has_tools):
     """One for each token that follows the stem."""
     words, total = toy.WORD.findall(stem), int(order.get("words", 12))
     call_from = total - CALL_WORDS if has_tools and order.get("call") == "1" else total
-    for _ in range(0 if stem else int(order.get("think", 0))):
-        yield {"reasoning_content": f"r{secrets.token_hex(4)} "}
+    attempt, thoughts = secrets.token_hex(3), 0 if stem else int(order.get("think", 0))
+    for place in range(thoughts):
+        yield {"reasoning_content": toy.thought(attempt, place, thoughts)}
     for place in range(len(words), total):
-        draw = "000000" if is_greedy else None
+        draw = "000000" if is_greedy else None if place else attempt
         words.append(toy.next_word(prompt, words, is_last=place == total - 1, draw=draw))
         token = toy.spelled(words[-1], place)
         if place < call_from:
@@ -84,7 +85,7 @@ class Server:
         prompt, name = toy.digest(*texts), secrets.token_hex(6)
         limit = body.get("max_tokens") or body.get("max_completion_tokens")
         about = {"who": order.get("who"), "salt": body.get("cache_salt"), "limit": limit}
-        self.note(kind="began", request=name, prompt=prompt, stem=len(stem), **about)
+        self.note(kind="began", request=name, prompt=prompt, stem=len(stem), think=order.get("think"), **about)
         is_greedy = body.get("temperature") == 0
         tokens = list(deltas(prompt, order, stem, is_greedy=is_greedy, has_tools=bool(tools)))
         is_whole = False

@@ -3,6 +3,7 @@
 import json
 import re
 from dataclasses import dataclass, field
+from types import MappingProxyType
 
 PARAMETERS = {"type": "object", "properties": {"query": {"type": "string"}}, "required": ["query"]}
 CHAT_TOOL = {"type": "function", "function": {"name": "look", "parameters": PARAMETERS}}
@@ -25,6 +26,7 @@ class Answer(Turn):
     reasoning: str = ""
     is_whole: bool = False
     error: str | None = None
+    connections: int = 0
     sequence: list = field(default_factory=list)
 
     @property
@@ -35,6 +37,7 @@ class Answer(Turn):
 
 class Chat:
     path = "/v1/chat/completions"
+    asks_for_reasoning = MappingProxyType({"include_reasoning": True})
 
     def body(self, turns, has_tools):
         tools = [CHAT_TOOL]
@@ -68,6 +71,7 @@ class Chat:
 
 class Responses:
     path = "/v1/responses"
+    asks_for_reasoning = MappingProxyType({"reasoning": {"summary": "auto"}})
 
     def body(self, turns, has_tools):
         tools = [{"type": "function", "name": "look", "parameters": PARAMETERS}]
@@ -110,6 +114,7 @@ class Responses:
 
 class Messages:
     path = "/v1/messages"
+    asks_for_reasoning = MappingProxyType({"thinking": {"type": "enabled", "budget_tokens": 1024}})
 
     def body(self, turns, has_tools):
         tools = {"tools": [{"name": "look", "input_schema": PARAMETERS}]} if has_tools else {}
@@ -135,6 +140,8 @@ class Messages:
                 if block["type"] == "tool_use":
                     answer.call_id, answer.arguments = block["id"], json.dumps(block["input"])
             return
+        if kind in ("text", "thinking", "input_json"):
+            return  # The SDK's helper adds these.
         answer.id = event.get("message", {}).get("id", answer.id) if kind != "error" else answer.id
         answer.call_id = event.get("content_block", {}).get("id", answer.call_id)
         answer.text += delta.get("text", "")

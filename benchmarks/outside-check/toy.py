@@ -42,6 +42,24 @@ def spelled(word, place):
     return space + word + {"1": "é", "2": "🙂", "3": '"\\'}.get(word[-2], "")
 
 
+def thought(attempt, place, total):
+    return f"r{attempt}-{place}-{total} "
+
+
+def flaw_in_reasoning(reasoning, text):
+    """Each attempt's must run from its start. The last must be whole, and have led to the text."""
+    attempt, place, total = None, 0, 0
+    for word in reasoning.split():
+        if not (parts := re.fullmatch(r"r(\w+)-(\d+)-(\d+)", word)):
+            return f"its reasoning has {word!r}"
+        if int(parts[2]) != (place if parts[1] == attempt else 0):
+            return f"its reasoning has {word} after {place} words of {attempt}"
+        attempt, place, total = parts[1], int(parts[2]) + 1, int(parts[3])
+    if attempt and text and (place < total or text[1:7] != attempt):
+        return f"its reasoning ends after {place} words of {attempt}, and its text is {text[:7]}"
+    return None
+
+
 def flaw(prompt, text, *, is_whole):
     """Why the text cannot be an answer to the prompt with this digest, or its start."""
     words = WORD.findall(text)
