@@ -15,7 +15,7 @@ def tag_of(content):
 
 class Bucket:
     def __init__(self):
-        self.objects = {}
+        self.objects, self.is_down = {}, False
 
     async def start(self, port):
         app = web.Application(client_max_size=256 << 20)
@@ -31,6 +31,8 @@ class Bucket:
 
     async def answer(self, request):
         key, body = request.match_info["key"].lstrip("/"), await request.read()
+        if self.is_down:
+            return web.Response(status=503)
         if not key:
             return self.delete(body.decode()) if request.method == "POST" else self.list(request)
         old = self.objects.get(key)

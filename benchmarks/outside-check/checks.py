@@ -9,8 +9,8 @@ import toy
 from cluster import PRICES, TOKENS_PER_MINUTE
 
 UNSTORED_S = 900
-# The time that the manual gives deleted text to leave the log, and some slack.
-ERASED_S = 140
+# The times that the manual gives deleted text to leave the log and the archive, and some slack.
+ERASED_S, ERASED_FROM_ARCHIVE_S = 140, 10
 CRASHES = "kill", "kill-worker", "kill-all", "wipe", "restore"
 CHECKS = []
 
@@ -164,6 +164,23 @@ def lists_and_feeds_hold_each_job_once(record):
 
 
 @check
+def reports_count_each_job_once(record):
+    calls = [*record.of["call"], *record.of["job"]]
+    most = len(record.last) + len(
+        record.calls.keys()
+        - {t["call"] for t in record.of["try"] if t["job"] or t["status"] in (422, 429, 503)}
+    )
+    for report in record.of["report"]:
+        ended = {row["name"]: row["ended"] for row in report["rows"]}
+        kept = sum(not record.may_be_gone(job, report["at"]) for job in record.last)
+        if (
+            ended.keys() - {call["tenant"] for call in calls}
+            or not kept <= sum(ended.values()) <= most
+        ):
+            yield f"{report['machine']} reports {ended}, of {len(record.last)} jobs"
+
+
+@check
 def requests_are_answered(record):
     for each in record.of["request"] + record.of["try"]:
         faults = record.faults_near(each["began"], each["at"])
@@ -294,10 +311,11 @@ def text_leaves_the_disks_with_its_last_job(record):
         kept_s *= 2.15 if kept_s == record.options["retention"] else 1
         gone = min(record.deleted.get(job, math.inf), ended + kept_s)
         for mark in call["marks"] + toy.marks(*(t["text"] + t["arguments"] for t in tries[name])):
-            until[mark] = max(until[mark], gone + ERASED_S)
+            until[mark] = max(until[mark], gone)
     for scan in record.of["disk"]:
         for file, marks in scan["files"].items():
-            if left := [mark for mark in marks if until.get(mark, math.inf) < scan["began"]]:
+            due = scan["began"] - (ERASED_S if "/log/" in file else ERASED_FROM_ARCHIVE_S)
+            if left := [mark for mark in marks if until.get(mark, math.inf) < due]:
                 yield f"{scan['node']}/{file} still has {len(left)} texts, such as {left[0]}"
     for scan in record.of["bucket"]:
         if scan["is_emptied"] and scan["row_bytes"] > 400 * len(record.last):

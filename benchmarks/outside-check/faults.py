@@ -9,7 +9,7 @@ import time
 class Faults:
     def __init__(self, cluster, record, random):
         self.cluster, self.record, self.random = cluster, record, random
-        self.processes = cluster.processes
+        self.processes, self.backups = cluster.processes, []
 
     async def run(self, name):
         """A name may choose its target, as in `kill:n0`."""
@@ -116,6 +116,7 @@ class Faults:
         for _ in range(20):
             argv = "backup", "--data", self.cluster.data(node), "--to", backup
             if (outcome := await self.cluster.command(*argv))[0] == 0:
+                self.backups.append(backup)
                 return backup
             self.record("refused backup", output=outcome[1])
             await asyncio.sleep(2)
@@ -150,13 +151,14 @@ class Faults:
         await self.command("repartition", "--partitions", self.cluster.partitions)
 
     async def recover(self):
-        """Loses every disk, and goes on with one node from two backups."""
+        """Loses every disk, and goes on with one node. It has an old backup, and another a new one."""
         cluster = self.cluster
-        first, second = [await self.back_up(node) for node in cluster.nodes[:2]]
+        node = cluster.nodes[0]
+        first = next((each for each in self.backups if each.name.startswith(node)), None)
+        first, second = first or await self.back_up(node), await self.back_up(cluster.nodes[1])
         await self.end(cluster.machines, signal.SIGKILL)
         shutil.rmtree(cluster.folder / "data")
         (cluster.folder / "data").mkdir()
-        node = cluster.nodes[0]
         await self.command("restore", "--from", first, "--data", cluster.data(node))
         # The relays answer on the old nodes' ports, so those seem to be up.
         await self.command("recover", "--force", "--data", cluster.data(node), "--from", second)

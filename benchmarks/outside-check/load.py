@@ -90,7 +90,7 @@ class Load:
             size = random.choice([100, 3000, 9000, 30_000] if turns else [500, 12_000, 70_000])
             think = random.choice([0, 0, 0, 6])
             order = self.order(
-                tenant, random.choice([3, 9, 30]), call=self.chance(0.7), think=think
+                tenant, random.choice([3, 9, 30] * 8 + [400]), call=self.chance(0.7), think=think
             )
             asked = [
                 *turns,
@@ -205,6 +205,8 @@ class Load:
         tenant, name = self.random.choice(["ann", "bob"]), self.random.choice(list(PROTOCOLS))
         session = {"Keelhaul-Session": secrets.token_hex(6)} if self.chance(0.5) else {}
         turns, call_id, sent = [], "", []
+        if self.chance(0.7):
+            turns = [Turn("user", toy.user_text(9000)), Turn("assistant", toy.user_text(99))]
 
         def body(asked):
             return {"model": "review", **PROTOCOLS[name].body(asked, False)}
@@ -222,12 +224,15 @@ class Load:
             asked, answer = won[0]
             turns, call_id = [*asked, answer], answer.call_id
             sent.append((asked, headers, answer))
+            await asyncio.sleep(self.random.choice([0, 0, 0, 12]) * bool(call_id))
 
         async def expect(what, asked, headers, wanted):
             path = PROTOCOLS[name].path
             reply, about = await self.clients.surely(tenant, "POST", path, body(asked), headers)
             self.record("expected", what=what, wanted=wanted, got=about["code"] or reply["id"])
 
+        if self.options.retention < 300:
+            return  # The keys may expire during a fault.
         asked, headers, answer = self.random.choice(sent)
         await expect("a repeat", asked, headers, answer.id)
         await expect("another body", [Turn("user", toy.user_text(9))], headers, "key_reused")

@@ -85,7 +85,14 @@ class Server:
         prompt, name = toy.digest(*texts), secrets.token_hex(6)
         limit = body.get("max_tokens") or body.get("max_completion_tokens")
         about = {"who": order.get("who"), "salt": body.get("cache_salt"), "limit": limit}
-        self.note(kind="began", request=name, prompt=prompt, stem=len(stem), think=order.get("think"), **about)
+        self.note(
+            kind="began",
+            request=name,
+            prompt=prompt,
+            stem=len(stem),
+            think=order.get("think"),
+            **about,
+        )
         is_greedy = body.get("temperature") == 0
         tokens = list(deltas(prompt, order, stem, is_greedy=is_greedy, has_tools=bool(tools)))
         is_whole = False

@@ -101,6 +101,10 @@ PLANTS = {
         checks.lists_and_feeds_hold_each_job_once,
         lambda r: r.of["listing"][0]["jobs"].append(r.of["listing"][0]["jobs"][0]),
     ),
+    "a report counts twice": (
+        checks.reports_count_each_job_once,
+        lambda r: [row.update(ended=2 * row["ended"]) for row in r.of["report"][0]["rows"]],
+    ),
     "a sound cluster refuses": (checks.requests_are_answered, refuse_a_call),
     "a sound cluster breaks a stream": (checks.streams_break_only_in_faults, break_a_stream),
     "a server is overfilled": (checks.servers_are_not_overfilled, overfill),

@@ -117,6 +117,9 @@ class Run:
             began, listed = time.time(), await self.clients.pages(path, node)
             self.record("listing", path=path, machine=node, began=began, jobs=listed)
             jobs.update(listed)
+        path = "/v1/report?by=tenant"
+        report, _ = await self.clients.surely("operator", "GET", path, machine=node)
+        self.record("report", machine=node, **report)
         read = functools.partial(self.clients.read, "operator", machine=node, audit=True)
         await in_batches(lambda job: read(job, "?include=request"), list(jobs))
 
