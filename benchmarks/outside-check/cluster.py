@@ -127,7 +127,7 @@ class Cluster:
                 "endpoint": f"http://127.0.0.1:{self.port + 19}",
                 "access_key": "check",
                 "secret_key": "check",
-                "local_s": 10,
+                "local_s": 20,
             }
         (path := self.folder / f"{machine}.toml").write_text(tomli_w.dumps(config))
         return path

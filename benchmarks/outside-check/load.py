@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from dataclasses import replace
 
 import toy
 from clients import PASSING, summary
@@ -87,6 +88,12 @@ class Load:
                 break
             if len(turns) > 2 and self.chance(0.1):
                 turns = turns[: 2 * random.randrange(1, len(turns) // 2)]
+            elif turns and self.chance(0.15):
+                # An agent rewrites an earlier message, as when it shortens a tool's result.
+                old = turns[place := 2 * random.randrange(len(turns) // 2)]
+                words = old.text.split(" ")
+                words[random.randrange(len(words))] = toy.user_text(1)
+                turns = [*turns[:place], replace(old, text=" ".join(words)), *turns[place + 1 :]]
             size = random.choice([100, 3000, 9000, 30_000] if turns else [500, 12_000, 70_000])
             think = random.choice([0, 0, 0, 6])
             order = self.order(
@@ -141,7 +148,9 @@ class Load:
         random = self.random
         tenant, protocol = random.choice(["ann", "bob"]), random.choice(list(PROTOCOLS))
         think, has_tools = random.choice([0, 0, 60]), self.chance(0.5)
-        order = self.order(tenant, random.randint(60, 250), call=self.chance(0.5), think=think)
+        order = self.order(
+            tenant, random.randint(60, self.options.words), call=self.chance(0.5), think=think
+        )
         turns = [Turn("user", toy.user_text(random.choice([100, 3000])) + order)]
         body = {"model": "auto", "stream": True, **PROTOCOLS[protocol].body(turns, has_tools)}
         headers = {"Idempotency-Key": secrets.token_hex(8)} if self.chance(0.7) else {}
@@ -171,9 +180,13 @@ class Load:
         """Several steps, of which some call a tool and wait for its result."""
         random, clients = self.random, self.clients
         tenant, text = random.choice(["ann", "bob"]), toy.user_text(random.choice([100, 20_000]))
+        lengths = 4, 10, 20, 40, self.options.words
         steps = [
-            {"instruction": toy.user_text(1) + self.order(tenant, random.randint(4, 40), call=True)}
-            | ({"tools": [CHAT_TOOL]} if self.chance(0.3) else {})
+            {
+                "instruction": toy.user_text(1)
+                + self.order(tenant, random.choice(lengths), call=True)
+            }
+            | ({"tools": [CHAT_TOOL]} if self.chance(0.3) and not self.options.upgrade_from else {})
             for _ in range(random.randint(2, 5))
         ]
         key = {"Idempotency-Key": secrets.token_hex(8)}

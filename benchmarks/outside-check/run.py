@@ -46,13 +46,13 @@ def parse_options():
     option("--settle", type=float, default=0, help="seconds to wait before the disks are searched")
     option("--recover", action="store_true", help="then recover from backups, and read all again")
     option("--empty", action="store_true", help="then delete every job, and search the disks again")
-    option("--bucket", action="store_true", help="move ended jobs to a bucket after 10 s")
+    option("--bucket", action="store_true", help="move ended jobs to a bucket after 20 s")
     option("--retention", type=int, default=86400, help="the cluster's retention_s")
     option("--budget", type=float, default=8.0, help="the paid model's; a call costs about 0.12")
     option("--breaks", type=float, default=0.0, help="the share of replies that servers break off")
     option("--think-s", type=float, default=1.0, help="an agent's longest pause between turns")
     counts = {"nodes": 3, "runners": 1, "workers": 2, "partitions": 2, "models": 1, "servers": 5}
-    counts |= {"slots": 8, "agents": 10, "turns": 20, "streams": 8, "jobs": 3}
+    counts |= {"slots": 8, "agents": 10, "turns": 20, "streams": 8, "jobs": 3, "words": 250}
     for name, default in counts.items():
         option(f"--{name}", type=int, default=default, help="how many")
     return parser.parse_args()
