@@ -52,6 +52,9 @@ class Clients:
         url, timeout = self.cluster.url(machine) + path, aiohttp.ClientTimeout(patience_s)
         return self.http.request(method, url, json=body, headers=headers, timeout=timeout)
 
+    def drops_now(self):
+        return self.random.random() < self.cluster.options.drops
+
     def any_machine(self):
         return self.random.choice(self.cluster.machines)
 

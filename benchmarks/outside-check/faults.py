@@ -5,6 +5,8 @@ import shutil
 import signal
 import time
 
+ON_NODES = "wipe", "restore", "cut-link", "damage", "back-up"
+
 
 class Faults:
     def __init__(self, cluster, record, random):
@@ -14,7 +16,7 @@ class Faults:
     async def run(self, name):
         """A name may choose its target, as in `kill:n0`."""
         name, _, target = name.partition(":")
-        on_servers, on_nodes = name.endswith("server"), name in ("wipe", "restore", "cut-link")
+        on_servers, on_nodes = name.endswith("server"), name in ON_NODES
         cluster = self.cluster
         choices = cluster.servers if on_servers else cluster.nodes if on_nodes else cluster.machines
         target, began = target or self.random.choice(choices), time.time()
@@ -108,6 +110,15 @@ class Faults:
         await self.end([node], signal.SIGKILL)
         shutil.rmtree(self.cluster.data(node))
         self.cluster.start(node)
+
+    async def damage(self, node):
+        """Overwrites a few bytes in each of the node's files of ended jobs."""
+        for path in self.cluster.data(node).rglob("*.rows"):
+            with path.open("r+b") as file:
+                for _ in range(5):
+                    file.seek(self.random.randrange(path.stat().st_size or 1))
+                    file.write(b"?" * 8)
+        await self.a_while()
 
     async def back_up(self, node):
         backup = self.cluster.folder / "backups" / f"{node}-{time.time_ns()}"

@@ -83,21 +83,27 @@ class Load:
         is_chain = protocol == "responses" and self.chance(0.6) and not self.options.upgrade_from
         is_keyed, has_tools = self.chance(0.8 if session else 0.3), self.chance(0.8)
         turns, answers, deletions = [], [], []
-        for _ in range(random.randint(3, self.options.turns)):
+        most = self.options.turns
+        for _ in range(random.randint(most // 2, most)):
             if self.is_over:
                 break
-            if len(turns) > 2 and self.chance(0.1):
+            if len(turns) > 2 and self.chance(2 / most**1.2):
                 turns = turns[: 2 * random.randrange(1, len(turns) // 2)]
-            elif turns and self.chance(0.15):
+            elif turns and self.chance(4 / most**1.2):
                 # An agent rewrites an earlier message, as when it shortens a tool's result.
                 old = turns[place := 2 * random.randrange(len(turns) // 2)]
                 words = old.text.split(" ")
                 words[random.randrange(len(words))] = toy.user_text(1)
                 turns = [*turns[:place], replace(old, text=" ".join(words)), *turns[place + 1 :]]
-            size = random.choice([100, 3000, 9000, 30_000] if turns else [500, 12_000, 70_000])
+            size = random.choice(
+                [100] * (most // 8) + [3000, 9000, 30_000] if turns else [500, 12_000, 70_000]
+            )
             think = random.choice([0, 0, 0, 6])
             order = self.order(
-                tenant, random.choice([3, 9, 30] * 8 + [400]), call=self.chance(0.7), think=think
+                tenant,
+                random.choice([3] * most + [9, 9, 30, 30, 400]),
+                call=self.chance(0.7),
+                think=think,
             )
             asked = [
                 *turns,
@@ -115,6 +121,12 @@ class Load:
                     await clients.read(tenant, answer.job, foreign=True)
                     if fate == "all deleted" or self.chance(0.5):
                         await clients.delete(other, answer.job)
+            if self.chance(0.02):
+                # It samples a dozen answers to one history, and keeps few.
+                samples = [self.call(tenant, protocol, asked, body, session) for _ in range(12)]
+                for sample in filter(None, await asyncio.gather(*samples)):
+                    if fate == "all deleted" or self.chance(0.9):
+                        await clients.delete(tenant, sample.job)
             if is_chain and turns and fate in ("kept", "all deleted"):
                 body |= PROTOCOLS[protocol].body(asked[-1:], has_tools)
                 body["previous_response_id"] = turns[-1].id

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import ssl
 
 import anthropic
 import httpx2
@@ -13,9 +14,9 @@ from protocols import PROTOCOLS
 
 from keelhaul.client import sdk
 
-# The chance that a connection is dropped at any one line, or piece of the body.
-DROPS = 0.02
-MOST_CONNECTIONS = 200
+MOST_CONNECTIONS = 500
+# It is never used, but each transport would otherwise take the time to make its own.
+TLS = ssl.create_default_context()
 
 
 async def connections(clients, answer, tenant, request, read):
@@ -25,7 +26,7 @@ async def connections(clients, answer, tenant, request, read):
             async with clients.open(clients.any_machine(), tenant, *request(), 30) as reply:
                 if reply.status == 200:
                     answer.connections += 1
-                    await read(lines_of(reply, clients.random))
+                    await read(lines_of(reply, clients))
                 elif reply.status not in PASSING:
                     answer.error = await reply.text()
                     return reply.status
@@ -35,9 +36,9 @@ async def connections(clients, answer, tenant, request, read):
     return None
 
 
-async def lines_of(reply, random):
+async def lines_of(reply, clients):
     async for line in reply.content:
-        if not line.endswith(b"\n") or random.random() < DROPS:
+        if not line.endswith(b"\n") or clients.drops_now():
             return
         yield line.decode().rstrip("\n")
 
@@ -80,26 +81,26 @@ async def by_sequence_number(clients, call, body, headers, answer):
 
 
 class Dropping(httpx2.AsyncHTTPTransport):
-    def __init__(self, random, answer):
-        super().__init__(verify=False)
-        self.random, self.answer = random, answer
+    def __init__(self, clients, answer):
+        super().__init__(verify=TLS)
+        self.clients, self.answer = clients, answer
 
     async def handle_async_request(self, request):
         response = await super().handle_async_request(request)
         if response.status_code == 200:
             self.answer.connections += 1
-            response.stream = DroppingStream(response.stream, self.random)
+            response.stream = DroppingStream(response.stream, self.clients)
         return response
 
 
 class DroppingStream(httpx2.AsyncByteStream):
-    def __init__(self, stream, random):
-        self.stream, self.random, self.aclose = stream, random, stream.aclose
+    def __init__(self, stream, clients):
+        self.stream, self.clients, self.aclose = stream, clients, stream.aclose
 
     async def __aiter__(self):
         async for piece in self.stream:
-            if self.random.random() < DROPS:
-                yield piece[: self.random.randrange(len(piece) + 1)]
+            if self.clients.drops_now():
+                yield piece[: self.clients.random.randrange(len(piece) + 1)]
                 raise httpx2.ReadError("dropped")
             yield piece
 
@@ -108,7 +109,7 @@ async def by_sdk(clients, call, body, headers, answer):
     """The SDKs' helpers, which put a whole reply together, and fail on events out of order."""
     name, cluster = call["protocol"], clients.cluster
     urls = list(map(cluster.url, clients.random.sample(cluster.machines, len(cluster.machines))))
-    http = sdk.async_http_client(urls[1:], transport=Dropping(clients.random, answer))
+    http = sdk.async_http_client(urls[1:], transport=Dropping(clients, answer))
     options = {"api_key": key_of(call["tenant"]), "http_client": http, "default_headers": headers}
     fields = {
         key: value for key, value in body.items() if key not in ("stream", "include_reasoning")

@@ -50,6 +50,9 @@ def parse_options():
     option("--retention", type=int, default=86400, help="the cluster's retention_s")
     option("--budget", type=float, default=8.0, help="the paid model's; a call costs about 0.12")
     option("--breaks", type=float, default=0.0, help="the share of replies that servers break off")
+    option(
+        "--drops", type=float, default=0.02, help="the chance to cut a resumable stream at a line"
+    )
     option("--think-s", type=float, default=1.0, help="an agent's longest pause between turns")
     counts = {"nodes": 3, "runners": 1, "workers": 2, "partitions": 2, "models": 1, "servers": 5}
     counts |= {"slots": 8, "agents": 10, "turns": 20, "streams": 8, "jobs": 3, "words": 250}
