@@ -109,7 +109,9 @@ def no_job_is_lost(record):
         for read in reads:
             if read["status"] == 404 and not record.may_be_gone(job, read["at"]):
                 yield f"{job} is missing at {read['machine']}"
-            elif read.get("audit") and read["status"] not in (200, 404):
+            elif "damaged" in (read["detail"] or "") or (
+                read.get("audit") and read["status"] not in (200, 404)
+            ):
                 yield f"{job} cannot be read at {read['machine']}: {read['detail']}"
 
 

@@ -162,7 +162,7 @@ class Faults:
         await self.command("repartition", "--partitions", self.cluster.partitions)
 
     async def recover(self):
-        """Loses every disk, and goes on with one node. It has an old backup, and another a new one."""
+        """Loses every disk, and goes on with one node, from an old backup and a new one."""
         cluster = self.cluster
         node = cluster.nodes[0]
         first = next((each for each in self.backups if each.name.startswith(node)), None)

@@ -3,7 +3,8 @@
 The last order in a prompt, such as `[words=40 pace=20 call=1 think=5 who=ann]`, shapes the answer.
 Its `--kind` says how it takes a text to continue: it does so and counts with each chunk, as vLLM
 does; it does so and counts at the end; or it ignores the request's fields and starts again.
-A message that begins `Say: ` is echoed. SIGUSR1 makes it refuse all work with 503, until the next SIGUSR1.
+A message that begins `Say: ` is echoed.
+SIGUSR1 makes it refuse all work with 503, until the next SIGUSR1.
 """
 
 import argparse
