@@ -227,6 +227,17 @@ def test_a_shard_returns_only_once_its_home_is_well_below_the_limit_that_it_pass
     assert cluster.moves == 3
 
 
+def test_a_shard_does_not_return_to_a_robbed_home_because_a_third_node_is_robbed_too():
+    cluster = Script(3, shards=1)
+    cluster.replica(0).means = Means(stolen_share=0.3)
+    assert cluster.within(20, lambda: cluster.leader() == 2)
+    cluster.replica(1).means = Means(stolen_share=0.3)
+    cluster.wait(10)
+    assert cluster.leader() == 2
+    cluster.replica(2).means = Means(stolen_share=0.25)
+    assert cluster.within(10, lambda: cluster.leader() == 0)
+
+
 def test_a_shard_does_not_return_to_a_home_that_is_still_starved():
     cluster = Script(3)
     for number, means in enumerate([STARVED, STARVED, Means(served_models=1)]):
