@@ -173,6 +173,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Does memory level off?](soak.md)
 - [One beat for commits and outputs, and how many executors](commit-beat.md)
 - [A commit cycle that follows the load](a-beat-that-follows-the-load.md)
+- [A bare majority that is short of CPU](a-starved-bare-majority.md)
 - [Quiet followers](quiet-followers.md)
 - [Refusing a flood before decoding it](refusing-before-decoding.md)
 - [Work that does not depend on the load](idle-work.md)

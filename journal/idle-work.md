@@ -65,12 +65,43 @@ By then every process served every partition, which adds links and removes route
 | `--partitions 8 --runners 12 --servers 6000` | 7.1 + 2.2 | 4.1 + 1.7 |
 | `--partitions 16 --runners 48 --servers 12000` | 24 + 16, on separate and slower machines | 16.7 + 8.8 |
 
-**The target of 10 cores for the second row is missed by far.** A node's process costs 87 ms a second there, against 42 in the first row. We have not profiled that.
-The machine was four fifths busy, so hyper-threads and cold caches may explain a part. The rest must grow with the guests. The first suspects are these, which we did not measure:
+That missed the target of 10 cores for the second row by far. A node's process costs 87 ms a second there, against 42 in the first row.
 
-- Every process is now attached to every leader, so about 6,900 links stay awake and carry pings.
-- Every node's process dials every copy too, and reviews its links on standby every 2 s.
-- Each runner's process probes the health of the first partition's twelve copies every 2 s.
+## Links that carry nothing
+
+A profile of idle processes was flat. The kernel took an eighth, and each end of a message cost about 0.1 ms in cold caches. So we counted the messages of the large cluster from the code:
+
+| a second, with 12 nodes, 240 runners' workers and 16 partitions | messages before | what became of them |
+| --- | --- | --- |
+| Keep-alives of links on standby | 15,000 | Left to the kernel. The links that are in use already show a lost machine. |
+| Leaders' pings, their answers, and holders' statuses | 22,000 | Only the dealer's are left. A process with no jobs puts its links to other leaders on standby, and they stop asking. |
+| Keep-alives to the first partition, and to a process's own node | 16,000 | Only a machine's first worker keeps the first kind awake. |
+| Heartbeats | 6,000 | Kept, since a paused leader must be noticed in 0.5 s. |
+| Polls for the settings | 3,500 | Kept, as above. |
+| Probes of 12,000 servers | 7,000 | Kept. A dead server must show within 5 s, and only its holder probes it. |
+
+- **A holder may rest too.** We first spared only executors with no slots, but every runner's worker holds some. The dealer still hears each, and its roster tells the other leaders of a lost one. The price is that a leader asks before it places the first job on a process that has rested.
+- **An idle follower skips four reviews in five.** It only checks that its leader has spoken since the last tick, and answers. A missed heartbeat or any write brings back the full review.
+- **An idle process has one period for its timers,** 0.25 s, and waiters for one period share a timer.
+- **A node that its leader does not hear is dialled every 10 s,** and at once when it is heard again. With five nodes dead, 35,000 links would each have dialled seven times a second.
+
+Old and new ran at the same time on the same four cores, once, since the machine's speed varied by half from minute to minute. The cluster had five nodes with eight partitions, two runners of four workers, and 400 servers. The changes were not measured apart.
+
+| each process, a second | CPU, ms | wake-ups | writes |
+| --- | --- | --- | --- |
+| A node's, before; after | 35.6; 24.8 | 68; 54 | 98; 42 |
+| A runner's, before; after | 21.3; 8.4 | 56; 21 | 39; 10 |
+
+Here a fifth of the nodes' processes lead, and still tick twenty times a second. What is left of a node's process is its ticks (31%), messages (22%) and the executor (8%).
+
+### Fail-over
+
+Five nodes with two partitions were left idle for 17 s. Then both leaders' nodes were stopped or killed, and ten jobs were submitted at two others at once. These are the seconds until the last was acknowledged, in three rounds with both releases on the same cores.
+
+| | 0.7.0 | now |
+| --- | --- | --- |
+| Stopped | 0.54, 0.55, 0.56 | 0.57, 0.52, 0.51 |
+| Killed | 0.09, 0.10, 0.08 | 0.07, 0.13, 0.09 |
 
 ## Separate roles gained nothing
 

@@ -23,7 +23,7 @@ from keelhaul.local.processes import raise_open_file_limit
 
 _BODY = b'{"data": [{"id": "only"}]}'
 _REPLY = b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%s" % (len(_BODY), _BODY)
-_SETTLE_S, _MEASURED_S = 14, 10
+_SETTLE_S, _MEASURED_S = 22, 10
 
 
 class _Stub(asyncio.Protocol):
@@ -47,8 +47,13 @@ def _processes(cluster: LocalCluster, names: list[str]) -> list[psutil.Process]:
     return [each for first in firsts for each in (first, *first.children(recursive=True))]
 
 
-def _cpu_s(processes: list[psutil.Process]) -> float:
-    return sum(sum(each.cpu_times()[:2]) for each in processes)
+def _counts(processes: list[psutil.Process]) -> tuple[float, int, int]:
+    """CPU seconds, wake-ups and writes so far. Nearly every write is a message."""
+    return (
+        sum(sum(each.cpu_times()[:2]) for each in processes),
+        sum(each.num_ctx_switches().voluntary for each in processes),
+        sum(each.io_counters().write_count for each in processes),
+    )
 
 
 def _measure(options: argparse.Namespace, folder: Path) -> None:
@@ -69,11 +74,13 @@ def _measure(options: argparse.Namespace, folder: Path) -> None:
             "nodes": _processes(cluster, cluster.names),
             "runners": _processes(cluster, runners),
         }
-        began, before = time.monotonic(), {role: _cpu_s(each) for role, each in roles.items()}
+        began, before = time.monotonic(), {role: _counts(each) for role, each in roles.items()}
         time.sleep(_MEASURED_S)
         for role, processes in roles.items():
-            cores = (_cpu_s(processes) - before[role]) / (time.monotonic() - began)
-            print(f"{role}: {len(processes)} processes use {cores:.2f} cores", flush=True)
+            pairs, count = zip(_counts(processes), before[role], strict=True), len(processes)
+            cores, wakes, writes = ((new - old) / (time.monotonic() - began) for new, old in pairs)
+            each = f"each wakes {wakes / count:.0f} and writes {writes / count:.0f} times a second"
+            print(f"{role}: {count} processes use {cores:.2f} cores; {each}", flush=True)
 
 
 def main() -> None:
