@@ -28,8 +28,9 @@ TIMED = "offered", "acknowledged_jobs", "acknowledged_chats", "streamed", "busy"
 TRAFFIC = {
     "small": {},
     "real": {"input_chars": 4000, "most_input_chars": 100_000, "chats": 0.3},
-    "agents": {"agents": "auto"},
-    "agents-named": {"agents": "named"},
+    "agents": {"agents": "auto", "keyed_chats": False},
+    "agents-keyed": {"agents": "auto"},
+    "agents-named": {"agents": "named", "keyed_chats": False},
 }
 READS_AT_ONCE = 32
 
@@ -75,7 +76,8 @@ async def read_unfinished(plan, job_ids):
                 except Exception:
                     continue
                 if reply.status in (200, 404):
-                    state = decode_job(body).status if reply.ok else "LOST"
+                    job = decode_job(body) if reply.ok else None
+                    state = (job.error.code if job.error else job.status) if job else "LOST"
                     break
             found[f"unfinished, and then {state}"] += 1
 

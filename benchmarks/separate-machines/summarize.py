@@ -47,7 +47,8 @@ def print_load(loads, start, end):
     print(
         f"  admitted {total['acknowledged'] / (end - start):.0f} a second,",
         f"{total['acknowledged_chats']} of them chats,",
-        f"refused {1 - total['acknowledged'] / total['offered']:.2%},",
+        f"refused {total['busy'] / total['offered']:.2%},",
+        f"not acknowledged {1 - total['acknowledged'] / total['offered']:.2%},",
         f"miss {1 - total['good'] / total['offered']:.2%},",
         f"late {1 - total['on_time'] / max(1, total['completed']):.2%}",
     )

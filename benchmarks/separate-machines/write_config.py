@@ -20,7 +20,7 @@ FOR_AGENTS = {"kv_tokens": 1_000_000, "context_tokens": 320_000, "continues": Tr
 @click.option("--servers", type=int, required=True)
 @click.option("--agents", is_flag=True, help="Give the servers KV memory and long contexts.")
 @click.option("--port", default=7400, help="The API's. Peers add 100 to it, and the pool 200.")
-@click.option("--retention-s", default=100.0)
+@click.option("--retention-s", default=100.0, help="Agents' text is shared for a quarter of it.")
 @click.option("--workers", type=int)
 @click.option("--partitions", type=int)
 def main(folder, nodes, pool_hosts, servers, agents, port, **settings):

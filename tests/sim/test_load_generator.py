@@ -122,7 +122,7 @@ async def test_every_fate_is_counted_as_what_it_was(follow):
     )
     assert total.miss_rate == pytest.approx(1 - right / total.offered, abs=1e-4)
     assert report.causes["failed: timed_out"] == total.failed
-    assert report.causes["an offer got 429 busy: "] == total.busy
+    assert report.causes["an offer got 429 busy"] == total.busy
     assert not report.kept_promises and "not found" in " ".join(report.examples)
 
 

@@ -162,7 +162,9 @@ class Guests:
         return heard | ({name for name, _ in self._by_process} - {name for name, _ in awake})
 
     def runners(self) -> list[str]:
-        # A link on standby outlasts a lost runner, and its first worker's links here do not.
+        """Only the first partition lists them, since no first worker's link to it stands by."""
+        if self._partition != 0:
+            return []
         guests = (guest for link, guest in self.links.items() if not link.is_on_standby)
         profiles = (guest.profile for guest in guests if guest.has_executor)
         return sorted({profile.machine for profile in profiles if profile.is_runner})

@@ -72,6 +72,7 @@ class Customer:
         agents: Agents | None = None,
     ) -> None:
         self._agents, self._read_again_share = agents, plan.read_again
+        self._keyed_chats = plan.keyed_chats
         self._read_again_s = _READ_AGAIN_S / plan.speed
         self._feed, self._labelled, self._is_patient = feed, plan.labelled, plan.background
         # A batch is submitted a few jobs at a time, however far that falls behind its rate.
@@ -253,10 +254,12 @@ class Customer:
             after_s = self._since(due_s)
             if not streams:
                 note(event, due_s, after_s)
+            elif event is Event.BUSY and not self._keyed_chats:
+                note(Event.FAILED, due_s, after_s)
             elif event is Event.BUSY:
                 self._ledger.notes.tell(f"{streams[0].id} was acknowledged, and its repeat refused")
                 note(Event.LOST, due_s, after_s)
-            elif len(ids := {each.id for each in streams if each.id}) > 1:
+            elif self._keyed_chats and len(ids := {each.id for each in streams if each.id}) > 1:
                 self._ledger.notes.tell(f"One chat was acknowledged as {' and '.join(ids)}")
                 note(Event.LOST, due_s, after_s)
                 chat = None
@@ -269,6 +272,9 @@ class Customer:
             first_s, pause_s = chat.first_text_at - self._started_at - due_s, chat.longest_pause_s
             self._ledger.add(Event.STREAMED, due_s, first_s, job=job, live=True, pause_s=pause_s)
         self._ledger.add(Event.NOTIFIED, due_s, after_s, job=job, live=True)
+        for broken in {each.id for each in streams} - {chat.id, ""}:
+            self._ledger.notes.count("a chat's stream broke, and its repeat was a new job")
+            self._ledger.notes.unfinished.append(broken)
         return chat
 
     async def _watch(
@@ -314,7 +320,9 @@ class Customer:
         **headers: str,
     ) -> tuple[Event, _Seen | None, NodeLink | None]:
         """`call` says which of a session's calls it is, if any."""
-        headers |= {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
+        headers["Content-Type"] = "application/json"
+        if self._keyed_chats or path != _CHATS:
+            headers["Idempotency-Key"] = uuid.uuid4().hex
         give_up_at = time.monotonic() + _SUBMIT_PATIENCE_S
         tries, setback, is_answered = 0, "", False
         # When the try that is open began.
@@ -349,8 +357,7 @@ class Customer:
             return None
         if error.code == "busy":
             who = f"a session's {call} call" if call else "an offer"
-            detail = re.sub(r"\d+", "N", error.detail)
-            self._ledger.notes.count(f"{who} got {error}: {detail}")
+            self._ledger.notes.count(f"{who} got {error}{_detail(error)}")
             return None if self._is_patient else Event.BUSY
         if error.status >= 500:
             return None
@@ -399,7 +406,7 @@ class Customer:
             raise asyncio.CancelledError
         if isinstance(error, aiohttp.ClientConnectorError):
             node.usable = False
-        self._ledger.notes.count(f"{action} repeated: {_cause(error)}")
+        self._ledger.notes.count(f"{action} repeated: {_cause(error)}{_detail(error)}")
         await asyncio.sleep(random.uniform(0, min(1.0, 0.05 * 2 ** min(tries, 5))))
 
     def _grade(self, request: JobRequest, job: SeenJob, due_s: float) -> bool:
@@ -433,6 +440,12 @@ def _cause(error: Exception) -> str:
     if isinstance(error, aiohttp.ClientConnectorError):
         return type(error.os_error).__name__
     return str(error) if isinstance(error, _Refused) else type(error).__name__
+
+
+def _detail(error: Exception) -> str:
+    """Without its numbers, so that like refusals count together."""
+    detail = error.detail if isinstance(error, _Refused) else ""
+    return detail and ": " + re.sub(r"\d+", "N", detail)
 
 
 def _range(wait_s: float) -> str:

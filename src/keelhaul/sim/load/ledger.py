@@ -68,7 +68,7 @@ class Notes(msgspec.Struct):
     # Of agents' answered calls: their prompts, and the part that an ideal cache would have held.
     prompt_chars: int = 0
     repeated_chars: int = 0
-    # The ids of the jobs that still ran at the end.
+    # The ids of the acknowledged jobs whose end no client saw.
     unfinished: list[str] = []
 
     def count_in_trial(self, trial: str | None, **counts: int) -> None:

@@ -79,6 +79,8 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     # Every offer is then a streamed call of a coding agent, of about 400 KB. Its session leaves the
     # model to the router, or names one.
     agents: Literal["auto", "named"] | None = None
+    # Whether chats have an idempotency key. Most agents send none, and a repeat is then a new job.
+    keyed_chats: bool = True
     # The share of ended jobs that are read once more, some seconds later.
     read_again: float = 0.0
 
