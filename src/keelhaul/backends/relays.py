@@ -16,7 +16,8 @@ from keelhaul.eventloop.ticks import until_tick_s
 GATHER_S = 0.045
 MOST_READ_AT_ONCE = 16
 # More than this many are read in groups, spread over the period, so that no turn is long.
-MOST_IN_A_GROUP = 128
+# Each group sends a message to every process that has one of its clients.
+MOST_IN_A_GROUP = 256
 # Smooth text is given up before second attempts or jobs are. So past the first share of a core, it
 # gathers for longer, until the process is back under the second.
 _BUSY, _RELIEVED, _MEASURED_S = 0.5, 0.3, 1.0
