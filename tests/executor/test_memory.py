@@ -69,12 +69,13 @@ def test_the_dealer_adds_a_holder_when_the_others_memory_fills():
     assert partition.leader.executors.placer.most_text_bytes == 8 * MB
 
 
-def test_a_partition_admits_what_its_executors_can_hold():
+@pytest.mark.parametrize(("is_open", "jobs"), [(False, 7880), (True, 1070)])
+def test_a_partition_admits_the_closed_jobs_that_its_executors_can_hold(is_open, jobs):
     controller = Controller(account := Account())
     controller.executors_bytes = 10_000 * MB
     while not controller.refusal("a", Storage("", False, 0)):
-        account.add("a", MB)
-    assert 7_900 < account.total_jobs < 8_000
+        account.add("a", MB, is_open=is_open)
+    assert account.total_jobs == pytest.approx(jobs, rel=0.01)
 
 
 @pytest.mark.parametrize("kv_tokens", [100_000, None])

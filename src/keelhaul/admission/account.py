@@ -18,6 +18,9 @@ class Account:
         self.jobs = Counter[str]()
         # The size of the jobs' text: unpacked, except for open jobs that wait for steps.
         self.text_bytes = Counter[str]()
+        # The part of that in jobs that were submitted open.
+        self.open_bytes = Counter[str]()
+        self.total_open_bytes = 0
         # The large pieces of text that have come lately, whether or not its jobs have ended.
         self.new_text_bytes: dict[str, float] = {}
         # The size of such a tenant's pieces, as a moving average.
@@ -51,19 +54,24 @@ class Account:
     def active_tenants(self) -> set[str]:
         return {tenant for tenant, at in self._active_at.items() if self._age_s - at < _IDLE_S}
 
-    def add(self, tenant: str, text_bytes: int = 0) -> None:
+    def add(self, tenant: str, text_bytes: int = 0, *, is_open: bool = False) -> None:
         if tenant not in self.jobs:
             self._total_weight += self.weight(tenant)
         self.jobs[tenant] += 1
         self.total_jobs += 1
-        self.grow(tenant, text_bytes, text_bytes)
+        self.grow(tenant, text_bytes, text_bytes, is_open=is_open)
 
-    def grow(self, tenant: str, text_bytes: int, new_bytes: int = 0) -> None:
+    def grow(
+        self, tenant: str, text_bytes: int, new_bytes: int = 0, *, is_open: bool = False
+    ) -> None:
         """`new_bytes` is the text that has just come. The rest was only packed or unpacked."""
         self._active_at[tenant] = self._age_s
         if text_bytes:
             self.text_bytes[tenant] += text_bytes
             self.total_text_bytes += text_bytes
+        if is_open:
+            self.open_bytes[tenant] += text_bytes
+            self.total_open_bytes += text_bytes
         if new_bytes >= _LARGE_BYTES:
             self.new_text_bytes[tenant] = self.new_text_bytes.get(tenant, 0.0) + new_bytes
             usual = self.piece_bytes.get(tenant, new_bytes)
@@ -79,11 +87,12 @@ class Account:
         }
         self.piece_bytes = {tenant: self.piece_bytes[tenant] for tenant in self.new_text_bytes}
 
-    def remove(self, tenant: str, text_bytes: int = 0) -> None:
+    def remove(self, tenant: str, text_bytes: int = 0, *, is_open: bool = False) -> None:
         self.jobs[tenant] -= 1
         self.total_jobs -= 1
         self.ended_jobs += 1
-        self.grow(tenant, -text_bytes)
+        self.grow(tenant, -text_bytes, is_open=is_open)
         if not self.jobs[tenant]:
             del self.jobs[tenant], self.text_bytes[tenant], self._active_at[tenant]
+            del self.open_bytes[tenant]
             self._total_weight = self._total_weight - self.weight(tenant) if self.jobs else 0.0

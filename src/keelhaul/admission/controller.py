@@ -27,8 +27,8 @@ from keelhaul.jobs.growth_order import Standing
 # Every node keeps the packed text of every unfinished job in memory.
 _PACKED_BYTES = 1280 << 20
 # A job's executor also keeps its text unpacked, and repetitive text can be thousands of times
-# larger in that form. A partition takes what its executors have memory for, but at least this much.
-# Jobs for which no executor has memory wait packed.
+# larger in that form. Where executors have memory for more than this, the text of closed jobs
+# counts for that much less. Open jobs count in full, since nodes unpack them too, for readers.
 _UNPACKED_BYTES = 1280 << 20
 # What a job takes beside its text. Nothing else bounds the open jobs that wait for steps.
 _BYTES_A_JOB = 2 << 10
@@ -241,15 +241,18 @@ class Controller:
 
     def _memory_refusal(self, tenant: str, storage: Storage, demand: Demand) -> Refusal | None:
         account = self._account
-        jobs_bytes = _BYTES_A_JOB * account.total_jobs
-        total = account.total_text_bytes + jobs_bytes
-        most_unpacked = max(_UNPACKED_BYTES, self.executors_bytes)
-        used = max(max(storage.packed_bytes, jobs_bytes) / _PACKED_BYTES, total / most_unpacked)
+        worth = _UNPACKED_BYTES / max(_UNPACKED_BYTES, self.executors_bytes)
+
+        def counted(jobs: int, text_bytes: int, open_bytes: int) -> float:
+            return _BYTES_A_JOB * jobs + open_bytes + worth * (text_bytes - open_bytes)
+
+        total = counted(account.total_jobs, account.total_text_bytes, account.total_open_bytes)
+        used = max(storage.packed_bytes / _PACKED_BYTES, total / _UNPACKED_BYTES)
         if used < _ROOM_FOR_ALL and not storage.is_congested:
             return None
 
         def share_of(name: str) -> float:
-            size = account.text_bytes[name] + _BYTES_A_JOB * account.jobs[name]
+            size = counted(account.jobs[name], account.text_bytes[name], account.open_bytes[name])
             return used * size / max(total, 1)
 
         held = share_of(tenant)
