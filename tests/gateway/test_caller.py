@@ -200,7 +200,7 @@ async def test_a_wait_outlasts_the_restart_of_every_node(monkeypatch):
 
 
 async def test_no_request_is_spent_on_finding_a_node_slow_or_unready(monkeypatch):
-    monkeypatch.setattr(caller, "_PROBE_EVERY_S", 0)
+    monkeypatch.setattr(caller, "_PROBE_EVERY_S", 0.001)
     nodes = Nodes(SILENT, ["Behind."], [None], [None])
     probing = asyncio.create_task(nodes.caller.keep_probing())
     while len(nodes.asked) <= 4:
