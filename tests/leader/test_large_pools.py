@@ -8,7 +8,7 @@ from keelhaul.config.schema import Model
 from keelhaul.leader import dealer
 from keelhaul.leader.attached import Attached
 from keelhaul.leader.placer import Placer
-from keelhaul.leader.protocol import Load, Pool, Profile, Status, digest_of, listing_of
+from keelhaul.leader.protocol import Attach, Load, Pool, Profile, Status, digest_of, listing_of
 
 
 def test_a_burst_of_failures_in_a_large_pool_is_dealt_with_once_and_soon(monkeypatch):
@@ -99,3 +99,34 @@ def test_each_partition_keeps_to_a_few_holders_and_all_are_evenly_used(holders, 
     assert max(totals) < 1.25 * sum(totals) / holders
     counts = sorted(len(each.jobs) for each in placers[8].holders.values())
     assert sum(counts[-holders // 6 :]) > 0.9 * sum(counts)
+
+
+@pytest.mark.parametrize(("late_s", "away_s", "are_kept"), [(0.2, 8, 1), (0.2, 12, 0), (0.0, 1, 0)])
+def test_a_late_dealer_waits_for_the_many_processes_that_it_has_lost(late_s, away_s, are_kept):
+    def pass_time(now):
+        for executor in executors.attached.values():
+            executor.heard_at, executor.status = now, Status(reaches_servers=True, echo=now)
+        executors.tick(now)
+        executors.note_lateness(late_s)
+        if roster := executors.review(now):
+            executors.hear_roster(now, roster)
+
+    executors = dealing([Model("m", tuple(f"http://s{n}" for n in range(100)))], runners(20))
+    before, lost = list(executors.attached.values()), list(executors.attached.values())[:8]
+    slots, roster = [each.slots for each in before], executors.roster
+    pass_time(0.0)
+    for each in lost:
+        executors.disconnected(each.connection)
+    for second in range(away_s + 1):
+        pass_time(second)
+    for each in lost:
+        executors.connected(each.connection)
+        status, held = (
+            Status(reaches_servers=True, echo=away_s),
+            ({}, each.process, each.hold.stint),
+        )
+        attach = Attach(1, each.profile, status, each.slots, [], False, *held)
+        executors.attach(away_s, each.connection, attach)
+    pass_time(away_s)
+    assert (executors.roster == roster) == are_kept and executors.dealer.is_settled
+    assert ([executors.attached[each.connection].slots for each in before] == slots) == are_kept

@@ -1,5 +1,6 @@
 """One pool under several leaders. `docs/pool.md` has the roster's rules."""
 
+import math
 from collections import Counter
 
 import pytest
@@ -43,6 +44,15 @@ def mean_in_use(pool, seconds):
 
 @pytest.mark.parametrize("seed", range(6))
 def test_seeded_faults_overfill_no_server_and_lose_no_job(seed):
+    run_schedule(seed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nor_do_they_under_a_late_dealer_that_waits_for_every_process(seed, monkeypatch):
+    monkeypatch.setattr("keelhaul.leader.isolation._FEW_PROCESSES", 0)
+    monkeypatch.setattr("keelhaul.leader.isolation._LATELY_S", math.inf)
+    # A schedule ends 3 s after its last job, and all slots must have been dealt by then.
+    monkeypatch.setattr("keelhaul.leader.isolation._PATIENCE_S", 3.0)
     run_schedule(seed)
 
 

@@ -14,7 +14,7 @@ from random import Random
 from keelhaul.config.schema import Model
 from keelhaul.leader.attached import PING_S, SILENCE_S, Attached
 from keelhaul.leader.fitness import fittest, key_to_try, preferred, sparing_the_logs, standing
-from keelhaul.leader.isolation import Isolation
+from keelhaul.leader.isolation import Isolation, Patience
 from keelhaul.leader.protocol import (
     Attach,
     Check,
@@ -63,7 +63,7 @@ class Dealer:
         # Those that take no more jobs, but keep slots for the graphs that they cannot give back.
         self._leaving: list[Attached] = []
         self.demand = Demand(0.0)
-        self.roster, self.isolation = RosterKeeper(), isolation
+        self.roster, self.isolation, self.patience = RosterKeeper(), isolation, Patience()
         # Whether what nobody has claimed may be dealt.
         self.is_settled = False
         self._listing = Pool({}, digest_of({}))
@@ -152,7 +152,10 @@ class Dealer:
         """What to propose. `has_claims` says that executors have had their time to attach."""
         if not self._may_revise:
             return None
-        may_remove = has_claims and not self.isolation.awaits_hand_over(now)
+        listed = self.roster.committed.stints
+        if waits := self.patience.waits(now, len(listed.keys() - self._processes()), len(listed)):
+            self._unsettle()
+        may_remove = has_claims and not (waits or self.isolation.awaits_hand_over(now))
         self._may_revise = not may_remove
         holders = self.roster.committed.holders
         if self.is_settled and self._partitions > 1:
@@ -228,6 +231,12 @@ class Dealer:
         down = holder.status.down
         check = Check(self._random.sample(down, min(len(down), _CHECKED_SERVERS)))
         self.outbox[self._random.choice(others).connection].append(check)
+
+    def _unsettle(self) -> None:
+        """Starts over as a new dealer would, so that those who return keep their slots."""
+        for executor in self.attached.values() if self.is_settled else ():
+            executor.was_occupied = executor.hold.occupied if executor.hold else {}
+        self.is_settled = False
 
     def _send_listing(self, executor: Attached) -> None:
         """Only a digest, to the many that have the same servers."""

@@ -15,6 +15,28 @@ _HAND_OVER_S = 2.0
 # The dealer has removed a dead holder from the roster by then.
 _STILL_LISTED_S = 3.0
 
+# A dealer that has run late within the first time, and lacks more than both of these parts of its
+# roster, waits for them for up to the second time.
+_LATELY_S, _PATIENCE_S = 3.0, 10.0
+_FEW_PROCESSES, _SMALL_PART = 3, 0.1
+
+
+class Patience:
+    """A late dealer loses processes that are sound, and that run every other partition's jobs."""
+
+    def __init__(self) -> None:
+        self.late_at = -math.inf
+        self._waits_until = math.inf
+
+    def waits(self, now: float, missing: int, listed: int) -> bool:
+        if missing <= max(_FEW_PROCESSES, _SMALL_PART * listed):
+            self._waits_until = math.inf
+            return False
+        if now - self.late_at > _LATELY_S:
+            return False
+        self._waits_until = min(self._waits_until, now + _PATIENCE_S)
+        return now < self._waits_until
+
 
 class Isolation:
     def __init__(self) -> None:
