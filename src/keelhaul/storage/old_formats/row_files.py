@@ -20,7 +20,8 @@ ROWS_FOLDER = "rows"
 # A row's id is its shard, then this many bits of its index.
 INDEX_BITS = 48
 LAST_INDEX = (1 << INDEX_BITS) - 1
-_FIELDS_IN_FORMAT_1 = 8
+# Of a row, as each earlier release stored it.
+_FIELD_COUNTS = 8, 10, 11
 # File number, offset and length.
 Extent = tuple[int, int, int]
 # A row's extent, its checksum, and its id.
@@ -59,7 +60,7 @@ def read_rows(folder: Path, addresses: Iterable[Address]) -> list[Row]:
 
 def is_at(address: Address, deletion: Row) -> bool:
     """Whether that is what was stored there, in any disk format."""
-    encodings = deletion, astuple(deletion)[:-1], astuple(deletion)[:_FIELDS_IN_FORMAT_1]
+    encodings = [astuple(deletion)[:count] for count in _FIELD_COUNTS]
     return address[3] in [checksum(msgspec.msgpack.encode(each)) for each in encodings]
 
 
