@@ -64,4 +64,17 @@ A live step can still be cut on such a server, since the search steps down by qu
 Two servers ran a one-layer model with random weights, one with a chat template that holds tools and one without. The probes depend on the server and its template, and not on the weights.
 `keelhaul check` warned of the right one. With eight chats at once, 32 of 32 ran on the other. Both servers took `cache_salt` and ignored it: an operator's key saw 84 of 85 tokens cached for a second tenant's copy of a text, and that tenant saw none.
 With SmolLM2-135M itself, `keelhaul check` also warned of the right template, but the chats did not finish on the overloaded machine.
-No real vLLM or SGLang was run, so what salts cost in cache hits is unmeasured.
+No real vLLM or SGLang was run.
+
+## What salts cost
+
+A salt loses only the prefixes that tenants share, and only once for each tenant and server while that copy stays cached. This was measured on the virtual clock, with the agents benchmark's sessions in worlds 0 to 5, at 12 servers and half the usual length (370 sessions).
+Every tenant ran the same agent, whose tools and system prompt are 10,000 tokens. With salts, each tenant had its own copy of those.
+
+| tenants | prompt tokens cached, shared | with salts | misses, shared | with salts |
+| --- | --- | --- | --- | --- |
+| 2 to 15, as the worlds have them | 92.1% | 92.3% | 16.9% | 18.1% |
+| 500, so that nearly every session is a tenant's first | 91.9% | 91.0% | 16.0% | 15.6% |
+
+With few tenants the loss is lost in the noise, since single worlds differ by up to two points either way. With many, it was 0.1 to 1.3 points of the cached share in each world, so the servers read about a tenth more prompt. The misses differ by less than chance.
+The router matches no prefix across tenants in either case. Short chats behind one long shared prompt would lose far more, and were not measured. `shared_cache` is for those.

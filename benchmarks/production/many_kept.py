@@ -1,4 +1,4 @@
-"""A day's report and a tag's list on a real node that keeps 20 million jobs, under load.
+"""Reports, and lists by tag and by outcome, on a real node that keeps 20 million jobs, under load.
 
     python benchmarks/production/many_kept.py FOLDER [JOBS]
 
@@ -16,9 +16,9 @@ from collections import Counter
 from pathlib import Path
 
 from keelhaul.config.schema import Cluster
-from keelhaul.gateway.naming import new_job_id, random_key_hash
+from keelhaul.gateway.naming import new_job_id, random_key_hash, verdict_key_hash
 from keelhaul.jobs.coverage import RowRange
-from keelhaul.jobs.records import Entry, Facts
+from keelhaul.jobs.records import Entry, Facts, Verdict
 from keelhaul.jobs.row import Row
 from keelhaul.local.fetch import fetch
 from keelhaul.sim.load.run import run_load
@@ -27,6 +27,7 @@ from keelhaul.sim.stage import staged
 from keelhaul_chaos.faults import ageing
 
 DAY_S, BATCH = 86_400, 10_000
+LATE_EVERY, WRONG_EVERY = 1000, 100_000
 TAG = "student 7"
 
 
@@ -40,22 +41,35 @@ def fill(folder, jobs):
         stage.cluster.stop()
     disk = ageing.open_disk(stage.cluster.folder("n1"), 0)
     log, began_at, counts, tagged = disk.replica.shards[0].log, time.time() - DAY_S, Counter(), []
+    late, wrong = [], []
     for after in range(0, jobs, BATCH):
         rows = []
         for number in range(after + 1, after + BATCH + 1):
             key_hash, at_s, group = random_key_hash(), DAY_S * number / jobs, random.randrange(40)
+            if number % WRONG_EVERY == 3:
+                job, index = rows[-1], log.last_index + number
+                verdict = Verdict(False, job.ended_s, job.workflow, "", job.job_id, job.created_at)
+                key_hash = verdict_key_hash(job.key_hash, job.job_id)
+                rows.append(Row(index, key_hash, job.ended_s, tenant=job.tenant, facts=verdict))
+                wrong.append(job.job_id)
+                continue
             took_ms, trial = int(random.lognormvariate(9, 1)), "old" * (number % 20 == 0)
-            facts = Facts(f"w{group % 8}", took_ms, True, {"small": 9, "large": 9}, trial)
+            facts = Facts(
+                f"w{group % 8}", took_ms, number % LATE_EVERY > 0, {"small": 9, "large": 9}, trial
+            )
             tags = (f"student {number // 10 % 10_000}",) if number % 10 == 0 else ()
             listed = new_job_id(key_hash), f"t{group // 8}", False, began_at + at_s, facts, tags
             rows.append(
                 Row(log.last_index + number, key_hash, log.last.time_s + at_s, b"x", *listed)
             )
             counts[facts.workflow] += 1
+            late += [rows[-1].job_id] * (not facts.on_time)
             tagged += [rows[-1].job_id] * (TAG in tags)
         disk.archive.store_at_length(RowRange(0, rows, rows[-1].index))
     ageing.skip_to(disk, [rows[-1].index], [Entry(log.last.term, rows[-1].ended_s)])
-    (folder / "expected.json").write_text(json.dumps([counts, tagged[::-1][:1000]]))
+    (folder / "expected.json").write_text(
+        json.dumps([counts, tagged[::-1][:1000], late, wrong, began_at])
+    )
 
 
 def keep_asking(url, is_right, times, stop):
@@ -69,8 +83,16 @@ def keep_asking(url, is_right, times, stop):
 
 
 def measure(folder):
-    counts, tagged = json.loads((folder / "expected.json").read_text())
+    counts, tagged, late, wrong, began_at = json.loads((folder / "expected.json").read_text())
+    noon = began_at + DAY_S / 2
+
+    def lists_of(ids):
+        return lambda reply: len(reply["jobs"]) == 50 and {j["id"] for j in reply["jobs"]} <= ids
+
     questions = {
+        f"jobs?late=true&created_before={noon}": lists_of(set(late)),
+        f"jobs?correct=false&created_before={noon}": lists_of(set(wrong)),
+        f"report?created_before={noon}": lambda reply: len(reply["rows"]) == 8,
         f"report?by=workflow&since_s={2 * DAY_S}": lambda reply: (
             counts.items() <= {row["name"]: row["ended"] for row in reply["rows"]}.items()
         ),

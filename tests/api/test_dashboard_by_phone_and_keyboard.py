@@ -62,7 +62,7 @@ async def test_the_times_on_the_axis_stay_apart_at_320_pixels():
 
 
 async def test_a_long_name_cuts_off_no_figure_of_the_report():
-    async def report(tenant, by, since_s):
+    async def report(tenant, by, since_s, until_s):
         return [ReportRow("averylongname" * 5, 950, 900, 0, 0, 2.5, 40.0, {"small": 7})]
 
     async with dashboard() as (api, page):

@@ -69,7 +69,7 @@ async def test_a_link_shows_a_whole_job_with_its_waits_and_cuts_on_any_screen():
 async def test_the_report_compares_a_trial_with_the_rest_and_keeps_its_place_in_the_address():
     markup, asked = "<img src=x>", []
 
-    async def report(tenant, by, since_s):
+    async def report(tenant, by, since_s, until_s):
         asked.append((by, since_s))
         tokens = {"small": 123_456, "large": 7}
         rows = [ReportRow(None, 950_000, 900_000, 0, 0, 2.5, 40.0, tokens)]
@@ -223,3 +223,20 @@ async def test_a_job_s_image_is_named_and_not_drawn():
         await page.goto(f"{api.url}/#{job_id}")
         await expect(page.locator("#job .asked").first).to_contain_text("Why?\n[PNG image, 1 kB]")
         await expect(page.locator("#job img")).to_have_count(0)
+
+
+async def test_the_list_can_show_a_past_days_wrong_jobs():
+    async with dashboard() as (api, page):
+        await submit(api)
+        await page.goto(api.url)
+        await expect(page.locator("#jobs a")).to_have_count(1)
+        await page.get_by_label("Outcome").select_option("wrong")
+        await expect(page.locator("#jobs")).to_have_text("None.")
+        # The browser is in Tokyo.
+        wanted = "**/v1/jobs?*correct=false&created_before=1799100000"
+        async with (
+            page.expect_response(wanted) as listed,
+            page.expect_response("**/v1/report?*created_before=1799100000") as summed,
+        ):
+            await page.get_by_label("End of the period").fill("2027-01-05T07:00")
+        assert (await listed.value).ok and (await summed.value).ok

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
-from support.archive_rows import deletion_row, job_row, slot_of, text_in
+from support.archive_rows import all_summaries, deletion_row, job_row, slot_of, text_in
 from support.disk_faults import flip_bit
 
 from keelhaul.cli.report import interval
@@ -13,7 +13,7 @@ from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.jobs import aggregates
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.records import Facts, Verdict
-from keelhaul.jobs.row import Row
+from keelhaul.jobs.row import Mark, Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.segment import Segment
@@ -62,6 +62,48 @@ def test_sums_over_days_are_exact_from_any_tick(archive):
     for tick in 0, 4095, 4096, 4097, *Random(0).sample(range(36_000), 50):
         counts = archive.sums(0, tick, "trial", None).by_name[""]
         assert counts["ended"] == sum(row.ended_s >= 10 * tick for row in rows)
+
+
+def test_sums_of_a_past_period_are_exact_and_have_its_later_verdicts(tmp_path):
+    rows = [replace(row, ended_s=100 * row.ended_s) for row in rows_over_an_hour()]
+    verdicts = [verdict_on(row, 1201 + n) for n, row in enumerate(rows[::40])]
+    verdicts = [replace(row, ended_s=360_000.0 + 9000 * n) for n, row in enumerate(verdicts)]
+    with closing(Archive(tmp_path)) as archive:
+        for row in [*rows, *verdicts][19::20] + verdicts[-1:]:
+            after = archive.archived()[0].through if archive.archived() else 0
+            archive.store([RowRange(0, [*rows, *verdicts][after : row.index], row.index, after)])
+            archive.seal()
+        assert list(tmp_path.glob("**/*.sums"))
+        for seed in range(40):
+            first, last = sorted(Random(seed).sample(range(36_000), 2))
+            counts = archive.sums(0, first, "trial", None, last).by_name.get("", {})
+            within = [row for row in rows if first <= row.ended_s // 10 <= last]
+            assert counts.get("ended", 0) == len(within)
+            assert counts.get("labelled", 0) == sum(row in within for row in rows[::40])
+
+
+def verdict_on(job, index):
+    verdict = Verdict(False, job.ended_s, job.facts.workflow, "", job.job_id, job.created_at)
+    key_hash = verdict_key_hash(job.key_hash, job.job_id)
+    return Row(index, key_hash, job.ended_s, tenant=job.tenant, facts=verdict)
+
+
+def test_marks_lead_to_late_and_wrong_jobs_and_to_no_other_list(archive):
+    rows = rows_over_an_hour()
+    verdicts = [replace(verdict_on(r, 1201 + n), ended_s=4000.0) for n, r in enumerate(rows[::9])]
+    archive.store([RowRange(0, rows + verdicts, verdicts[-1].index)])
+    archive.tidy()
+
+    def listed(tenant, tag):
+        return {job.id for job in all_summaries(archive, tenant, None, None, 2000, {}, tag)}
+
+    for tenant in None, "tenant-1":
+        own = [row for row in rows if tenant in (None, row.tenant)]
+        late = {row.job_id for row in own if not (row.facts.on_time or row.failed)}
+        assert listed(tenant, Mark.LATE) == late
+        assert listed(tenant, Mark.WRONG) == {row.job_id for row in own if row in rows[::9]}
+        assert not listed(tenant, Mark.RIGHT)
+        assert len(all_summaries(archive, tenant, None, None, 2000, {})) == len(own)
 
 
 def test_no_sums_are_kept_that_count_an_expired_job(archive):

@@ -2,11 +2,13 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Mapping
 from datetime import UTC, date, datetime, timedelta
 
 import msgspec
 from aiohttp import web
+from msgspec import UNSET
 
 from keelhaul.api import replies
 from keelhaul.api.access import acting_for
@@ -57,8 +59,13 @@ async def ended(call: Call) -> web.Response:
 async def report(call: Call) -> web.Response:
     query = decode_query(call.http.query, ReportQuery)
     tenant = acting_for(call.tenant, query.tenant or None)
+    now = time.time()
+    until_s = -math.inf if query.created_before is UNSET else now - query.created_before
+    since_s = query.since_s + max(until_s, 0.0)
+    if query.created_since is not UNSET:
+        since_s = now - query.created_since
     with call.until_hang_up():
-        return replies.json(Report(await call.service.report(tenant, query.by, query.since_s)))
+        return replies.json(Report(await call.service.report(tenant, query.by, since_s, until_s)))
 
 
 async def usage(call: Call) -> web.Response:

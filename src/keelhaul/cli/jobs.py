@@ -15,6 +15,8 @@ from keelhaul.jobs.view import Status
 @click.option("--tag", help="Only jobs with this tag.")
 @click.option("--session", help="Only this session's calls.")
 @click.option("--workflow", help="Only this workflow's jobs.")
+@click.option("--late/--not-late", default=None, help="Only jobs that completed late, or did not.")
+@click.option("--right/--wrong", "correct", default=None, help="Only jobs with this feedback.")
 @click.option("--since", type=click.DateTime(), help="Only jobs created from this local time on.")
 @click.option("--before", type=click.DateTime(), help="Only jobs created before this local time.")
 @click.option("--limit", type=click.IntRange(1, limits.PAGE_JOBS), default=20, show_default=True)
@@ -31,6 +33,9 @@ async def command(
     query["created_since"] = since and since.timestamp()
     query["created_before"] = before and before.timestamp()
     page = await client.jobs(**query)
+    while not page.jobs and page.next_cursor is not None:
+        query["cursor"] = page.next_cursor
+        page = await client.jobs(**query)
     if as_json:
         print_json(page)
         return

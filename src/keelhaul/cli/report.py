@@ -1,4 +1,5 @@
 import math
+from datetime import datetime
 from statistics import NormalDist
 from typing import get_args
 
@@ -21,13 +22,27 @@ _Z = NormalDist().inv_cdf(0.975)
     show_default=True,
     help="Seconds to look back.",
 )
+@click.option("--from", "start", type=click.DateTime(), help="The local time to begin at.")
+@click.option("--before", type=click.DateTime(), help="The local time to end at, if not now.")
 @click.option("--tenant", help="Only this tenant's jobs.")
 @remote()
 async def command(
-    client: AsyncClient, by: Dimension, since_s: float, tenant: str | None, as_json: bool
+    client: AsyncClient,
+    by: Dimension,
+    since_s: float,
+    start: datetime | None,
+    before: datetime | None,
+    tenant: str | None,
+    as_json: bool,
 ) -> None:
     """Show how many ended jobs were on time and right, with 95% intervals."""
-    report = await client.report(by=by, since_s=since_s, tenant=tenant)
+    report = await client.report(
+        by=by,
+        since_s=since_s,
+        tenant=tenant,
+        created_since=start.timestamp() if start else None,
+        created_before=before.timestamp() if before else None,
+    )
     if as_json:
         print_json(report)
         return

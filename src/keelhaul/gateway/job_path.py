@@ -26,6 +26,7 @@ from keelhaul.gateway.leader_requests import LeaderRequests
 from keelhaul.gateway.listing import list_jobs, room_for_lists, with_log_times
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import shard_of
+from keelhaul.gateway.outcomes import Outcomes
 from keelhaul.gateway.parked_wait import ParkedWait
 from keelhaul.gateway.part_keeper import PartKeeper
 from keelhaul.gateway.read_barrier import ReadBarrier
@@ -164,6 +165,8 @@ class JobPath:
             case requests.ListJobs():
                 page = await self._list_jobs(request)
                 return with_log_times(page, self._replica) if request.with_log_times else page
+            case requests.ListOutcomes():
+                return await Outcomes(self._replica, self._jobs, self._list_jobs).page(request)
             case requests.ReadFeed():
                 return await self._results.feed(request)
             case requests.SumUp():

@@ -18,6 +18,7 @@ from keelhaul.gateway.naming import key_hash_of_id
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.ledger import History, Ledger, acceptance
 from keelhaul.jobs.problem import unavailable
+from keelhaul.jobs.row import Mark
 from keelhaul.jobs.view import JobSummary, Status
 from keelhaul.peers.requests import ArchivePage, ListJobs
 
@@ -109,9 +110,9 @@ class _Search:
             self._add(_ended(ledger, query, _floor(self.found, query), after_s))
             self._superseded.update(ledger.newest_row)
             self._page.expired_through_s[shard.number] = after_s
-            live = (
-                [] if query.status in ("completed", "failed") else ledger.live_candidates(query.tag)
-            )
+            if query.status in ("completed", "failed") or isinstance(query.tag, Mark):
+                continue
+            live = ledger.live_candidates(query.tag)
             # The newest come last. Once they fill the page, each older one costs one comparison.
             while live:
                 self._add(_unfinished(live[-_LIVE_A_TURN:], query, _floor(self.found, query)))
@@ -123,6 +124,8 @@ class _Search:
         """Reads one page of it, and says whether the list is then whole."""
         query, listed = self._query, await archived.summaries(self._page)
         stored = [job for job in listed.jobs if key_hash_of_id(job.id) not in self._superseded]
+        if isinstance(query.tag, Mark):
+            stored = [replace(job, tenant=query.tenant or job.tenant) for job in stored]
         # One that has ended since it was found in memory is here too.
         known = {job.id for job in self.found}
         self._add([job for job in stored if _matches(job, query) and job.id not in known])
@@ -159,20 +162,18 @@ def _unfinished(live: list[History], query: ListJobs, floor: float) -> list[JobS
 
 def _ended(ledger: Ledger, query: ListJobs, floor: float, after_s: float) -> list[JobSummary]:
     ceiling = math.inf if query.before is None else query.before[0]
-    jobs = [
-        JobSummary(
-            row.job_id,
-            "failed" if row.failed else "completed",
-            row.tenant,
-            row.created_at,
-            row.workflow,
-        )
-        for row in (() if query.status in _UNFINISHED else ledger.newest_row.values())
-        if floor <= row.created_at <= ceiling
-        and row.is_job
-        and (query.tag is None or query.tag in row.tags)
-        and row.ended_s > after_s
-    ]
+    rows = () if query.status in _UNFINISHED else ledger.newest_row.values()
+    if isinstance(query.tag, Mark):
+        jobs = [row.summary() for row in rows if row.mark is query.tag and row.ended_s > after_s]
+    else:
+        jobs = [
+            row.summary()
+            for row in rows
+            if floor <= row.created_at <= ceiling
+            and row.is_job
+            and (query.tag is None or query.tag in row.tags)
+            and row.ended_s > after_s
+        ]
     return [job for job in jobs if _matches(job, query)]
 
 

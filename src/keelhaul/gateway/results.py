@@ -103,9 +103,12 @@ class Results:
     ) -> None:
         since_s = shard.clock(self._now()) - query.since_s
         first = int(max(since_s, shard.ledger.expired_through_s, 0) // aggregates.TICK_S)
+        until_s = max(shard.clock(self._now()) - query.until_s, -1.0)
+        last = int(min(until_s / aggregates.TICK_S, aggregates.LAST_TICK) // 1)
         # Taken first, since the ledger may let go of these while the archive is read.
         recent = shard.ledger.rows_since(0)
-        stored = await self._archived.sums(ArchiveSums(shard.number, first, query.by, query.tenant))
+        wanted = ArchiveSums(shard.number, first, query.by, query.tenant, last)
+        stored = await self._archived.sums(wanted)
         await add_up(totals, stored.by_name.items())
         groups = aggregates.aggregate(row for row in recent if row.index > stored.through)
         await add_up(
@@ -113,7 +116,7 @@ class Results:
             (
                 (names[_ORDER.index(query.by)], sums)
                 for (tick, *names), sums in groups.items()
-                if tick >= first and query.tenant in (None, names[0])
+                if first <= tick <= last and query.tenant in (None, names[0])
             ),
         )
 

@@ -50,6 +50,7 @@ from keelhaul.gateway.naming import (
     key_hash_of_id,
     random_key_hash,
 )
+from keelhaul.gateway.outcomes import OutcomePage
 from keelhaul.gateway.read_barrier import all_of
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
 from keelhaul.gateway.secret_check import SecretCheck
@@ -366,6 +367,31 @@ class NodeService(Generic[_Worker]):
         query = requests.ListJobs(tenant, status, before, limit, tag, workflow, created_since)
         return await self._list(query, through)
 
+    async def list_outcomes(
+        self,
+        tenant: str | None,
+        status: ListedStatus | None,
+        before: tuple[float, str] | None,
+        limit: int,
+        tag: str | None,
+        workflow: str | None,
+        created_since: float,
+        *,
+        late: bool | None,
+        correct: bool | None,
+    ) -> tuple[list[JobSummary], tuple[float, str] | None]:
+        among = requests.ListJobs(tenant, status, before, limit, tag, workflow, created_since)
+
+        def ask(known: Generations) -> Awaitable[list[OutcomePage]]:
+            query = requests.ListOutcomes(among, late, correct, known.newest)
+            return all_of([self._ask(p, query, OutcomePage) for p in range(known.partitions)])
+
+        pages = await self._scan(ask)
+        before = max([page.before for page in pages if page.before], default=None)
+        jobs = [job for page in pages for job in page.jobs]
+        reached = [job for job in jobs if before is None or (job.created_at, job.id) >= before]
+        return newest(reached, limit), before
+
     async def _list(
         self, query: requests.ListJobs, through: Sequence[TagBound] = ()
     ) -> list[JobSummary]:
@@ -457,9 +483,11 @@ class NodeService(Generic[_Worker]):
                 raise error if isinstance(error, Problem) else unavailable(_SLOW_FEED) from None
         return jobs, write_cursor(layout, tenant, places), not behind
 
-    async def report(self, tenant: str | None, by: Dimension, since_s: float) -> list[ReportRow]:
+    async def report(
+        self, tenant: str | None, by: Dimension, since_s: float, until_s: float = -math.inf
+    ) -> list[ReportRow]:
         def ask(known: Generations) -> Awaitable[list[dict[str, Sums]]]:
-            query = requests.SumUp(tenant, by, since_s, known.newest)
+            query = requests.SumUp(tenant, by, since_s, known.newest, until_s)
             return all_of([self._ask(p, query, dict[str, Sums]) for p in range(known.partitions)])
 
         totals: dict[str, Sums] = {}

@@ -23,7 +23,7 @@ async def report_rows(totals: dict[str, Sums]) -> list[ReportRow]:
     """Empties `totals`, since freeing them all at once would itself be a long turn."""
     rows = []
     for count, name in enumerate(sorted(totals), 1):
-        if "ended" in (sums := totals.pop(name)):
+        if (sums := totals.pop(name)).get("ended"):
             rows.append(report_row(name, sums))
         if count % _ROWS_A_TURN == 0:
             await asyncio.sleep(0)

@@ -12,6 +12,7 @@ from keelhaul.jobs.row import Row
 
 # Jobs are summed by the tick in which they ended, on their shard's clock.
 TICK_S = 10
+LAST_TICK = (1 << 31) - 1
 # Each bin of durations is this many times as wide as the one before.
 _BIN_RATIO = 1.04
 _SHORTEST_S = 0.001

@@ -285,6 +285,9 @@ class Verdict(_Record, frozen=True, tag=2):
     ended_s: float | None = None
     workflow: str = ""
     trial: str = ""
+    # For lists of right and wrong jobs. Releases up to 0.7.0 left them out.
+    job_id: str = ""
+    created_at: float = 0.0
 
 
 class Claim(_Record, frozen=True, tag=3):

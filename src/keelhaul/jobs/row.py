@@ -1,14 +1,29 @@
 """An ended job, a deletion, a verdict, a claim or a part of shared text, as archives keep it."""
 
+import enum
+
 import msgspec
 
 from keelhaul.jobs.records import Claim, Counted, Facts, Verdict
+from keelhaul.jobs.view import JobSummary, Status
 
 # In place of the records of a row that no node could read. The rest is what its index knew,
 # so its tags are their hashes, in hex.
 LOST = b"?"
 # In place of a job's id, a part has one of these and then its name. See `shared_text.row_of`.
 PART_ID, UNSTORED_PART_ID = "text of ", "unstored text of "
+
+
+class Mark(enum.IntEnum):
+    """An outcome by which jobs can be listed. The index keeps it as it does a tag."""
+
+    LATE = 1
+    RIGHT = 2
+    WRONG = 3
+
+    @classmethod
+    def of_verdict(cls, correct: bool) -> "Mark":
+        return cls.RIGHT if correct else cls.WRONG
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -37,6 +52,24 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
 
     def as_counted(self) -> Counted:
         return Counted(self.index, self.ended_s, self.tenant, self.facts)
+
+    def summary(self) -> JobSummary:
+        """A verdict's has only its job's id, tenant and time."""
+        named = self.facts if isinstance(self.facts, Verdict) else self
+        status: Status = "failed" if self.failed else "completed"
+        return JobSummary(named.job_id, status, self.tenant, named.created_at, self.workflow)
+
+    @property
+    def is_late(self) -> bool:
+        """Whether it completed after its deadline."""
+        facts = self.facts
+        return isinstance(facts, Facts) and facts.is_reported and not (facts.on_time or self.failed)
+
+    @property
+    def mark(self) -> Mark | None:
+        if isinstance(self.facts, Verdict):
+            return Mark.of_verdict(self.facts.correct) if self.facts.job_id else None
+        return Mark.LATE if self.is_late else None
 
     @property
     def is_deletion(self) -> bool:

@@ -1,6 +1,6 @@
 // What the reader is looking at lives in the page's address, so that a link shows the same.
 
-const DEFAULTS = { status: "completed", tenant: "", workflow: "", cursor: "", by: "workflow", since_s: "3600" };
+const DEFAULTS = { status: "completed", tenant: "", workflow: "", outcome: "", before: "", cursor: "", by: "workflow", since_s: "3600" };
 
 export function filters() {
   return { ...DEFAULTS, ...Object.fromEntries(new URLSearchParams(location.search)) };
@@ -16,7 +16,10 @@ export function setFilters(changes, { inPlace = false, dropsJob = false } = {}) 
 
 export const chosenJob = () => location.hash.slice(1);
 
-export const LIST_FILTERS = ["status", "tenant", "workflow"];
+export const LIST_FILTERS = ["status", "tenant", "workflow", "outcome", "before"];
+
+/** The end of the period that is shown, in Unix seconds. Empty if that is now. */
+export const periodEnd = () => Date.parse(filters().before) / 1000 || "";
 
 export const isListNarrowed = () => [...LIST_FILTERS, "cursor"].some((name) => filters()[name] !== DEFAULTS[name]);
 

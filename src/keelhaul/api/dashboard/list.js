@@ -1,16 +1,18 @@
 // The list of jobs, with its filters and pages.
 
-import { LIST_FILTERS, filters, setFilters } from "./address.js";
+import { LIST_FILTERS, filters, periodEnd, setFilters } from "./address.js";
 import { byId, dateAndTime, el, prose, span, table } from "./elements.js";
 
 const PAGE_JOBS = 25;
 const FIELDS = [...LIST_FILTERS, "by", "since_s"];
+const OUTCOMES = { late: { late: "true" }, wrong: { correct: "false" } };
 let drawnQuery = null;
 let nextCursor = null;
 
 export function listQuery() {
-  const { status, tenant, workflow, cursor } = filters();
-  const given = Object.entries({ status, tenant, workflow, cursor }).filter(([, value]) => value);
+  const { status, tenant, workflow, outcome, cursor } = filters();
+  const wanted = { status, tenant, workflow, ...OUTCOMES[outcome], created_before: periodEnd(), cursor };
+  const given = Object.entries(wanted).filter(([, value]) => value);
   return `${new URLSearchParams([["limit", PAGE_JOBS], ...given])}`;
 }
 
@@ -28,7 +30,7 @@ export function showList(query, { jobs, next_cursor }) {
     span(job.status, job.status.replace("_", " ")),
     el("span", { title: dateAndTime(job.created_at) }, briefTime(new Date(job.created_at * 1000))),
   ]);
-  list.replaceChildren(rows.length ? table(["job", "tenant", "status", ">created"], rows) : span("soft", "None."));
+  list.replaceChildren(rows.length ? table(["job", "tenant", "status", ">created"], rows) : span("soft", next_cursor ? "None so far. Try older ones." : "None."));
 }
 
 /** A button that is disabled loses the keyboard's focus, so that passes to the other. */

@@ -1,6 +1,6 @@
 // The report: how many ended jobs were on time and right, for each workflow, trial or tenant.
 
-import { filters } from "./address.js";
+import { filters, periodEnd } from "./address.js";
 import { byId, colourOf, compact, el, keyed, percent, prose, seconds, span, table, whole } from "./elements.js";
 
 const Z = 1.959964;
@@ -8,7 +8,7 @@ let drawnQuery = null;
 
 export function reportQuery() {
   const { by, since_s, tenant } = filters();
-  return `${new URLSearchParams(Object.entries({ by, since_s, tenant }).filter(([, value]) => value))}`;
+  return `${new URLSearchParams(Object.entries({ by, since_s, tenant, created_before: periodEnd() }).filter(([, value]) => value))}`;
 }
 
 export function showReport(query, { rows }) {

@@ -17,8 +17,8 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from keelhaul.jobs.records import Facts
-from keelhaul.jobs.row import LOST, Row
+from keelhaul.jobs.records import Facts, Verdict
+from keelhaul.jobs.row import LOST, Mark, Row
 from keelhaul.storage.archive.image import PAGE_BYTES
 
 # The key hashes of a job and its verdict begin with this many of the same bytes.
@@ -132,7 +132,9 @@ def within_range(sql: str) -> str:
 
 
 @cache
-def listing(failed: bool | None, *, by_tenant: bool, by_workflow: bool, by_tag: bool) -> str:
+def listing(
+    failed: bool | None, *, by_tenant: bool, by_workflow: bool, by_tag: bool, is_mark: bool = False
+) -> str:
     """Takes a tenant, a workflow, a tag, a time and an id to start before, and a time to end with.
 
     Then come the index and the time through which rows have expired, and a limit.
@@ -144,6 +146,9 @@ def listing(failed: bool | None, *, by_tenant: bool, by_workflow: bool, by_tag: 
     filters = " AND tenant = ?2" * by_tenant + " AND workflow = ?3" * by_workflow
     filters += " AND tag = ?4" * by_tag
     outcomes = [f"= {failed:d}"] if failed is not None else [">= 0"] if by_tag else ["= 0", "= 1"]
+    if is_mark:
+        # A verdict's row has only its job's id and time. The mark's key stands for the tenant.
+        filters, outcomes = " AND tag = ?4", ["IS failed"]
     lists = " UNION ALL ".join(
         f"""
         SELECT * FROM (
@@ -254,6 +259,9 @@ def describe(row: Row, start: int, length: int, encoded: bytes, loss: int) -> tu
     """Its columns. `loss` is for a row that is lost."""
     is_lost = row.records == LOST
     place = row.index, start, length, checksum(encoded), row.key_hash
+    if isinstance(verdict := row.facts, Verdict) and (mark := row.mark):
+        marked = verdict.job_id, None, None, verdict.created_at, None, _both_keys(mark, row.tenant)
+        return *place, int(RowKind.VERDICT), 0, row.ended_s, *marked
     if not row.job_id:
         kind = RowKind.DELETION if row.is_deletion else RowKind.VERDICT
         return *place, int(kind), loss * is_lost, row.ended_s, *[None] * 6
@@ -263,8 +271,10 @@ def describe(row: Row, start: int, length: int, encoded: bytes, loss: int) -> tu
     tags = None
     if is_lost:
         tags = b"".join([bytes.fromhex(tag)[:_TAG_BYTES] for tag in row.tags])
-    elif row.tags or row.part:
-        tags = b"".join([_both_keys(tag, row.tenant) for tag in row.tags]) + row.part
+    elif names := (*row.tags, Mark.LATE) if row.is_late else row.tags:
+        tags = b"".join([_both_keys(name, row.tenant) for name in names]) + row.part
+    elif row.part:
+        tags = row.part
     listed = row.job_id, row.tenant, row.failed, row.created_at, row.workflow, tags
     return *place, 0, loss * is_lost, row.ended_s, *listed
 
@@ -273,6 +283,8 @@ def described(columns: Sequence[Any]) -> tuple[Address, Loss, Row]:
     """The row is marked as lost, unless it is a deletion, of which the index holds everything."""
     key_hash, kind, loss, ended_s, job_id, tenant, failed, created_at, workflow, tags = columns[4:]
     address, row = Address(*columns[:4]), Row(columns[0], key_hash, ended_s)
+    if kind == RowKind.VERDICT:
+        job_id = created_at = tags = None
     if kind != RowKind.DELETION:
         listed = job_id or "", tenant or "", bool(failed), created_at or 0.0
         facts = Facts(workflow or "", 0, False, {}, is_reported=False)
@@ -286,12 +298,12 @@ def checksum(encoded: bytes | memoryview) -> int:
     return xxh3_64_intdigest(encoded) >> 33
 
 
-def tag_hash(tag: str, tenant: str | None) -> bytes:
+def tag_hash(tag: str | Mark, tenant: str | None) -> bytes:
     """Tags are hashed, since one may name a person, and a sealed index outlasts a deletion."""
     return hashlib.blake2b(msgspec.msgpack.encode((tag, tenant)), digest_size=16).digest()
 
 
-def tag_key(tag: str, tenant: str | None) -> bytes:
+def tag_key(tag: str | Mark, tenant: str | None) -> bytes:
     return tag_hash(tag, tenant)[:_TAG_BYTES]
 
 
@@ -310,7 +322,7 @@ def as_json(value: object) -> str:
 
 
 @lru_cache(512)
-def _both_keys(tag: str, tenant: str) -> bytes:
+def _both_keys(tag: str | Mark, tenant: str) -> bytes:
     # The second is for an operator who lists every tenant's jobs.
     return tag_key(tag, tenant) + tag_key(tag, None)
 

@@ -34,9 +34,13 @@ class Filters(NamedTuple):
     workflow: str | None = None
     tag_key: bytes | None = None
     failed: bool | None = None
+    # Whether the key is a `Mark`'s. Only the tenant then narrows the list further.
+    is_mark: bool = False
 
     def segments(self, view: View) -> set[Segment]:
         """Those that may have such a job."""
+        if self.is_mark and self.tag_key:
+            return view.having([index.key_term(self.tag_key)])
         outcomes = [each for each in (False, True) if self.failed in (None, each)]
         found = view.having([index.filter_term(*self[:2], each) for each in outcomes])
         return found & view.having([index.key_term(self.tag_key)]) if self.tag_key else found
@@ -56,7 +60,11 @@ class Search:
         self._start, self._limit, self._floor = start, limit, -math.inf
         by_tenant, by_workflow, by_tag = (each is not None for each in filters[:3])
         self._sql = index.listing(
-            filters.failed, by_tenant=by_tenant, by_workflow=by_workflow, by_tag=by_tag
+            filters.failed,
+            by_tenant=by_tenant,
+            by_workflow=by_workflow,
+            by_tag=by_tag,
+            is_mark=filters.is_mark,
         )
 
     def run(self) -> Listing:
@@ -164,6 +172,6 @@ class Search:
 
 def _summaries(found: list[Any]) -> list[JobSummary]:
     return [
-        JobSummary(job_id, "failed" if failed else "completed", tenant, created_at, workflow)
+        JobSummary(job_id, "failed" if failed else "completed", tenant or "", created_at, workflow)
         for created_at, job_id, failed, tenant, workflow, *_ in found
     ]

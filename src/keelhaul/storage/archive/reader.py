@@ -10,11 +10,11 @@ from typing import TypeVar
 
 import msgspec
 
-from keelhaul.jobs.aggregates import TICK_S, Dimension, Sums
+from keelhaul.jobs.aggregates import LAST_TICK, TICK_S, Dimension, Sums
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.outlasting import Outlasting
 from keelhaul.jobs.records import Upload
-from keelhaul.jobs.row import Row
+from keelhaul.jobs.row import Mark, Row
 from keelhaul.storage.archive import index, rollups, tally, text
 from keelhaul.storage.archive.contents import Contents
 from keelhaul.storage.archive.index import Address, RowKind
@@ -272,7 +272,14 @@ class Reader:
         wanted = Wanted(index.DELETIONS_AFTER, _DELETIONS_A_CALL, _FEED_BYTES)
         return despite_removals(lambda: self._page(shard, after, wanted, stand_ins))
 
-    def sums(self, shard: int, first_tick: int, by: Dimension, tenant: str | None) -> ShardSums:
+    def sums(
+        self,
+        shard: int,
+        first_tick: int,
+        by: Dimension,
+        tenant: str | None,
+        last_tick: int = LAST_TICK,
+    ) -> ShardSums:
         def read() -> ShardSums:
             # Sums from before this may be gone, though the caller has yet to hear of that expiry.
             first = max(first_tick, int(self._expired_s.get(shard, 0) // TICK_S))
@@ -283,8 +290,8 @@ class Reader:
                 last_through, newest = segments.pop().tallies()
                 tallies += newest
                 through = max(through, last_through)
-                tallies += rollups.tallies(self._contents.derived, segments, first)
-            return ShardSums(through, tally.totals(tallies, first, by, tenant))
+                tallies += rollups.tallies(self._contents.derived, segments, first, last_tick)
+            return ShardSums(through, tally.totals(tallies, first, by, tenant, last_tick))
 
         return despite_removals(read)
 
@@ -295,7 +302,7 @@ class Reader:
         before: tuple[float, str] | None,
         limit: int,
         expired_through_s: Mapping[int, float],
-        tag: str | None = None,
+        tag: str | Mark | None = None,
         workflow: str | None = None,
     ) -> Listing:
         """Kept jobs in falling order of (created_at, id). None leaves a filter out.
@@ -303,7 +310,8 @@ class Reader:
         The work is bounded, so it may stop short of `limit`.
         """
         key = None if tag is None else index.tag_key(tag, tenant)
-        filters, start = Filters(tenant, workflow, key, failed), before or (math.inf, "")
+        filters = Filters(tenant, workflow, key, failed, isinstance(tag, Mark))
+        start = before or (math.inf, "")
 
         def read() -> Listing:
             view = self._contents.view

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 from xxhash import xxh3_128_hexdigest
 
-from keelhaul.jobs.aggregates import TICK_S
+from keelhaul.jobs.aggregates import LAST_TICK, TICK_S
 from keelhaul.storage.archive import tally
 from keelhaul.storage.archive.sealed_file import SealedFile, drafting
 from keelhaul.storage.archive.segment import Segment
@@ -21,9 +21,11 @@ from keelhaul.storage.errors import Damaged
 _PERIOD_TICKS = (128, 512, 2048, 8192, 32_768, 131_072)
 
 
-def tallies(folder: Path, segments: Sequence[Segment], first_tick: int) -> Iterator[bytes]:
-    """Together they have the sums of these segments, of one shard, from that tick on."""
-    return _tallies(folder, segments, first_tick, len(_PERIOD_TICKS) - 1)
+def tallies(
+    folder: Path, segments: Sequence[Segment], first_tick: int, last_tick: int = LAST_TICK
+) -> Iterator[bytes]:
+    """Together they have the sums of these segments, of one shard, for those ticks and more."""
+    return _tallies(folder, segments, first_tick, last_tick, len(_PERIOD_TICKS) - 1)
 
 
 def wanted(folder: Path, segments: Sequence[Segment]) -> dict[Path, list[Segment]]:
@@ -44,16 +46,18 @@ def write(path: Path, group: list[Segment], give_way: Callable[[], None]) -> Non
 
 
 def _tallies(
-    folder: Path, segments: Sequence[Segment], first_tick: int, level: int
+    folder: Path, segments: Sequence[Segment], first_tick: int, last_tick: int, level: int
 ) -> Iterator[bytes]:
     for group in _groups(segments, _PERIOD_TICKS[level]):
         if group[-1].info.last_ended_s < first_tick * TICK_S:
             continue
         is_whole = len(group) > 1 and first_tick <= _first_tick(group[0])
+        # A roll-up has one tick for all its jobs. A later one may have verdicts on the period's.
+        is_whole &= not _first_tick(group[0]) <= last_tick < group[-1].info.last_ended_s // TICK_S
         if is_whole and (found := _read(_path(folder, group))) is not None:
             yield found
         elif level:
-            yield from _tallies(folder, group, first_tick, level - 1)
+            yield from _tallies(folder, group, first_tick, last_tick, level - 1)
         else:
             for segment in group:
                 if segment.info.last_ended_s >= first_tick * TICK_S:

@@ -426,6 +426,7 @@ class Segment:
         replaced = [found[0] for found in earlier if found]
         ended = [row.ended_s for row in rows]
         created = [row.created_at for row in rows if row.job_id]
+        created += [row.summary().created_at for row in rows if not row.job_id and row.mark]
         info = replace(
             info,
             after=info.after if ending.start else ending.after,

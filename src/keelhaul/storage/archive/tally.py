@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-from keelhaul.jobs.aggregates import Dimension, Group, Sums
+from keelhaul.jobs.aggregates import LAST_TICK, Dimension, Group, Sums
 
 _Names = tuple[str, str, str]
 _DIMENSIONS = ("tenant", "workflow", "trial")
@@ -65,11 +65,19 @@ def merged(tallies: Iterable[bytes], last_tick: int = 1 << 31, first_tick: int =
 
 
 def totals(
-    tallies: Iterable[bytes], first_tick: int, by: Dimension, tenant: str | None
+    tallies: Iterable[bytes],
+    first_tick: int,
+    by: Dimension,
+    tenant: str | None,
+    through: int = LAST_TICK,
 ) -> dict[str, Sums]:
     parts, at = [_decode(tally) for tally in tallies if tally], _DIMENSIONS.index(by)
     names, measures, _, groups, numbers, amounts = _add_up(
-        parts, lambda each: each[at] if tenant in (None, each[0]) else None, first_tick, first_tick
+        parts,
+        lambda each: each[at] if tenant in (None, each[0]) else None,
+        first_tick,
+        first_tick,
+        through,
     )
     labels = np.array(measures, object)
     bounds = np.searchsorted(groups, np.arange(len(names) + 1)).tolist()
@@ -81,9 +89,16 @@ def totals(
 
 
 def _add_up(
-    parts: list[_Tally], name_of: Callable[[_Names], Hashable], first_tick: int, last_tick: int
+    parts: list[_Tally],
+    name_of: Callable[[_Names], Hashable],
+    first_tick: int,
+    last_tick: int,
+    through: int = LAST_TICK,
 ) -> tuple[Any, ...]:
-    """The names, the measures and four columns. Earlier ticks, and the name None, are left out."""
+    """The names, the measures and four columns. Later ticks count as the last.
+
+    Earlier ticks, those after `through`, and the name None are left out.
+    """
     names: dict[Hashable, int] = {None: -1}
     measures: dict[str, int] = {}
     renumberings = [
@@ -98,9 +113,10 @@ def _add_up(
     def cells() -> Iterator[tuple[np.ndarray, np.ndarray]]:
         for part, (new_group, new_measure) in zip(parts, renumberings, strict=True):
             ticks, groups, numbers, amounts = part.columns()
+            is_in_period = (ticks >= first_tick) & (ticks <= through)
             ticks, groups = ticks.astype(np.int64).clip(max=last_tick), new_group[groups]
             places = ((ticks - first_tick) * shape[1] + groups) * shape[2] + new_measure[numbers]
-            wanted = (ticks >= first_tick) & (groups >= 0)
+            wanted = is_in_period & (groups >= 0)
             yield places[wanted], amounts[wanted]
 
     if (size := shape[0] * shape[1] * shape[2]) <= _DENSE_CELLS:

@@ -9,10 +9,10 @@ from contextlib import suppress
 from itertools import compress
 from pathlib import Path
 
-from keelhaul.jobs.aggregates import TICK_S, Dimension
+from keelhaul.jobs.aggregates import LAST_TICK, TICK_S, Dimension
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.facts import with_facts
-from keelhaul.jobs.row import Row
+from keelhaul.jobs.row import Mark, Row
 from keelhaul.jobs.view import JobSummary
 from keelhaul.storage import files
 from keelhaul.storage.archive import NO_STAND_INS, Archive, Listing, ShardSums, StandIns, index
@@ -180,12 +180,19 @@ class Converting(Archive):
 
         return despite_removals(read)
 
-    def sums(self, shard: int, first_tick: int, by: Dimension, tenant: str | None) -> ShardSums:
+    def sums(
+        self,
+        shard: int,
+        first_tick: int,
+        by: Dimension,
+        tenant: str | None,
+        last_tick: int = LAST_TICK,
+    ) -> ShardSums:
         if self._conversion is None:
-            return super().sums(shard, first_tick, by, tenant)
+            return super().sums(shard, first_tick, by, tenant, last_tick)
         with self._write_lock:
             by_name, conversion = (
-                super().sums(shard, first_tick, by, tenant).by_name,
+                super().sums(shard, first_tick, by, tenant, last_tick).by_name,
                 self._conversion,
             )
             left = (
@@ -194,11 +201,13 @@ class Converting(Archive):
             if conversion and left:
                 expired = int(self._expired_s.get(shard, 0) // TICK_S)
                 first = max(first_tick, expired, conversion.first_tick(shard, left[0]))
-                for name, measure, total in queries.totals(
-                    conversion.catalog, shard, first, by, tenant
-                ):
-                    sums = by_name.setdefault(name, {})
-                    sums[measure] = sums.get(measure, 0) + total
+                # The old sums go on to the end, so those after the period are taken off again.
+                periods = [(first, 1), (max(first, last_tick + 1), -1)]
+                for start, sign in periods[: 1 + (last_tick < LAST_TICK)]:
+                    found = queries.totals(conversion.catalog, shard, start, by, tenant)
+                    for name, measure, total in found:
+                        sums = by_name.setdefault(name, {})
+                        sums[measure] = sums.get(measure, 0) + sign * total
             return ShardSums(self.archived().get(shard, Coverage()).through, by_name)
 
     def summaries(
@@ -208,9 +217,11 @@ class Converting(Archive):
         before: tuple[float, str] | None,
         limit: int,
         expired_through_s: Mapping[int, float],
-        tag: str | None = None,
+        tag: str | Mark | None = None,
         workflow: str | None = None,
     ) -> Listing:
+        if isinstance(tag, Mark):
+            return super().summaries(tenant, failed, before, limit, expired_through_s, tag)
         filters = {"tenant": tenant, "failed": failed, "tag": tag, "workflow": workflow}
 
         def read_old() -> Listing:
