@@ -28,6 +28,8 @@ The source is about 370 lines shorter. The estimate of 1,400 included the search
 
 - I took the library's `validate` for a cheap way to name the breach. On a recursive union nine levels deep it ran for over a minute, where `is_valid` takes a millisecond at 100 levels. So a breach is placed only in a shallow value, or under a schema with no references.
 - The library holds the GIL, so no handler or thread can end a check. A trial and a closed input now end the process by their signals. A check that outlasts its trial of 50 ms therefore costs a new process.
+- The library remembers no verdict on a definition that is reached along many paths. A schema with 2^40 such paths used to be checked, and now runs out of time. Putting every definition in a cycle did not help.
 - A hostile schema now more often runs out of its 512 MiB than out of its time. The library then aborts, which is read as that limit.
-
-`\d` now matches any script's digits, as in pydantic. We had kept it to ASCII on purpose, but that refused values which the caller's own model takes.
+- I let `\d` match any script's digits, as pydantic's does, since J144 listed that. A tester (a model) pointed out that this commits numbers which other callers reject, so it is ASCII again.
+- Taking a flaw out of a loose schema does not only loosen it. Under `oneOf`, a branch with a broken reference then matched every value, so sound ones were refused. Comparing old and new on 3,000 random schemas showed that.
+- The same tester found that `regex` reads `{s}` or `{i}` as a fuzzy match, so `^%{s}$` took "x". And the library refuses a `$ref` such as `#/$defs/Page[int]`, which left a loose schema unchecked. Such braces and references are now escaped.

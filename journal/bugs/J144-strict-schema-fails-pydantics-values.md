@@ -12,6 +12,6 @@
 
 **Third fix.** The next tester (a model) found that only `\w` brought that reading, so Hindi still failed `^[^\W\d_]+$` and `^\b.+\b$`. Now `\W`, `\b` and `\B` bring it too.
 
-**Last fix.** [Libraries now check schemas](../libraries-check-schemas.md). That ended the five cases which were left: a space in `mailto:`, a digit beyond ASCII, `\pL{1,255}`, many patterns that were slow to compile, and a loose format that backtracked.
+**Last fix.** [Libraries now check schemas](../libraries-check-schemas.md). That ended four of the cases which were left: a space in `mailto:`, `\pL{1,255}`, many patterns that were slow to compile, and a loose format that backtracked. A digit beyond ASCII still does not match `\d`, on purpose, and the manual says so.
 
 **Test.** `tests/backends/test_values_of_pydantic.py`, which compares each class with pydantic on every ASCII character.

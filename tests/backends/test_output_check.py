@@ -419,11 +419,16 @@ async def test_a_reference_to_elsewhere_is_never_fetched(harness):
 
 
 async def test_a_schema_that_asks_for_endless_work_is_given_up(harness):
-    levels = {f"d{n}": {"allOf": [{"$ref": f"#/$defs/d{n + 1}"}] * 2} for n in range(40)}
-    forks = {"$defs": levels | {"d40": {}}, "$ref": "#/$defs/d0"}
-    assert (await harness.play(said("{}"), task=task(response_format=schema(forks)))).text == "{}"
-    endless = schema(forks | {"unevaluatedProperties": False})
-    assert "too long" in (await harness.play(said("{}"), task=task(response_format=endless)))[1]
+    def forks(depth):
+        levels = {f"d{n}": {"allOf": [{"$ref": f"#/$defs/d{n + 1}"}] * 2} for n in range(depth)}
+        return {"$defs": levels | {f"d{depth}": {}}, "$ref": "#/$defs/d0"}
+
+    played = await harness.play(said("{}"), task=task(response_format=schema(forks(16))))
+    assert played.text == "{}"
+    # It runs out of time or of memory, whichever comes first on this machine.
+    for endless in forks(40), forks(40) | {"unevaluatedProperties": False}:
+        played = await harness.play(said("{}"), task=task(response_format=schema(endless)))
+        assert "took too" in played[1]
 
 
 async def test_a_large_output_is_checked_to_its_end(harness):

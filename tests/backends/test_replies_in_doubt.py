@@ -192,7 +192,7 @@ async def test_a_cut_is_seen_in_a_prompt_without_spaces(harness, text):
         ({"items": [{}], "additionalItems": False}, [1], [1, 2]),
         ({"$schema": DRAFT_7, "prefixItems": [{"type": "integer"}], "items": False}, [1], ["a"]),
         ({"$schema": DRAFT_7, "dependentRequired": {"a": ["b"]}}, {"b": 1}, {"a": 1}),
-        ({"pattern": r"^[^\D]\D$"}, "1a", "aa"),
+        ({"pattern": r"^[^\D]\D$"}, "1a", "\u0661a"),
         ({"format": "uri"}, "urn:a:b", "a b"),
         ({"format": "our-own", "maxLength": 1}, "a", "ab"),
         ({"not": {"format": "date"}}, "soon", "2027-01-09"),

@@ -86,7 +86,20 @@ def checker_processes():
         ({"pattern": "^[A-F$]\\$$"}, '"$$"', '"é$"'),
         ({"pattern": "^(?<word>\\w+)$"}, '"été"', '"été !"'),
         ({"pattern": "^\\p{Lu}[\\p{L} ]*\\P{L}$"}, '"Été x!"', '"été x!"'),
-        ({"pattern": "^\\d[\\d.]$"}, '"1\u0663"', '"1a"'),
+        ({"pattern": "^\\d[\\d.]$"}, '"12"', '"1\u0663"'),
+        ({"pattern": "^\\d{3}$"}, '"123"', '"\uff11\uff12\uff13"'),
+        ({"oneOf": [{"$ref": "#/nowhere"}, {"type": "string"}], "maxLength": 1}, '"a"', '"ab"'),
+        ({"not": {"type": "strng"}, "maxLength": 1}, '"a"', '"ab"'),
+        ({"pattern": "^%{s}$"}, '"%{s}"', '"x"'),
+        ({"pattern": "^a{i}$"}, '"a{i}"', '"azz"'),
+        ({"pattern": "^/users/{id}$"}, '"/users/{id}"', '"/users/1"'),
+        ({"pattern": "^(?<y>..)\\k<y>$"}, '"abab"', '"abba"'),
+        *(
+            ({"$ref": f"#/$defs/{name}", "$defs": {name: {"type": "string"}}}, '"a"', "1")
+            for name in ("Größe", "Page[int]", "a b")
+        ),
+        ({"$ref": "#/$defs/a%20b", "$defs": {"a b": {"type": "string"}}}, '"a"', "1"),
+        ({"properties": {"a": {"$ref": "#/$defs/a b"}}, "required": ["b"]}, '{"b": 1}', "{}"),
         ({"pattern": "^\\p{Script=Greek}$", "maxLength": 1}, '"λ"', '"é"'),
         ({"patternProperties": {"^n": {"type": "integer"}}}, '{"n": 1, "a": ""}', '{"n": ""}'),
         ({"patternProperties": {"^n": {}}, "additionalProperties": False}, '{"n": 1}', '{"a": 1}'),

@@ -91,16 +91,8 @@ def test_a_long_run_of_a_class_that_only_rust_reads():
     assert is_checkable({"pattern": r"^\pL{1,255}$"}), "the pattern was called malformed"
 
 
-@pytest.mark.parametrize(
-    ("kind", "value"),
-    [
-        (pydantic.AnyUrl, "mailto:a b"),
-        (Annotated[str, pydantic.Field(pattern=r"^\d$")], "\N{ARABIC-INDIC DIGIT THREE}"),
-    ],
-    ids=["space", "digit"],
-)
-def test_a_value_that_only_pydantic_takes(kind, value):
-    assert passes(pydantic.TypeAdapter(kind), value), f"{value} was refused"
+def test_a_url_without_a_host_may_have_a_space():
+    assert passes(pydantic.TypeAdapter(pydantic.AnyUrl), "mailto:a b")
 
 
 @pytest.mark.parametrize(

@@ -136,7 +136,7 @@ ROUTES = (
           media="text/event-stream", refusals=(404, 409, 412, 429, 502, 504)),
     Route("GET", "/v1/responses/{id}", chat.read_response, "tenant", "Read a response",
           query=stored_responses.ResponseQuery, reply=Response, media="text/event-stream",
-          refusals=(404, 502)),
+          refusals=(404, 422, 502)),
     Route("POST", "/v1/responses/{id}/cancel", stored_responses.cancel, "tenant",
           "Cancel a response", reply=Response, refusals=(404, 504)),
     Route("DELETE", "/v1/responses/{id}", stored_responses.delete, "tenant",

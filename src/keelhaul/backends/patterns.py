@@ -8,9 +8,13 @@ from typing import Any
 import jsonschema_rs
 import regex
 
-_PART = regex.compile(r"\\.|\[\^\]|\[(?:\\.|[^\]\\])*\]|\$", regex.DOTALL)
-# Python's `$` also matches before a last line break.
-_IN_PYTHON = {"$": r"\Z", "[^]": r"[\s\S]"}
+# An escape, a class, a quantifier in braces, or a character that `regex` reads in its own way.
+_ESCAPE = r"\\[pPxuN]\{[^{}]*\}|\\k<\w+>|\\."
+_PART = regex.compile(rf"{_ESCAPE}|\[\^\]|\[(?:\\.|[^\]\\])*\]|\{{\d*,?\d*\}}|[${{]", regex.DOTALL)
+# Pydantic's `\d` takes any script's digits, but most callers could not read such a number.
+_ASCII_DIGITS = {r"\d": r"\p{posix_digit}", r"\D": r"\P{posix_digit}"}
+# Its `$` also matches before a last line break, and its braces can ask for a fuzzy match.
+_IN_PYTHON = {"$": r"\Z", "[^]": r"[\s\S]", "{": r"\{", "{}": r"\{\}"} | _ASCII_DIGITS
 _POSIX = regex.compile(r"\[:(\^?)([a-z]+):\]")
 _WIDE_WORDS = {r"\w": r"[\p{L}\p{M}\p{N}_]", r"\W": r"[^\p{L}\p{M}\p{N}_]"}
 
@@ -31,11 +35,17 @@ def with_wide_words(pattern: str) -> str:
     return regex.sub(r"\\.", lambda escape: _WIDE_WORDS.get(escape[0], escape[0]), pattern)
 
 
+def _in_python(match: regex.Match[str], *, is_multiline: bool) -> str:
+    if (part := match[0]) in _IN_PYTHON:
+        return part if part == "$" and is_multiline else _IN_PYTHON[part]
+    if part.startswith(r"\k<"):
+        return f"(?P={part[3:-1]})"
+    return regex.sub(r"\\.", lambda escape: _ASCII_DIGITS.get(escape[0], escape[0]), part)
+
+
 @functools.lru_cache(maxsize=256)
 def _readings(pattern: str) -> list[Callable[[str], object]]:
-    written = pattern
-    if "(?m" not in pattern:
-        written = _PART.sub(lambda part: _IN_PYTHON.get(part[0], part[0]), pattern)
+    written = _PART.sub(functools.partial(_in_python, is_multiline="(?m" in pattern), pattern)
     # Pydantic nests and combines classes, and its POSIX classes are ASCII.
     nested = _POSIX.sub(r"[\1[[:\2:]&&\\p{ASCII}]]", written)
     forms = [(nested, regex.V1), (written, regex.V0), (written, regex.V0 | regex.ASCII)]

@@ -2,6 +2,7 @@
 
 import re
 from typing import Any
+from urllib.parse import quote, unquote
 
 from keelhaul.backends.patterns import with_wide_words
 
@@ -54,7 +55,10 @@ def _from_older_drafts(part: dict[str, Any]) -> None:
     if part.pop("$recursiveRef", None):
         part["$ref"] = "#"
     if isinstance(target := part.get("$ref"), str):
-        part["$ref"] = re.sub(r"(?<!/\$defs)/items(?=/\d+(/|$))", "/prefixItems", target)
+        target = re.sub(r"(?<!/\$defs)/items(?=/\d+(/|$))", "/prefixItems", target)
+        # Generators name a definition such as `Page[int]` as it is, where a URI has escapes.
+        base, mark, fragment = target.partition("#")
+        part["$ref"] = base + mark + quote(unquote(fragment), safe="/$~")
 
 
 def _from_openapi(part: dict[str, Any]) -> list[dict[str, Any]]:

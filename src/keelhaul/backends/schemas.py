@@ -7,6 +7,7 @@ import functools
 import json
 from decimal import Decimal
 from typing import Any
+from urllib.parse import unquote
 
 import jsonschema_rs
 from jsonschema_rs import Draft202012Validator, ValidationError
@@ -89,6 +90,8 @@ def _validator(text: str, is_strict: bool, *, has_formats: bool) -> Draft202012V
             if is_strict:
                 raise UncheckableError
             return Draft202012Validator({})
+        if not is_strict:
+            _drop_negations(parts)
 
 
 @functools.cache
@@ -126,11 +129,20 @@ def _drop_references(parts: list[dict[str, Any]], message: str) -> bool:
         for part in parts
         for keyword in ("$ref", "$dynamicRef")
         if isinstance(target := part.get(keyword), str)
-        and any(end and f"{end}'" in message for end in target.split("#"))
+        and any(f"{end}'" in unquote(message) for end in unquote(target).split("#") if end)
     ]
     for part, keyword in broken:
         del part[keyword]
     return bool(broken)
+
+
+def _drop_negations(parts: list[dict[str, Any]]) -> None:
+    """Under these keywords, a part that has lost a rule could refuse a sound value."""
+    for part in parts:
+        for keyword in "not", "if", "maxContains", "unevaluatedProperties", "unevaluatedItems":
+            part.pop(keyword, None)
+        if "oneOf" in part:
+            part.setdefault("anyOf", part.pop("oneOf"))
 
 
 def _is_within(value: object, depth: int) -> bool:
