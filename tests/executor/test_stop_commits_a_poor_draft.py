@@ -89,6 +89,9 @@ def chats_in_a_stop(left_s):
 
     def output(attempt):
         draft = make(attempt)
+        if attempt.task.request.messages is None:
+            # The last of the jobs that taught the router may still be running.
+            return draft
         drafted.add(attempt.task.id)
         if draft.text == "RIGHT" and not attempt.is_side:
             sound.add(attempt.task.id)

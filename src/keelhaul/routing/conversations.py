@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from keelhaul.jobs.prompt_size import estimate_tokens
 from keelhaul.jobs.request import JobRequest
 from keelhaul.routing.interface import Task
+from keelhaul.routing.pool.claims import Source, source_of
 from keelhaul.routing.pool.work import RoutedJob
 from keelhaul.routing.prediction.calls_left import HALF_LIFE_S, MOST_PLACES
 from keelhaul.routing.sessions import RECALLED_STEPS, step_at
@@ -19,8 +20,6 @@ from keelhaul.routing.statistics.forecast import Forecast
 # A call aims at this many run times, of which its own counts by this power and the usual call's by
 # the rest. journal/misses-near-the-ceiling.md has the misses at other values.
 RUN_TIMES, OWN_POWER, LEAST_S = 8.0, 0.25, 3.0
-# The variance of the logarithm of the time that it really has.
-DEADLINE_VARIANCE = 0.9
 # Each earlier reply moves a call forward in the queues by this part of its time. Otherwise all
 # conversations would take turns, and end late together.
 TURN_LEAD = 0.1
@@ -29,8 +28,8 @@ TURN_LEAD = 0.1
 LEAST_CALLS, LEAST_PART = 5.0, 0.3
 MOST_TURNS = 64
 
-# A tenant, its workflow, and the number of replies among a call's messages.
-_Key = tuple[str | None, str | None, int]
+# With the number of replies among a call's messages.
+_Key = tuple[Source, int]
 
 
 class Conversations:
@@ -52,8 +51,8 @@ class Conversations:
         """Those of the calls around this one, or None if it is no step of a conversation."""
         if (key := _key(request)) is None:
             return None
-        tenant, workflow, turns = key
-        around = [self._recent(now, (tenant, workflow, turns + more)) for more in (-1, 0, 1)]
+        source, turns = key
+        around = [self._recent(now, (source, turns + more)) for more in (-1, 0, 1)]
         fewer, alike, more = (calls for calls, _ in around)
         nearby = alike if turns == MOST_TURNS else max(fewer, more)
         if nearby < max(LEAST_CALLS, LEAST_PART * alike):
@@ -66,7 +65,8 @@ class Conversations:
         if len(request.steps) > 1 or not models:
             return predictor.forecast(task)
         first = max(len(replies) - RECALLED_STEPS, 0)
-        steps = [step_at(request.steps[0].kind, depth) for depth in range(first, len(replies) + 1)]
+        kind = request.steps[0].kind
+        steps = [step_at(request, kind, depth) for depth in range(first, len(replies) + 1)]
         whole = replace(request, steps=tuple(steps), output_from=None)
         forecast = predictor.forecast(Task(task.id, whole, task.accepted_at))
         for index, reply in enumerate(replies[first:]):
@@ -80,9 +80,9 @@ class Conversations:
         tokens = usual_tokens * (job.path_tokens / usual_tokens) ** OWN_POWER
         allowed_s = self._state.backlog.token_s * max(RUN_TIMES * tokens, job.path_tokens)
         job.deadline_s = min(job.deadline_s, max(allowed_s, LEAST_S))
-        job.due_at, job.deadline_variance = job.began_at + job.deadline_s, DEADLINE_VARIANCE
+        job.due_at = job.began_at + job.deadline_s
         if (key := _key(job.task.request)) is not None:
-            job.began_at -= TURN_LEAD * min(key[2], RECALLED_STEPS) * job.deadline_s
+            job.began_at -= TURN_LEAD * min(key[1], RECALLED_STEPS) * job.deadline_s
 
     def _recent(self, now: float, key: _Key) -> tuple[float, float]:
         calls, tokens, at = self._calls.get(key, (0.0, 0.0, now))
@@ -96,4 +96,4 @@ def _key(request: JobRequest) -> _Key | None:
     if request.open or request.is_background or request.prefer == "quality":
         return None
     turns = sum([message.role == "assistant" for message in request.messages])
-    return request.tenant, request.workflow, min(turns, MOST_TURNS)
+    return source_of(request), min(turns, MOST_TURNS)

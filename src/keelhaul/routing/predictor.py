@@ -139,10 +139,12 @@ class Predictor:
         weight = model.sampler.draw()
         if is_timed:
             timing.measure(run.answered_at(now), run, completion, woke_at, weight > 0)
-        if step.best is None:
+        if step.best is not None:
+            overrun = self.lengths.compare(forecast, model, completion, step.best)
+        elif weight or completion.finish_reason == "length":
             overrun = self.lengths.learn(forecast, step.index, model, completion)
         else:
-            overrun = self.lengths.compare(forecast, model, completion, step.best)
+            overrun = self.lengths.recall(forecast, step.index, model, completion.output_tokens)
         draft = Draft(run, completion, now, run.choice.prospect)
         if run.is_adapted:
             # A poor adapter must not make its base look worse.

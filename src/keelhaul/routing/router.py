@@ -209,6 +209,10 @@ class PolicyRouter:
                 self._dispatcher.sides.cancel(now, task)
             self._dispatcher.forget(now, job)
             return
+        if is_first:
+            job.routed_at = now
+        else:
+            job.done_tokens += job.step_tokens[0]
         if is_first and not (task.step or request.open):
             self._sessions.observe(now, job, self.state.models)
             self._conversations.observe(now, job)

@@ -132,17 +132,17 @@ def _as_one_job(task: Task, earlier: Sequence[EarlierStep], later: Sequence[str]
     request = task.request
     call = request.session
     assert call is not None
-    steps = [step_at(step.kind, step.depth) for step in earlier]
-    steps += [step_at(step.kind, call.depth) for step in request.steps]
-    steps += [step_at(kind, depth) for depth, kind in enumerate(later, call.depth + 1)]
+    steps = [step_at(request, step.kind, step.depth) for step in earlier]
+    steps += [step_at(request, step.kind, call.depth) for step in request.steps]
+    steps += [step_at(request, kind, depth) for depth, kind in enumerate(later, call.depth + 1)]
     deadline_s = call.deadline_s if call.shares_deadline else request.deadline_s
     whole = replace(request, steps=tuple(steps), deadline_s=deadline_s, output_from=None)
     return Task(task.id, whole, task.accepted_at)
 
 
-def step_at(kind: str, depth: int) -> StepRequest:
+def step_at(request: JobRequest, kind: str, depth: int) -> StepRequest:
     """Calls with no labels differ only in their depth, which stands in for an instruction."""
-    return StepRequest(f"\0call {min(depth, DEEPEST)}", kind)
+    return StepRequest(f"\0call {min(depth, DEEPEST)}", kind, tools=request.steps[0].tools)
 
 
 def _result(step: EarlierStep) -> StepResult:

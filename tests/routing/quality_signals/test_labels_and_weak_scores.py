@@ -84,11 +84,8 @@ def test_a_model_is_not_marked_down_for_scores_that_are_clipped_at_1(seed):
     assert large.scale.margin > small.scale.margin + 0.5
 
 
-@pytest.mark.parametrize(
-    "skew", [lambda s: s**2, lambda s: 1 - (1 - s) ** 2], ids=["to the right", "to the left"]
-)
-def test_a_skewed_scale_leaves_the_models_in_their_places(skew):
-    pool, rng = ScriptedPool(models(4, 16)), random.Random(1)
+def shifts_by_a_scale(skew, seed):
+    pool, rng = ScriptedPool(models(4, 16)), random.Random(seed)
     state = pool.router.state
     margins = {model.name: model.ordered_margin for model in state.models}
 
@@ -100,7 +97,16 @@ def test_a_skewed_scale_leaves_the_models_in_their_places(skew):
     pool.run(10, 250)
     forecast = state.predictor.forecast(pool.completed[-1])
     prospects = state.predictor.quality.prospects(forecast, 0, state.models)
-    assert {m.name: p.margin for m, p in prospects.items()} == pytest.approx(margins, abs=0.3)
+    return [prospect.margin - margins[model.name] for model, prospect in prospects.items()]
+
+
+@pytest.mark.parametrize(
+    "skew", [lambda s: s**2, lambda s: 1 - (1 - s) ** 2], ids=["to the right", "to the left"]
+)
+def test_a_skewed_scale_leaves_the_models_in_their_places(skew):
+    """Chance alone moves a run's margins by about 0.1, so the shift is a mean over seeds."""
+    shifts = zip(*[shifts_by_a_scale(skew, seed) for seed in (1, 2, 3)], strict=True)
+    assert [sum(each) / 3 for each in shifts] == pytest.approx([0, 0], abs=0.25)
 
 
 @pytest.mark.parametrize("separation", [0.5, 1.5, 2.8])

@@ -141,7 +141,7 @@ def test_a_surge_that_fits_its_deadlines_is_absorbed_and_delays_no_hurried_job()
 def test_as_the_queue_grows_long_jobs_are_refused_before_short_ones():
     pool = ScriptedPool()
     pool.run(30, 5)
-    pool.run(40, 30, deadline_s=30)
+    pool.run(40, 10, steps=3, deadline_s=30)
     pool.run(1)
     assert pool.submit(steps=8, deadline_s=30) is None
     assert pool.submit(steps=1, deadline_s=30) is not None

@@ -14,15 +14,15 @@ def step(kind, **fields):
     return StepRequest(f"Be {kind}.", kind, **fields)
 
 
-def taught_pool(large_tokens_per_s=100):
+def taught_pool(large_tokens_per_s=100, deadline_s=600):
     """It has learned how long each kind of step is."""
     pool = ScriptedPool(models(1, 64, ("small",)) + models(1, SLOTS, ("large",)))
     pool.servers["large-0"].tokens_per_s = large_tokens_per_s
     pool.length = lambda attempt: LENGTHS[attempt.step.request.kind]
     for _ in range(30):
         pool.submit(step=step("long", max_model="small"), deadline_s=600)
-        pool.submit(step=step("brief"))
-        pool.run(6, 1, step=step("usual"))
+        pool.submit(step=step("brief"), deadline_s=deadline_s)
+        pool.run(6, 1, step=step("usual"), deadline_s=deadline_s)
     pool.run(40)
     return pool
 
@@ -93,7 +93,7 @@ def test_a_silent_request_reserves_nothing_but_its_slot_is_not_taken_to_be_free(
 
 
 def test_a_job_with_much_still_to_write_gets_the_faster_model():
-    pool, chosen = taught_pool(large_tokens_per_s=40), []
+    pool, chosen = taught_pool(large_tokens_per_s=40, deadline_s=None), []
     for later in "brief", "long":
         request = JobRequest("Go.", (step("usual"), step(later), step(later)), deadline_s=40)
         task = Task(f"job_{later}", request, pool.now)
@@ -111,8 +111,8 @@ def test_requests_on_slots_that_have_moved_away_do_not_make_a_model_look_full():
         pool.submit(step=StepRequest(max_model="small"), deadline_s=600)
     pool.length = lambda attempt: 100
     for stream in pool.servers["small-0"].streams.values():
-        stream.tokens = 1
-    pool.run(0.5)
+        stream.tokens = 100
+    pool.run(1.5)
     pool.router.hold(pool.now, pool.models, {"small-0": 32, "large-0": 32})
     for _ in range(2000):
         pool.submit(deadline_s=600)

@@ -105,7 +105,7 @@ class Sticky(Rule):
 class CacheAware(Rule):
     """The `cache_aware` policy of sglang-router 0.3.
 
-    While the servers' requests in flight are balanced, a prompt goes to the server that was last
+    While the servers' requests in flight are balanced, a prompt goes to the server that was first
     sent its longest known prefix, if that is enough of it. Otherwise it goes to the least busy.
     """
 
@@ -113,14 +113,14 @@ class CacheAware(Rule):
         self, servers: Mapping[str, Sequence[str]], could_carry: Sequence[float], tuning: Tuning
     ) -> None:
         super().__init__(servers, could_carry, tuning)
-        self._last_sent: dict[int, str] = {}
+        self._holders: dict[int, str] = {}
 
     def _pick(self, now: float, key: int, model: str, texts: Sequence[str]) -> str:
         prefixes, prefix, matched, holder = [], hash(model), 0, None
         for text in filter(None, texts):
             prefixes.append(prefix := hash((prefix, text)))
-            if prefix in self._last_sent:
-                matched, holder = matched + len(text), self._last_sent[prefix]
+            if prefix in self._holders:
+                matched, holder = matched + len(text), self._holders[prefix]
         loads, tuning = [self._in_flight[url] for url in self._servers[model]], self._tuning
         is_imbalanced = (
             max(loads) - min(loads) > tuning.balance_abs_threshold
@@ -129,7 +129,8 @@ class CacheAware(Rule):
         is_match = matched > tuning.cache_threshold * sum(map(len, texts))
         if holder is None or is_imbalanced or not is_match:
             holder = self._least(model, self._in_flight)
-        self._last_sent.update(dict.fromkeys(prefixes, holder))
+        for prefix in prefixes:
+            self._holders.setdefault(prefix, holder)
         return holder
 
 

@@ -109,6 +109,21 @@ def _scored(draw: Draw) -> tuple[Pool, Case]:
     return pool, replace(case, slowdown=rng.uniform(2, 5), trouble_at_s=case.measured_s / 4)
 
 
+def _long(draw: Draw) -> tuple[Pool, Case]:
+    """Many deadlines long, and busy before and after, so that a queue gains no free slots."""
+    pool = Pool(draw.source.ground(draw.number), draw.size.scale / 8, draw.size.cells)
+    seconds = 0.6 * draw.size.jobs / (0.9 * pool.capacity)
+    lead_out_s = min(2 * _usual_deadline_s(pool.ground), seconds / 2)
+    return pool, Case(
+        lead_in_s=seconds * 2 / 3, measured_s=seconds, lead_out_s=lead_out_s, load=0.9
+    )
+
+
+def _usual_deadline_s(ground: Ground) -> float:
+    jobs = ground.jobs(0)
+    return median(jobs.next_job().request.deadline_s or 0.0 for _ in range(200))
+
+
 def _short_overload(draw: Draw) -> tuple[Pool, Case]:
     seconds, extra = draw.rng.uniform(20, 60), draw.rng.uniform(1.3, 2.8)
     surges = (Surge(0, seconds, extra),)
@@ -119,9 +134,7 @@ def _short_overload(draw: Draw) -> tuple[Pool, Case]:
 def _lasting_overload(draw: Draw) -> tuple[Pool, Case]:
     """A world with long deadlines is sped up, or its jobs could outwait the overload."""
     ground = draw.source.ground(draw.number)
-    jobs = ground.jobs(0)
-    usual_s = median(jobs.next_job().request.deadline_s or 0.0 for _ in range(200))
-    times = max(usual_s / 60, 1.0)
+    times = max(_usual_deadline_s(ground) / 60, 1.0)
     ground.world = ground.world.faster(times)
     pool = Pool(ground, draw.size.overload_scale / min(times, 2.5))
     surges = (Surge(0, 300, draw.rng.uniform(1.0, 2.5)),)
@@ -211,6 +224,7 @@ ROWS = {
         Row("scored", _scored, 20, ("0.3.0", "0.5.0")),
         Row("surge", _short_overload, 15, ("0.3.0", "0.5.0", "shortest-first", "slack-40")),
         Row("overload", _lasting_overload, 10, ("0.5.0", "0.3.0", "shortest-first"), edition=2),
+        Row("long", _long, 12, ("0.7.0",)),
         Row("no-scores", _no_scores, 10, ("0.5.0", *BLIND_RULES)),
         Row("text", _text, 30, ("0.5.0", *BLIND_RULES)),
         Row("labels", _labels, 5, (OURS + UNLABELLED,)),

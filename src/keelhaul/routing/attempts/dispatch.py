@@ -609,7 +609,7 @@ class Dispatcher:
             requests.close(self._state, now, run)
         if step in self.grading.held:
             self.grading.drop(now, step)
-        step.job.step = None
+        step.job.step = step.history.gave_way = None
         self._improving.pop(step, None)
 
     @works_on_step

@@ -24,6 +24,8 @@ BLIND_EARLIER_RISK = 1.0
 CLUSTERING = 0.25
 # Added to the variance of the logarithm of a job's length, for all else that changes its time.
 TIME_VARIANCE = 0.05
+# The variance of the logarithm of the time that a job with no deadline really has.
+AIM_VARIANCE = 0.15
 # With no scores there are few second attempts to save time for, so a far deadline is feared less.
 BLIND_STEEPNESS = 1.6
 NO_TIME_S = 1e-6
@@ -43,14 +45,24 @@ class ExpectedUtility:
         self._variances = lengths.variances
         self._if_late = preferences.late_worth(job) * job.weight
         self._for_punctuality = job.weight - self._if_late
+        # The job is late once `_spent_s` and the time still to come pass `_allowed_s`.
+        self._spent_s, self._allowed_s = 0.0, max(job.due_at - now, NO_TIME_S)
+        if not (job.has_deadline or job.task.is_background):
+            self._allowed_s = max(job.must_end_by - now, NO_TIME_S)
+            aim_s = preferences.undated_s(job, choices)
+            if job.routed_at + aim_s < job.must_end_by:
+                # The aim grows with the job, so its unknown length does not matter.
+                self._spent_s, self._allowed_s = now - job.routed_at, aim_s
+                variance = 0.0
+        self.slack_s = self._allowed_s - self._spent_s
         # A log-logistic curve stands in for the log-normal.
-        self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE + job.deadline_variance)
-        if job.forecast.is_blind:
+        self._steepness = 1.7 / math.sqrt(variance + (TIME_VARIANCE if variance else AIM_VARIANCE))
+        is_tried_once = job.forecast.is_blind or job.keeps_first_output
+        if is_tried_once and variance:
             self._steepness *= BLIND_STEEPNESS
-        self._slack_s = max(job.due_at - now, NO_TIME_S)
-        if job.forecast.is_blind or job.task.request.prefer == "quality":
+        if is_tried_once or job.task.request.prefer == "quality":
             # The median time lies below the mean. Other jobs keep that gap for second attempts.
-            self._slack_s *= math.exp(variance / 2)
+            self._allowed_s *= math.exp(variance / 2)
         # The job's chance of ending right if this step is wrong, and how much higher if it is not.
         power = BLIND_EARLIER_RISK if job.forecast.is_blind else EARLIER_RISK
         self.if_wrong, self.stake = job.forecast.stakes(step.index, job.forecast.sound**power)
@@ -65,7 +77,8 @@ class ExpectedUtility:
 
     def if_right(self, seconds: float) -> float:
         """The worth of a right answer, if this step is predicted to take this many seconds."""
-        odds_of_late: float = ((seconds + self.later_s) / self._slack_s) ** self._steepness
+        seconds += self._spent_s + self.later_s
+        odds_of_late: float = (seconds / self._allowed_s) ** self._steepness
         return self._if_late + self._for_punctuality / (1 + odds_of_late)
 
     def shared_length(self) -> float:
@@ -78,8 +91,8 @@ class ExpectedUtility:
 
     def haste(self, confidence: float, seconds: float) -> float:
         """What a second's delay would cost the job."""
-        seconds += self.later_s + NO_TIME_S
-        on_time: float = 1 / (1 + (seconds / self._slack_s) ** self._steepness)
+        seconds += self._spent_s + self.later_s + NO_TIME_S
+        on_time: float = 1 / (1 + (seconds / self._allowed_s) ** self._steepness)
         lost = self._for_punctuality * on_time * (1 - on_time) * self._steepness / seconds
         return self.right(confidence) * lost + self.time_cost
 

@@ -4,7 +4,9 @@ import math
 from collections.abc import Sequence
 
 from keelhaul.routing.model_choice.expected_utility import LEAST_GAIN, ExpectedUtility
+from keelhaul.routing.pool.allowance import FULL_RESERVE
 from keelhaul.routing.pool.comparison import Comparison
+from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import AGREEMENT, Choice, Step
 from keelhaul.routing.quality_signals.agreement import repetition
 from keelhaul.routing.quality_signals.vote_posterior import pairings, rounded
@@ -43,7 +45,7 @@ class Opinions:
     ) -> tuple[tuple[Choice, str], ...]:
         """The side requests to send with `first`. `second` is the planned second opinion."""
         if step.comparison is not None:
-            if (audit := self._audit(step.comparison, first, second, choices)) is not None:
+            if (audit := self._audit(step, step.comparison, first, second, choices)) is not None:
                 return ((audit, "audit"),)
             if second is not None:
                 return ((second, AGREEMENT),)
@@ -52,6 +54,7 @@ class Opinions:
 
     def _audit(
         self,
+        step: Step,
         comparison: Comparison,
         first: Choice,
         second: Choice | None,
@@ -69,7 +72,8 @@ class Opinions:
             agreement = self._state.predictor.agreement
             if self._hurried_steps and agreement.is_unmeasured(comparison, first.model, model):
                 return choice
-            if choice is not first and draw % 1 < model.degradation.audit_rate:
+            is_due = draw % 1 < model.degradation.audit_rate or _is_left_out(step.ready_at, model)
+            if choice is not first and is_due:
                 return choice
         # Partners take turns, so that a model with few steps is measured as well as the others.
         is_its_turn = second is None and allowance.partner != first.model.name
@@ -129,6 +133,16 @@ class SecondOpinions:
                 if worth > most:
                     best, most = second, worth
         return most, best
+
+
+def _is_left_out(now: float, model: ModelState) -> bool:
+    """A model whose answers were poor gets no work, and so earns no audits.
+
+    Only those could show if that was bad luck or a decline, so half of its reserve goes to them.
+    """
+    if model.running or model.allowance.reserve < FULL_RESERVE / 2:
+        return False
+    return all(server.heard_at < now - model.speed.step_s for server in model.servers)
 
 
 def _delay_s(first_s: float, second_s: float) -> float:

@@ -9,7 +9,9 @@ from keelhaul.routing.model_choice.opinions import Opinions, SecondOpinions
 from keelhaul.routing.pool.work import Choice, Draft, RoutedJob, Step
 from keelhaul.routing.quality_signals.agreement import repetition
 from keelhaul.routing.queueing.pacing import Pacing
+from keelhaul.routing.queueing.preferences import RUN_TIMES
 from keelhaul.routing.server_choice.fitting import asked_of
+from keelhaul.routing.server_choice.memory_fit import slots_worth
 from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics import probability
 
@@ -33,8 +35,6 @@ LEAST_SHARED_LENGTH = 0.65
 REDONE_LENGTH = 0.6
 # Prices count for more in a longer job: by these powers of its length, and at most this factor.
 MARKUP_POWER, BLIND_MARKUP_POWER, MOST_MARKUP = 0.4, 0.8, 3.0
-# Only a stated deadline allows a long queue. Another job's steps have this many run times each.
-UNDATED_RUNS = 3.5
 # The price of crowding a whole server's worth of others' prompts out of its memory for one turn,
 # and of each second that a conversation's move to another model takes, spread over its turns.
 RENT, MOVING_PRICE = 10.0, 0.02
@@ -55,20 +55,19 @@ class Planner(Pacing):
             )
         utility, comparison = self._score(now, step, choices), step.comparison
         if is_normal and not step.options and not step.index:
-            self._note_slack(now, step.job, choices)
+            self._note_slack(step.job, choices, utility)
         opinions = None
         if comparison is not None and comparison.is_trusted and is_normal and not step.attempts:
             opinions = SecondOpinions(comparison, choices, utility)
         may_redo = step.job.forecast.is_blind and is_normal and self.prices.room > 0
         may_redo = may_redo and utility.shared_length() > LEAST_SHARED_LENGTH
         best, partner, step.harmless_doubt = _pick(step, choices, utility, opinions, may_redo)
-        seconds, step.spare_s = best.seconds + best.wait_s, _spare_s(now, step, best, utility)
+        seconds, step.spare_s = best.seconds + best.wait_s, _spare_s(best, utility)
         if is_normal:
             step.companions = self._opinions.companions(step, best, partner, choices)
         if is_normal and not step.options:
-            self.prices.note_haste(
-                best.model, utility.haste(best.confidence, seconds), best.seconds
-            )
+            haste = utility.haste(best.confidence, seconds) / step.job.turns
+            self.prices.note_haste(best.model, haste, best.seconds)
         return best
 
     def is_content(self, step: Step) -> bool:
@@ -112,18 +111,21 @@ class Planner(Pacing):
             if (worth := worth + safe * on_time - choice.cost) > most:
                 best, most = choice, worth
         if best is not None:
-            step.spare_s = _spare_s(now, step, best, utility)
+            step.spare_s = _spare_s(best, utility)
         return best
 
-    def _note_slack(self, now: float, job: RoutedJob, choices: Sequence[Choice]) -> None:
+    def _note_slack(
+        self, job: RoutedJob, choices: Sequence[Choice], utility: ExpectedUtility
+    ) -> None:
         """With scores, a deadline's slack is better spent on second attempts than in a queue."""
         may_queue = job.forecast.is_blind and job.task.request.prefer != "speed"
         # A judge's grades count as scores only once the weaker models have had some.
         may_queue = may_queue and choices[0].judge is None
-        allowed_s = may_queue * (job.due_at - now) / len(job.step_tokens)
+        allowed_s = may_queue * utility.slack_s / len(job.step_tokens)
         for choice in choices:
             if choice.model.rank:
-                most_s = math.inf if job.has_deadline else UNDATED_RUNS * choice.seconds
+                # Only a stated deadline allows a long queue.
+                most_s = math.inf if job.has_deadline else RUN_TIMES * choice.seconds
                 self.prices.note_slack(choice.model, min(allowed_s, most_s) - 2 * choice.seconds)
 
     def _markup(self, job: RoutedJob) -> float:
@@ -131,6 +133,8 @@ class Planner(Pacing):
 
         So strong models do whole jobs, the shortest first, unless scores show a greater need.
         """
+        if not job.done_tokens and len(job.step_tokens) == 1:
+            return 1.0
         size = job.most_remaining_tokens / self._shedding.mean_tokens
         power = BLIND_MARKUP_POWER if job.forecast.is_blind else MARKUP_POWER
         return min(max(math.pow(size, power * self.prices.room), 1 / MOST_MARKUP), MOST_MARKUP)
@@ -153,15 +157,20 @@ class Planner(Pacing):
         if step.comparison is not None:
             time_cost += self._opinions.time_cost(step, self._step_tokens)
         utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
-        markup = self._markup(step.job)
+        # A whole conversation is worth one job, so each turn may bid only its part of that.
+        turns = step.job.turns
+        markup, rent = turns if turns > 1 else self._markup(step.job), RENT * math.sqrt(turns)
         for choice in choices:
             price, seconds = markup * choice.price, choice.seconds
             if choice.judge is not None:
                 # A judge whose slots have moved may still grade in a kept one, but has no price.
                 judge_price = self.prices.quote(choice.judge) if choice.judge.slots else 0.0
                 choice.judging_cost = (judge_price + time_cost) * choice.judging_s
-            choice.cost = price * (seconds + choice.stall_s) + time_cost * (seconds + choice.wait_s)
-            choice.cost += choice.fee + RENT * choice.crowding + MOVING_PRICE * choice.moving_s
+            held_s = seconds
+            if choice.model.roomiest:
+                held_s *= slots_worth(step, choice.model, seconds)
+            choice.cost = price * (held_s + choice.stall_s) + time_cost * (seconds + choice.wait_s)
+            choice.cost += choice.fee + rent * choice.crowding + MOVING_PRICE * choice.moving_s
         return utility
 
 
@@ -209,11 +218,11 @@ def _pick(
     return best
 
 
-def _spare_s(now: float, step: Step, choice: Choice, utility: ExpectedUtility) -> float:
+def _spare_s(choice: Choice, utility: ExpectedUtility) -> float:
     """What the step may lose on a slow server: no more than the quick slot is worth to others."""
     seconds = choice.seconds + choice.wait_s
     haste = utility.haste(choice.confidence, seconds + USUAL_SLOWDOWN * choice.seconds)
-    slack_s = step.job.due_at - now - seconds - utility.later_s
+    slack_s = utility.slack_s - seconds - utility.later_s
     return min(SLOW_SERVER_SHARE * slack_s, choice.price * choice.seconds / haste)
 
 

@@ -34,6 +34,10 @@ GROWTH_TURNS = 4.0
 # Clients choose their own labels and prompts, so their numbers need bounds.
 MOST_HABITS, MOST_ENDS = 4096, 40_000
 
+# A tenant, its workflow, and whether the call offers tools. The last tells a tenant's agents from
+# its chats, where neither names a workflow.
+Source = tuple[str | None, str | None, bool]
+
 
 @dataclass(slots=True)
 class Habit:
@@ -86,14 +90,14 @@ class Conversation:
 
 class Claims:
     def __init__(self) -> None:
-        self._habits: OrderedDict[tuple[str | None, str | None, bool], Habit] = OrderedDict()
+        self._habits: OrderedDict[tuple[Source, bool], Habit] = OrderedDict()
         self._by_end: OrderedDict[int, Conversation] = OrderedDict()
         # When to stop waiting for each conversation, and the end of the job that it counts from.
         self._lapses: list[tuple[float, int, float, Conversation]] = []
         self._order = itertools.count()
 
     def habit(self, request: JobRequest, *, is_later: bool) -> Habit:
-        key = request.tenant, request.workflow, is_later
+        key = source_of(request), is_later
         if (habit := self._habits.get(key)) is not None:
             self._habits.move_to_end(key)
             return habit
@@ -189,6 +193,10 @@ class Claims:
             (leaf, chance, growth), conversation.claim = conversation.claim, None
             conversation.server.memory.claim(leaf, -chance)
             conversation.server.memory.growth_chars -= growth
+
+
+def source_of(request: JobRequest) -> Source:
+    return request.tenant, request.workflow, bool(request.steps[0].tools)
 
 
 def has_begun(request: JobRequest) -> bool:

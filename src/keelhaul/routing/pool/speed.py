@@ -59,6 +59,10 @@ class Speed(msgspec.Struct):
         return self.decode_s / self.tokens
 
     @property
+    def least_token_s(self) -> float:
+        return min(self.idle_token_s, self.decode_s / self.tokens)
+
+    @property
     def chars_per_token(self) -> float:
         return max(self.output_chars / self.tokens, 1.0)
 

@@ -78,8 +78,9 @@ class RoutedJob:
     # When it times out unless it gets further, and when it aims to have done so.
     times_out_at: float = field(init=False)
     last_chance_at: float = field(init=False)
-    # If its deadline is a guess, the variance of that guess's logarithm.
-    deadline_variance: float = 0.0
+    # When its first step here was ready, and the length of those that have been committed since.
+    routed_at: float = 0.0
+    done_tokens: float = 0.0
     # What its success counts for.
     weight: float = 1.0
     # Whether it keeps its turn in an overload, however long it is.
@@ -129,6 +130,19 @@ class RoutedJob:
     @property
     def has_deadline(self) -> bool:
         return self.task.request.deadline_s is not None
+
+    @property
+    def must_end_by(self) -> float:
+        """To be safe from its time-out, however much progress it shows."""
+        return self.task.accepted_at + TIMEOUT_MARGIN * self.task.request.longest_s
+
+    @property
+    def turns(self) -> float:
+        """The calls that its conversation is expected to have in all, or 1 if it is of none."""
+        if self.prefix is None or self.task.request.messages is None:
+            return 1.0
+        conversation = self.prefix.conversation
+        return 1 + conversation.turns + conversation.turns_left
 
     @property
     def keeps_first_output(self) -> bool:

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from keelhaul.jobs.request import JobRequest
+from keelhaul.routing.pool.claims import Source, source_of
 
 # Until sessions have shown otherwise: the chance that a call is followed by another.
 GUESSED_CHANCE = 0.6
@@ -28,8 +29,8 @@ BOUNDS_HALF_LIFE_S, GUESSED_FREE_CALLS = 10.0, 0.5
 # A bound counts if this share of the sessions meet it. The others are refused along with them.
 USUAL_SHARE = 0.75
 
-# A tenant, its workflow, a call's depth in its session, and the kind of its last step.
-_Key = tuple[str | None, str | None, int, str]
+# With a call's depth in its session, and the kind of its last step.
+_Key = tuple[Source, int, str]
 # The names of the only models that a step may use.
 Bound = tuple[str, ...]
 
@@ -97,7 +98,7 @@ class CallsLeft:
     def note_end(self, now: float, request: JobRequest) -> None:
         """A call counts only from here, or a queue of them would look like sessions that ended."""
         if (call := request.session) is not None and not call.overlaps:
-            key = request.tenant, request.workflow, call.depth, request.steps[-1].kind
+            key = source_of(request), call.depth, request.steps[-1].kind
             self._touch(now, key).calls += 1
 
     def observe(self, now: float, request: JobRequest, bounds: Sequence[Bound] = ()) -> None:
@@ -107,9 +108,9 @@ class CallsLeft:
         """
         if (call := request.session) is None or call.overlaps:
             return
-        names, kind = (request.tenant, request.workflow), request.steps[-1].kind
+        source, kind = source_of(request), request.steps[-1].kind
         if call.depth:
-            before = self._touch(now, (*names, call.depth - 1, call.follows_kind))
+            before = self._touch(now, (source, call.depth - 1, call.follows_kind))
             if kind not in before.followers and len(before.followers) >= MOST_FOLLOWERS:
                 kind = min(before.followers, key=before.followers.__getitem__)
             before.followers[kind] = before.followers.get(kind, 0.0) + 1
@@ -123,7 +124,7 @@ class CallsLeft:
     def ahead(self, now: float, request: JobRequest) -> list[LaterCall]:
         """The calls that may follow this one, each after the one before."""
         assert request.session is not None
-        key = request.tenant, request.workflow, request.session.depth, request.steps[-1].kind
+        key = source_of(request), request.session.depth, request.steps[-1].kind
         if (place := self._places.get(key)) is None:
             return self._walk(now, key)
         if place.ahead is None or not 0 <= now - place.ahead[0] < REVISION_S:
@@ -131,13 +132,13 @@ class CallsLeft:
         return place.ahead[1]
 
     def _walk(self, now: float, key: _Key) -> list[LaterCall]:
-        tenant, workflow, first, kind = key
+        source, first, kind = key
         later, chances, unknown = list[LaterCall](), {kind: 1.0}, _Place(0.0)
         for depth in range(first, first + MOST_AHEAD):
             following, steps, pause_s = dict[str, float](), 0.0, 0.0
             bounds = dict[Bound, tuple[float, float]]()
             for kind, chance in chances.items():
-                place = self._places.get((tenant, workflow, depth, kind), unknown)
+                place = self._places.get((source, depth, kind), unknown)
                 followers = place.followers or {kind: 0.0}
                 recent = place.bounds.shares(now)
                 for follower, count in followers.items():

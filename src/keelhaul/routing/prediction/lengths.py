@@ -9,7 +9,8 @@ from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Draft
-from keelhaul.routing.statistics.effects import Effect
+from keelhaul.routing.statistics.covariance import Covariance, Term
+from keelhaul.routing.statistics.effects import Effect, fading_rate
 from keelhaul.routing.statistics.features import Features
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import bounded
@@ -23,8 +24,11 @@ JOB_RATE = 0.005
 LEAST_VARIANCE = 0.02
 MOST_VARIANCE = 3.0
 MOST_RESIDUAL = 6.0
-# A job's length follows its deadline by at most this power.
-MOST_LEEWAY_POWER = 1.6
+# The first guess at a variance between jobs counts for this many of them.
+GUESS_JOBS = 20
+# Having a deadline at all, and the number of steps that share it, are expected to say this much
+# less of a job's length than its kind does.
+FAINT = 0.3
 
 
 class Variances(msgspec.Struct):
@@ -33,8 +37,11 @@ class Variances(msgspec.Struct):
     step: float = 0.4
     job: float = 0.4
     model: float = 0.03
-    # How many jobs they rest on.
+    # In place of `job`, for those with a deadline to hint at their length.
+    dated: float = 0.4
+    # How many jobs they rest on, and how many of those had a deadline.
     jobs: int = 0
+    dated_jobs: int = 0
     # The recent mean of squared errors, which rests on no guess, and the part that another model's
     # output for the same step would not share.
     seen: float = 0.0
@@ -44,16 +51,20 @@ class Variances(msgspec.Struct):
 class Lengths:
     def __init__(self, table: Table) -> None:
         self.regression = Regression(LENGTH_PRIOR, table)
+        self._covariance = Covariance(self.regression)
+        table.on_eviction.append(self._covariance.forget)
         self.variances = Variances()
         self._jobs = 0
 
     def size(self, features: Features) -> Effect:
-        mean = self.regression.job_mean(features.words) + self._by_leeway(features)
-        return Effect(mean, self.variances.job, self.variances.model)
+        mean = self.regression.job_mean(features.words) + self._by_deadline(features)
+        variances = self.variances
+        variance = variances.job if features.leeway is None else variances.dated
+        return Effect(mean, variance, variances.model)
 
-    def _by_leeway(self, features: Features) -> float:
-        weights, (common, own) = self.regression.weights, features.by_leeway
-        return bounded(float(weights[common] + weights[own]), MOST_LEEWAY_POWER) * features.leeway
+    def _by_deadline(self, features: Features) -> float:
+        weights = self.regression.weights
+        return float(sum([weights[at] * factor for at, factor in _deadline_terms(features)]))
 
     def adopt(self, variances: Variances) -> None:
         """Take another router's, until this one has seen enough jobs of its own."""
@@ -62,17 +73,18 @@ class Lengths:
 
     def conclude(self, features: Features, size: Effect) -> None:
         variances = self.variances
-        if size.own and features.leeway:
-            # The weights may have moved since the job began, so its error is taken afresh.
-            moved = self.size(features).mean - size.prior_mean
-            curvature = max(1 - size.variance / size.prior_variance, 0.0) / size.prior_variance
-            gradient = (size.mean - size.prior_mean) / size.prior_variance - curvature * moved
-            self.regression.learn(features.by_leeway, features.leeway, (gradient, curvature))
-        self.regression.conclude(features.words, size, explained=self._by_leeway(features))
+        self.regression.conclude(features.words, size, explained=self._by_deadline(features))
         self._jobs += 1
         variances.jobs += 1
+        variances.dated_jobs += features.leeway is not None
         if size.own:
-            variances.job = _follow(variances.job, size.mean - size.prior_mean, size.variance)
+            dated, undated = variances.dated_jobs, variances.jobs - variances.dated_jobs
+            error = size.mean - size.prior_mean
+            # Until enough of one sort have been seen, the other sort is the best guide to it.
+            if features.leeway is not None or dated < GUESS_JOBS:
+                variances.dated = _follow(variances.dated, error, size.variance, dated)
+            if features.leeway is None or undated < GUESS_JOBS:
+                variances.job = _follow(variances.job, error, size.variance, undated)
         for mean, variance in size.own_parts():
             variances.model = _follow(variances.model, mean, variance)
 
@@ -114,14 +126,19 @@ class Lengths:
 
         Returns its log error divided by that error's variance.
         """
-        position = model.position
+        position, features, size = model.position, forecast.features, forecast.size
+        overall, kind, detail = features.steps[index]
+        terms = [(overall, 1.0), (kind, 1.0), (position, 1.0)]
+        if not size.own:
+            # The weights may have moved since the job began, so its error is taken afresh.
+            size.mean = size.prior_mean = self.size(features).mean
+            terms += _deadline_terms(features)
         residual, unknown = self._residual(forecast, index, position, completion.output_tokens)
         # An output that was cut short shows only that the step is at least this long.
         if residual < 0 and completion.finish_reason == "length":
             return 0.0
         variance = self.variances.step
-        positions = *forecast.features.steps[index], position
-        spread = self.regression.observe(positions, residual, variance + unknown)
+        spread = self._covariance.observe([*terms, (detail, 1.0)], residual, variance + unknown)
         surprise = min(residual * residual / spread, 9.0) - 1
         variance *= 1 + STEP_RATE * surprise * variance / spread
         self.variances.step = max(variance, LEAST_VARIANCE)
@@ -163,6 +180,14 @@ class Lengths:
         return residual
 
 
+def _deadline_terms(features: Features) -> list[Term]:
+    if (leeway := features.leeway) is None:
+        return []
+    common, own, by_steps, dated = features.by_leeway
+    steps = FAINT * math.log(len(features.steps))
+    return [(common, leeway), (own, leeway), (by_steps, steps), (dated, FAINT)]
+
+
 def _observe(forecast: Forecast, model: int, residual: float, spread: float) -> None:
     size = forecast.size
     size.observe(model, residual / spread, 1 / spread)
@@ -171,9 +196,10 @@ def _observe(forecast: Forecast, model: int, residual: float, spread: float) -> 
     forecast.wordiness[model] = mean - size.mean + narrowing / 2
 
 
-def _follow(variance: float, mean: float, left: float) -> float:
+def _follow(variance: float, mean: float, left: float, jobs: int | None = None) -> float:
     """Move a learned variance toward that of one effect, of which `left` is still unknown."""
-    variance += JOB_RATE * (mean * mean + left - variance)
+    rate = JOB_RATE if jobs is None else max(fading_rate(GUESS_JOBS + jobs), JOB_RATE)
+    variance += rate * (mean * mean + left - variance)
     return min(max(variance, LEAST_VARIANCE), MOST_VARIANCE)
 
 

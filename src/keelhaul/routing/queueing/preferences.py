@@ -1,6 +1,9 @@
 """What time is worth to a job, as a share of one job that is right and on time."""
 
-from keelhaul.routing.pool.work import RoutedJob
+from collections.abc import Sequence
+
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S
+from keelhaul.routing.pool.work import Choice, RoutedJob
 
 # What it costs a job to use its whole deadline, even if it is on time.
 BALANCED_COST = 0.02
@@ -12,6 +15,10 @@ OWN_RUNS = 3.0
 # What a right answer is worth when it is late.
 LATE_WORTH = 0.05
 QUALITY_LATE_WORTH = 0.3
+# A job with no deadline aims at this many times its run time on an idle server, and these seconds
+# more. Somebody is watching a live one. journal/near-the-bound.md has what else was tried.
+RUN_TIMES, QUALITY_RUN_TIMES = 3.5, 14.0
+GRACE_S, LIVE_GRACE_S = 10.0, 2.0
 
 
 def time_cost(job: RoutedJob, token_s: float, mean_tokens: float) -> float:
@@ -22,6 +29,22 @@ def time_cost(job: RoutedJob, token_s: float, mean_tokens: float) -> float:
     cost = QUALITY_COST if prefer == "quality" else BALANCED_COST
     # A job that cannot be on time, or has no deadline, must not give up more than this for time.
     return cost / max(job.deadline_s, token_s * job.most_remaining_tokens)
+
+
+def undated_s(job: RoutedJob, choices: Sequence[Choice]) -> float:
+    """The time that a job with no deadline aims at, counted from `routed_at`.
+
+    No fixed time suits both a short chat and minutes of reasoning. But whoever waits for either
+    notices if it takes several times as long as it must, on the slowest model that may run it.
+    """
+    tokens, idle_s = job.done_tokens + job.path_tokens, 0.0
+    for choice in choices:
+        speed = choice.model.speed
+        reading_s = choice.seconds - choice.tokens * speed.token_s
+        idle_s = max(idle_s, reading_s + tokens * choice.stretch * speed.least_token_s)
+    if job.task.request.prefer == "quality":
+        return DEFAULT_DEADLINE_S + QUALITY_RUN_TIMES * idle_s
+    return (LIVE_GRACE_S if job.task.is_live else GRACE_S) + RUN_TIMES * idle_s
 
 
 def late_worth(job: RoutedJob) -> float:

@@ -113,6 +113,11 @@ class Shedding:
         """The work that is offered, over what the pool can do."""
         return self._offered / max(self._offered_s * self._backlog.tokens_per_s, 1.0)
 
+    @property
+    def deadline_s(self) -> float:
+        """The usual one, in which tight deadlines count most."""
+        return self.mean_tokens / self._urgency if self._urgency else HORIZON_S
+
     def delay_s(self, job: RoutedJob) -> float:
         """How much later than by its deadline the job takes its turn."""
         tokens = _tokens(job)
@@ -172,7 +177,7 @@ class Shedding:
     def update(self, now: float, elapsed_s: float) -> None:
         backlog, mean = self._backlog, self.mean_tokens
         self._measure(now, elapsed_s)
-        deadline_s = mean / self._urgency if self._urgency else HORIZON_S
+        deadline_s = self.deadline_s
         self._offered_s = DEMAND_MEMORY * deadline_s
         self._offered *= math.exp(-elapsed_s / self._offered_s)
         odds = math.pow(self._age_s / _even_age_s(deadline_s), AGE_POWER)

@@ -9,6 +9,11 @@ Lesson = tuple[float, float]
 LEAST_NOISE = 0.02
 
 
+def fading_rate(count: int) -> float:
+    """The newest value's weight in a mean that soon forgets its first, which were made blindly."""
+    return 4 / (4 + count)
+
+
 class Effect:
     """A random effect of one job or step: a part that all models share, and a part for each."""
 

@@ -38,9 +38,10 @@ class Features:
     steps: tuple[tuple[int, int, int], ...]
     # The words alone, whose positions are the same in every process.
     text: Positions
-    # How loose its deadline is, and the weights for that: one for all tenants and one for its own.
-    leeway: float
-    by_leeway: tuple[int, int]
+    # How loose its deadline is, if it has one. The weights for that are one for all tenants, one
+    # for its own, one for the number of steps that share the time, and one for having it at all.
+    leeway: float | None
+    by_leeway: tuple[int, int, int, int]
 
 
 class FeatureReader:
@@ -67,16 +68,19 @@ class FeatureReader:
         deadline_band = int((request.deadline_s or 0) ** 2).bit_length()
         groups = self._groups(request.workflow, request.tenant, size_band, deadline_band)
         steps = [
-            self._step(request.workflow, step.kind, step.instruction[:INSTRUCTION_CHARS])
+            self._step(
+                request.workflow, step.kind, bool(step.tools), step.instruction[:INSTRUCTION_CHARS]
+            )
             for step in request.steps
         ]
         leeway, by_leeway = self._leeways.read(request), self._by_leeway(request.tenant)
         with_labels = np.concatenate((positions, groups))
         return Features(with_labels, groups[0], tuple(steps), positions, leeway, by_leeway)
 
-    def _locate_leeway(self, tenant: str | None) -> tuple[int, int]:
+    def _locate_leeway(self, tenant: str | None) -> tuple[int, int, int, int]:
         position = self._table.position
-        return position(KINDS, None, "leeway"), position(GROUPS, "leeway", tenant)
+        common, by_steps = position(KINDS, None, "leeway"), position(KINDS, None, "steps")
+        return common, position(GROUPS, "leeway", tenant), by_steps, position(KINDS, None, "dated")
 
     def _locate_groups(
         self, workflow: str | None, tenant: str | None, size: int, deadline: int
@@ -84,9 +88,12 @@ class FeatureReader:
         labels = {"workflow": workflow, "tenant": tenant, "size": size, "deadline": deadline}
         return [self._table.position(GROUPS, *label) for label in labels.items()]
 
-    def _locate_step(self, workflow: str | None, kind: str, text: str) -> tuple[int, int, int]:
-        position = self._table.position
-        return OVERALL.start, position(KINDS, kind), position(DETAILS, workflow, kind, text)
+    def _locate_step(
+        self, workflow: str | None, kind: str, has_tools: bool, text: str
+    ) -> tuple[int, int, int]:
+        """An agent's turn is unlike a plain chat, though both may have the default kind."""
+        position, name = self._table.position, (kind, "tools") if has_tools else (kind,)
+        return OVERALL.start, position(KINDS, *name), position(DETAILS, workflow, *name, text)
 
     def _locate_misfits(self, model: int) -> tuple[int, int]:
         """How scores differ from what was expected: all models', and this one's."""

@@ -16,10 +16,10 @@ class Leeways:
         # By tenant, the least recent first: the mean log deadline for a step, and its jobs.
         self._usual: dict[str | None, tuple[float, int]] = {}
 
-    def read(self, request: JobRequest) -> float:
+    def read(self, request: JobRequest) -> float | None:
         """The logarithm of the time that the job allows each step, over its tenant's usual."""
         if request.deadline_s is None:
-            return 0.0
+            return None
         allowed = math.log(request.deadline_s) - math.log(len(request.steps))
         usual, jobs = self._usual.pop(request.tenant, (allowed, 0))
         if len(self._usual) >= MOST_TENANTS:

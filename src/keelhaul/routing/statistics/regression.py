@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from keelhaul.routing.statistics.effects import Effect, Lesson
+from keelhaul.routing.statistics.effects import Effect, Lesson, fading_rate
 from keelhaul.routing.statistics.weight_table import (
     CEILING,
     TABLE_SIZE,
@@ -54,12 +54,13 @@ class Regression:
         self._is_anchored = is_anchored
         self._table = table
         table.weights.append(self)
-        self._means = np.zeros(TABLE_SIZE)
+        self.means = np.zeros(TABLE_SIZE)
         self.precisions = self._prior.copy()
         self._sparse_means = np.zeros(TABLE_SIZE)
         self._sparse_variances = 1 / self._prior
         self._unshared_precisions = np.zeros(TABLE_SIZE)
         self._unshared_pulls = np.zeros(TABLE_SIZE)
+        self._jobs = 0
         self._has_news = self._knows_topics = False
         # For each set of weights: the mean error and the mean curvature of recent jobs.
         self._levels = defaultdict[int, Lesson](lambda: (0.0, 0.0))
@@ -67,7 +68,7 @@ class Regression:
         self.weights, *self._views = [
             array.data.cast("B").cast("d")
             for array in (
-                self._means,
+                self.means,
                 self.precisions,
                 CEILING,
                 self._unshared_precisions,
@@ -101,6 +102,15 @@ class Regression:
                 precisions[at] = precision + gained
         self._has_news = True
         return spread
+
+    def note_evidence(self, at: int, gained: float, gradient: float) -> None:
+        """Counts an observation by which the caller moves this weight, so that it is shared."""
+        precisions, ceilings, unshared_precisions, unshared_pulls = self._views
+        unshared_precisions[at] += gained
+        unshared_pulls[at] += gained * self.weights[at] + gradient
+        if precisions[at] < ceilings[at]:
+            precisions[at] += gained
+        self._has_news = True
 
     def learn(self, positions: Sequence[int], slope: float, lesson: Lesson) -> None:
         """`lesson` is for a quantity that rises by `slope` for each unit of these weights."""
@@ -139,6 +149,9 @@ class Regression:
 
     def _credit(self, positions: Positions, rows: list[_Row]) -> None:
         means, variances = self._sparse_means[positions], self._sparse_variances[positions]
+        self._jobs += 1
+        # The first errors are large and all of one sign, and common words would keep them.
+        rate = LEVEL_RATE if self._is_anchored else max(LEVEL_RATE, fading_rate(self._jobs))
         lessons = []
         for (level, predicted, change, variance, prior), sum_ in zip(
             rows, means.sum(axis=1).tolist(), strict=True
@@ -151,8 +164,8 @@ class Regression:
             usual = usual or curvature
             part = min(curvature / (usual + 1e-9), MOST_PARTS)
             gradient = change / prior + curvature * (predicted - sum_) - part * error
-            usual += LEVEL_RATE * (curvature - usual)
-            self._levels[level] = error + LEVEL_RATE * gradient, usual
+            usual += rate * (curvature - usual)
+            self._levels[level] = error + rate * gradient, usual
             if self._is_anchored and abs(sum_) > MOST_TAUGHT and gradient * sum_ > 0:
                 gradient = 0.0
             lessons.append((gradient, curvature))
@@ -164,11 +177,11 @@ class Regression:
         if self._is_anchored:
             # Each router fades its own copy, so this is not shared.
             known = self.precisions[positions]
-            pulls -= self._means[positions] * known / REMEMBERED_JOBS
+            pulls -= self.means[positions] * known / REMEMBERED_JOBS
             gained -= (known - self._prior[positions]) / REMEMBERED_JOBS
             sizes = np.abs(means.sum(axis=1, keepdims=True))
             excess = (sizes > MOST_HELD) * (1 - MOST_TAUGHT / np.maximum(sizes, MOST_TAUGHT))
-            pulls -= self._means[positions] * known * excess
+            pulls -= self.means[positions] * known * excess
         self._add(positions, gained, pulls)
 
     def share(self) -> bytes:
@@ -199,7 +212,7 @@ class Regression:
 
     def save(self) -> SavedRegression:
         gained = self.precisions - self._prior
-        packed = self._pack(np.flatnonzero(gained), gained, self._means * self.precisions)
+        packed = self._pack(np.flatnonzero(gained), gained, self.means * self.precisions)
         return SavedRegression(packed)
 
     def restore(self, saved: SavedRegression) -> None:
@@ -208,14 +221,14 @@ class Regression:
     def forget(self, positions: Positions) -> None:
         self.precisions[positions] = self._prior[positions]
         self._sparse_variances[positions] = 1 / self._prior[positions]
-        self._means[positions] = self._sparse_means[positions] = 0
+        self.means[positions] = self._sparse_means[positions] = 0
         self._unshared_precisions[positions] = self._unshared_pulls[positions] = 0
 
     def _add(self, positions: Positions, gained: np.ndarray, pulls: np.ndarray) -> None:
         self._knows_topics = self._knows_topics or bool((positions >= TOPICS.start).any())
         before, prior = self.precisions[positions], self._prior[positions]
         after = before + gained
-        self._means[positions] = means = (self._means[positions] * before + pulls) / after
+        self.means[positions] = means = (self.means[positions] * before + pulls) / after
         self.precisions[positions] = after = np.minimum(after, CEILING[positions])
         # Most words mean nothing and a few mean much, so each weight's posterior is a mixture of
         # the two cases.
