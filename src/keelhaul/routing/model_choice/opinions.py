@@ -11,6 +11,7 @@ from keelhaul.routing.pool.work import AGREEMENT, Choice, Step
 from keelhaul.routing.quality_signals.agreement import repetition
 from keelhaul.routing.quality_signals.vote_posterior import pairings, rounded
 from keelhaul.routing.state import RouterState
+from keelhaul.routing.statistics.score_scale import LEAST_SCORES
 
 # The slower of two like requests takes about this much longer than either is predicted to.
 SLOWER_OF_TWO = 0.17
@@ -20,7 +21,8 @@ TIME_COST = 0.011
 # A new router draws on the reserves to learn how models agree, but only for this many steps.
 HURRIED_STEPS = 2000
 # A model that is drawn for a step, and whose speed is not yet known, is explored with this chance.
-EXPLORATION_RATE = 0.1
+# So is one that has too few scores to rank them, with the second.
+EXPLORATION_RATE, UNRANKED_RATE = 0.1, 0.3
 EARLY_SAMPLES = 25
 TELLING_SCORES = 200
 USUAL_DOUBT = 0.15
@@ -90,7 +92,10 @@ class Opinions:
             return None
         doubt, rate = 1 - max([c.prospect.chance for c in choices]), 0.0
         self._best_doubt += DOUBT_RATE * (doubt - self._best_doubt)
-        if model.speed.samples + len(model.sides) < EARLY_SAMPLES:
+        if model.scored and model.scale.total + len(model.sides) < LEAST_SCORES:
+            # Until its scores have ranks, a burst that spills onto it would keep its poor outputs.
+            rate = UNRANKED_RATE
+        elif model.speed.samples + len(model.sides) < EARLY_SAMPLES:
             rate = EXPLORATION_RATE
         elif model.scored and (model.scale.total < TELLING_SCORES or not model.running):
             # If even the favourite does badly, that may be the model's fault and not the jobs'.
