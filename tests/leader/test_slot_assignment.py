@@ -95,7 +95,7 @@ def test_a_draining_server_gets_no_slots():
 def test_workers_and_partitions_grow_with_the_pool():
     assert default_workers(QUILLMARK, 12, 8) == 3
     assert [default_workers(TEN_TIMES, 12, cores) for cores in (0, 2, 24)] == [1, 2, 16]
-    assert [default_partitions(models, None, 16) for models in (QUILLMARK, TEN_TIMES)] == [1, 8]
+    assert [default_partitions(models, None, 16) for models in (QUILLMARK, TEN_TIMES)] == [1, 12]
     assert default_partitions(pool((600, 8), (2, 4)), 8, 16) == 1
 
 

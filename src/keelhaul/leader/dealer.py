@@ -37,6 +37,8 @@ _CHECKED_SERVERS = 32
 # A review takes time for each server, and news comes more often the more there are. So in a large
 # pool the news gathers for this long a server. Holders avoid a server that is down meanwhile.
 _LARGE_POOL, _GATHER_S_A_SERVER = 256, 0.000_2
+# Among many executors, those that come or go soon after a deal share the next one.
+_MANY_EXECUTORS, _REST_S_AN_EXECUTOR = 64, 0.000_5
 # New settings reach every process within this time. Until then, one that differs from the dealer
 # is not sent a large pool's whole list.
 _SETTINGS_SPREAD_S = 2.0
@@ -77,7 +79,7 @@ class Dealer:
         self._key_in_turn: bytes | None = None
         self._now = self._reweigh_at = 0.0
         self._lessons = 0
-        self._gathered_until = math.inf
+        self._gathered_until, self._rests_until = math.inf, -math.inf
         self._random = Random(0)
         self._is_stale = self._is_awaited = self._may_revise = False
         # Whether a holder with a graph keeps out a better one, for lack of slots for both.
@@ -210,9 +212,11 @@ class Dealer:
             self.is_settled = self._is_stale = self._may_revise = True
             nodes = [e for e in self.attached.values() if e.slots and not e.profile.is_runner]
             self.demand = Demand(now, max(1, len(nodes)))
-        if not self._is_stale:
+        if not self._is_stale or now < self._rests_until:
             return
         self._is_stale, self._gathered_until = False, math.inf
+        if self.is_settled and len(self.attached) >= _MANY_EXECUTORS:
+            self._rests_until = now + _REST_S_AN_EXECUTOR * len(self.attached)
         if self.is_settled:
             self._assign_slots()
         holders = [e for e in self.attached.values() if e.slots and e not in self._leaving]

@@ -7,7 +7,6 @@ Other jobs go to a few holders that are near the partition. Were they spread ove
 message between an executor and a leader would carry a single output.
 """
 
-import heapq
 import math
 import statistics
 from collections.abc import Iterable
@@ -35,6 +34,8 @@ class Placer:
         self.holders: dict[int, Attached] = {}
         # By connection. Empty if all are near.
         self._near: dict[int, Attached] = {}
+        # The holders at the last weighing, by name.
+        self._named: dict[int, Attached] = {}
         # The holders' totals at the last weighing. The jobs include those placed since.
         self._jobs = self._slots = self._strained = self._most_text_bytes = 0
 
@@ -104,6 +105,7 @@ class Placer:
         self._most_text_bytes = sum([executor.load.most_text_bytes for executor in holders])
         mean = self._jobs / max(self._slots, 1)
         least_late_s = min((executor.status.late_s for executor in holders), default=0.0)
+        self._named = {executor.name: executor for executor in holders}
         self._near = self._find_near()
         usual = self._near.values() or holders
         first = min((e.turn for e in usual if e.is_available), default=0.0)
@@ -150,15 +152,13 @@ class Placer:
 
     def _home(self, affinity: int) -> Attached | None:
         """The same executor for each turn of a conversation, by rendezvous hashing."""
-
-        def rank(executor: Attached) -> int:
-            # Python's hash of the pair would give some executors several times others' share.
-            return affinity * executor.name & _64_BITS
-
-        if self._suits(first := max(self.holders.values(), key=rank), affinity):
-            return first
-        homes = heapq.nlargest(_HOMES_TRIED, self.holders.values(), key=rank)
-        return next((home for home in homes if self._suits(home, affinity)), None)
+        # Python's hash of the pair would give some executors several times others' share.
+        ranks = {affinity * name & _64_BITS: name for name in self._named}
+        for _ in range(min(_HOMES_TRIED, len(ranks))):
+            home = self._named[ranks.pop(max(ranks))]
+            if self.holders.get(home.connection) is home and self._suits(home, affinity):
+                return home
+        return None
 
     def _suits(self, home: Attached, affinity: int) -> bool:
         if not home.is_available or self._should_be_spared(home):

@@ -26,15 +26,18 @@ _UNEVEN, _LARGEST_STEP = 1.15, 1.5
 _LEAST_WEIGHT = 0.1
 _SERVERS_A_WORKER = 50
 _MOST_DEFAULT_WORKERS = 16
-# These keep a leader about a third busy.
-_SERVERS_A_PARTITION = 750
+# A leader costs more for each job among hundreds of executors, so large pools go by the second.
+_SERVERS_A_PARTITION, _SERVERS_A_PARTITION_AT_SCALE = 750, 500
 # The count of executors falls only after a lull this long.
 _KEPT_S = 30.0
 
 
 def default_partitions(models: Sequence[Model], workers: int | None, ports: int) -> int:
     """For a new cluster. A small pool finishes too few jobs to keep several leaders busy."""
-    wanted = workers or math.ceil(_servers(models) / _SERVERS_A_PARTITION)
+    servers = _servers(models)
+    wanted = workers or max(
+        math.ceil(servers / _SERVERS_A_PARTITION), servers // _SERVERS_A_PARTITION_AT_SCALE
+    )
     scarcest = min((m.slots * len(m.servers) for m in models if m.servers), default=1)
     return max(1, min(wanted, scarcest // _LEAST_SLOTS_A_PARTITION, ports))
 
