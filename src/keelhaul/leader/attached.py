@@ -37,8 +37,8 @@ class Attached:
     heard_at: float
     load: Load = field(default_factory=Load)
     started_at: float = 0.0
-    # When its link was last on standby, during which nothing is expected of it.
-    rested_at: float = -math.inf
+    # When nothing was last expected of it. See `Executors.is_excused`.
+    excused_at: float = -math.inf
     # How long it took to echo the latest ping.
     round_trip_s: float = 0.0
     # The bytes of background jobs and labels that it may not have read yet, by when they were sent.
@@ -142,10 +142,10 @@ class Attached:
         return self.known_jobs + self.status.width
 
     def is_silent(self, now: float) -> bool:
-        return now - max(self.heard_at, self.rested_at) > SILENCE_S
+        return now - max(self.heard_at, self.excused_at) > SILENCE_S
 
     def is_late(self, now: float) -> bool:
-        return now - max(self.status.echo, self.rested_at) > PING_S + LATE_S
+        return now - max(self.status.echo, self.excused_at) > PING_S + LATE_S
 
     def has_room(self, now: float) -> bool:
         is_current = now - self.heard_at < _CURRENT_S

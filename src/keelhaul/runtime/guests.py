@@ -72,6 +72,8 @@ class Guests:
         self.tell_own_process: Callable[[Members | Lead], None] = lambda news: None
         self.take_own_drafts: Callable[[Drafts], None] = lambda drafts: None
         self.keep_copies: Callable[[Drafts], None] = lambda drafts: None
+        # Whether messages of that link wait for this process.
+        self.is_unread: Callable[[Link], bool] = lambda link: False
         self._layout = layout
         self._partition = partition
         self._leader = leader
@@ -82,7 +84,7 @@ class Guests:
         self._by_process: dict[tuple[str, int], Link] = {}
         # The latest of each kind.
         self._news: dict[type, Members | Lead] = {}
-        leader.executors.is_on_standby = self._is_on_standby
+        leader.executors.is_excused = self._is_excused
 
     def identify(self, guest: Guest) -> int:
         self._layout.require_same(guest.layout or self._layout)
@@ -124,7 +126,7 @@ class Guests:
                     waking_s - link.silent_s,
                     link.peer,
                     is_runner=guest.profile.is_runner,
-                    is_arriving=link.is_in_mid_message,
+                    is_arriving=link.is_in_mid_message or self.is_unread(link),
                 )
 
     def send(self, number: int, orders: list[Order]) -> None:
@@ -169,5 +171,6 @@ class Guests:
         profiles = (guest.profile for guest in guests if guest.has_executor)
         return sorted({profile.machine for profile in profiles if profile.is_runner})
 
-    def _is_on_standby(self, number: int) -> bool:
-        return (link := self._by_number.get(number)) is not None and link.is_on_standby
+    def _is_excused(self, number: int) -> bool:
+        link = self._by_number.get(number)
+        return link is not None and (link.is_on_standby or self.is_unread(link))
