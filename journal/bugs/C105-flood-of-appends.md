@@ -39,3 +39,6 @@ Each figure is from one run, on two cores.
 | 504s and 503s, other than `busy`, later than 5 s after a stall of every disk | 946, with the first fix alone | 0 |
 
 **Cost.** C156's flood saved 2,500 appends where it had saved 3,700. The likely reason is that appends no longer hold up the commits of their own outputs, which share the links. Appends that are under way when every disk stalls for 5 s still get 504.
+
+**A test that passed by its seeds.** The fix changed the simulator's draws, and the test of appends on slow disks then failed. Its network held one call in twenty for up to a minute, for which 504 is the right answer. That test now holds no call, and still fails if an append waits for other jobs' records.
+Of 24 seeds, 5 still get a 504. In the three that were traced, the append is to a job that has reached the archive, and needs three reads of a disk that takes 2 s for each.

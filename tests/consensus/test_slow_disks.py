@@ -107,6 +107,8 @@ def eight_appends_on_slow_disks(seed):
     cluster = Cluster(setup, Random(seed), AgentWorkload)
     with closing(workload := cluster.workload):
         workload._kinds = {workload._submit: 1}
+        # A call that the network holds up for a minute is rightly left in doubt.
+        workload.held_share = 0
         cluster.timeline.run(5)
         for node in cluster.nodes:
             node.process.disk_delay_s = lambda: 2.0
