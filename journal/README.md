@@ -117,6 +117,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [A native reader for streams, and a direct relay](native-reader.md)
 - [Continuing a live step from its stem](continuing.md)
 - [Lending slots between partitions and executors](lending-slots.md)
+- [A cheaper step in the executor](cheaper-steps.md)
 - [One pool under many logs](one-pool.md)
 - [Replies that a sound and a broken server send alike](replies-in-doubt.md)
 - [Caveats that admit a wrong answer](caveats-about-answers.md)

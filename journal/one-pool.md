@@ -64,14 +64,32 @@ Spin finds no state that uses a slot twice among 6.3 million, with two processes
 A run of `keelhaul chaos` with four workers, and kills, a pause, a cut and a restart, passed all 31 checks. No server was overfilled in 160 seeded schedules of `tests/simulation/pool.py`.
 Those schedules catch a broken rule 1, 2, 4 or 5 within 15 seeds. They did not catch a broken rule 3 in 40, so that rule has a test of its own.
 
+## The walls that came next
+
+| wall | what was built | measured |
+| --- | --- | --- |
+| Each leader limited unpacked text to 1,280 MiB, so a tenant could run 1,007 turns of 1 MB, and no executor limited its own. | An executor takes a job only while its text is under an eighth of its share of the machine's memory. Leaders pass over full ones, and admit their part of the holders' total. | One runner ran 1,656 such turns with none refused, when the test's 70 s ran out. It grew by 0.7 bytes for each character of ASCII, and by 2.2 with an emoji in each prompt. |
+| The dealer sent every executor the list of servers. | An executor reports a digest of its own list, and is sent the dealer's only if that still differs 2 s after a change. | With 20,000 servers and 530 processes, a new dealer's orders fell from 278 MB to 0.6. |
+| A deal blocked the first partition. | A deal loops in Python only over servers that move, skips models whose last deal moved nothing, and follows the one before by at least 0.5 ms an executor. Holders get whole servers if there are two for each. | That pool's deal fell from 40 to 55 ms of CPU to 16 to 30, and once took 45 on crowded cores. |
+| Every process rewrote the table of model ids. | A process sends the dealer its own changes until it sees them committed. | Not timed. |
+| A small pool had one holder. | Holders are on three machines. | Killing the busiest of three restarted 13 of 36 steps, with 2, 4 and 8 servers. |
+| With 240 executors, each message to a leader carried one output. | Jobs with no affinity go to a partition's own stretch of a ring of the holders. | See [the runs on separate machines](one-pool-on-separate-machines.md). |
+| A dealer with turns of seconds dropped its links and emptied the roster. | A late dealer that lacks many processes waits for them, as a new one does. | No server was overfilled in 45 seeded schedules with a dealer that always waits. |
+| A leader that was held to a third of a core kept its lead. | It counts as starved below half a core, and no longer a quarter. | Three nodes took 70 jobs a second at 0.7 cores each. With one of them held, 14 jobs were refused in the last 4 s of 36. After the change it handed over in about 5 s, and none was refused in 48 s. One run each. |
+| A cold router sent a whole backlog before it had read any server's KV memory. | Large steps after the first wait up to 0.5 s for a reading. | In a scripted test only. |
+
+Some first guesses were wrong:
+
+- **Open jobs must keep the fixed limit.** Nodes unpack them for their readers, and a test that fills the limit with them never reached it on a large machine.
+- **An executor takes a job of any size while it is under its limit.** Requiring the job to fit would let small jobs keep a large one out for ever, and would need both sides to agree on its size.
+- **Splitting a server has more costs than its KV memory.** With three holders, one went on sending to a server that had told another `Retry-After`. All holders now obey that. Each process also learns by itself that a server counts only uncached tokens, so a pool whose models have one server each is not spread.
+- **A holder of three servers could not tell a poisonous step from an outage.** All its control requests failed, so the step went on to kill seven engines and not four. The step now waits up to 4 s for other servers to be dealt, and those are asked too.
+- **Sending first-seen prompts to a partition's own holders was rejected.** It would batch the outputs of `real` too, but a document would be read once for each partition, and a prefill costs far more than a leader's message. Large pools get more partitions instead.
+
 ## What is left
 
-- The dealer sends every executor the whole list of servers, which would be 429 MB at each change of dealer with 20,000 servers and 530 processes. It should be a digest.
-- One deal of 20,000 servers blocks the first partition for 85 to 160 ms. It should cover only the model that changed, or go in slices.
-- Each leader still limits unpacked text to 1,280 MiB, and no executor limits its own. One executor can now get that much from every partition.
-- Every process still rewrites the table of model ids by compare-and-swap. 32 processes needed 504 tries. The dealer alone should write it.
-- Every leader now hears from every process. With 528 executors in place of 20, a leader used a fifth more CPU in a test with stand-ins. Nothing has run at that scale with the real code.
-- A small pool has one holder, whose death restarts every partition's steps.
-- A router that holds part of a server cannot see the rest of its KV memory, so large pools should be dealt in whole servers.
+- A partition's packed text is still limited to 1,280 MiB, which is about 4,000 turns of 1 MB that share no text.
 - Fail-over has not been timed against 0.7.0.
 - A job that loses its executor goes to the emptiest holder, since the log does not keep its affinity.
+- [J82](bugs/J82-graph-stalled-without-slots.md) stays. Its items could go on only if one job ran on two executors.
+- A chat with no key at a silent machine stops after 7 s, but is cancelled only 60 s later. The leader cannot tell that machine from a paused one, whose client is still waiting. See [the leases](leases-on-chats.md).

@@ -22,6 +22,8 @@ _MOST_SHED = 500
 _HOMES_TRIED = 8
 # Each holder is near about this many partitions, and each partition near at least so many holders.
 _NEAR_PARTITIONS, _LEAST_NEAR = 2, 4
+# With fewer than this many jobs and holders together, slots say little about where a job should go.
+_FEW_JOBS = 12
 _64_BITS = (1 << 64) - 1
 # The bounds on how far an executor's load changes its part of the new jobs.
 _LEAST_PULL, _MOST_PULL = 0.25, 2.0
@@ -60,7 +62,9 @@ class Placer:
             chosen = self._home(affinity)
         elif len(self.holders) > 1 and watcher is not None:
             chosen = self._beside(watcher)
-        if chosen is None and self._near:
+        if chosen is None and self._jobs < _FEW_JOBS and len(self.holders) > 1:
+            chosen = self._while_idle()
+        elif chosen is None and self._near:
             chosen = self._near_or_emptiest()
         if chosen := chosen or _next_in_turn(self.holders.values()):
             chosen.turn += chosen.stride
@@ -130,6 +134,15 @@ class Placer:
             if jobs > _OVERLOADED * max(mean, 1) * slots + 1:
                 excesses[connection] = min(math.floor(jobs - mean * slots), _MOST_SHED)
         return excesses
+
+    def _while_idle(self) -> Attached | None:
+        """The emptiest, but the oldest is a job ahead. So lone jobs all teach the same router."""
+        ready = [e for e in self.holders.values() if e.is_available and not e.status.strained]
+        ready = [e for e in ready if e.likely_jobs < e.load.working_slots]
+        ready.sort(key=lambda executor: (executor.load.stint, executor.name))
+        # Of two holders, the one that was ahead would have most of the steps.
+        ahead = ready[0] if len(ready) > 2 else None
+        return min(ready, key=lambda each: each.likely_jobs - (each is ahead), default=None)
 
     def _near_or_emptiest(self) -> Attached | None:
         if (near := _next_in_turn(self._near.values())) is not None:

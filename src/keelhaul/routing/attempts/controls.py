@@ -22,6 +22,8 @@ from keelhaul.routing.state import RouterState
 # How many of the servers that the step has not been to are asked. All of them are asked once, when
 # it has only its last attempts left and none is known to work.
 UNTRIED_ASKED = 4
+# A step that may have killed all the servers held here waits this long for others to be dealt.
+DEALT_S = 4.0
 
 
 @dataclass(slots=True)
@@ -32,6 +34,9 @@ class _Experiment:
     steps: dict[Step, None]
     # Whether all the servers that are held here have failed the step, and there are others.
     is_cornered: bool
+    # Set once those have failed its requests too, while it waits for servers to compare them with.
+    awaits_others_until: float | None = None
+    extended_at: float = -math.inf
 
 
 class Controls:
@@ -96,17 +101,43 @@ class Controls:
         """The steps that have waited long enough."""
         for suspect, experiment in list(self._experiments.items()):
             running = [request for request in experiment.requests if request.live]
-            if running and now - experiment.began_at < SILENCE_S:
+            if running and now - max(experiment.began_at, experiment.extended_at) < SILENCE_S:
                 continue
-            del self._experiments[suspect]
             for request in running:
                 self._sides.close(now, request)
-            if experiment.is_cornered:
-                self._take_out_of_service(now, experiment)
+            if experiment.is_cornered and self._goes_on_elsewhere(now, experiment):
+                continue
+            del self._experiments[suspect]
             for step in experiment.steps:
                 if step.job.step is step:
                     _conclude(now, step, experiment)
                     yield step
+
+    def _goes_on_elsewhere(self, now: float, experiment: _Experiment) -> bool:
+        """Only another holder's server can show whether the step killed these, or met an outage."""
+        step = next((step for step in experiment.steps if step.job.step is step), None)
+        if experiment.awaits_others_until is None:
+            self._take_out_of_service(now, experiment)
+            if step is None or step.history.examined_until == math.inf:
+                return False
+            harmed = len(_doubted(step)) + len(step.history.crashes)
+            began_at, asked = experiment.began_at, experiment.requests
+            if harmed < MAX_CRASHES - 1 or any(r.host.controlled_at >= began_at for r in asked):
+                return False
+            experiment.awaits_others_until = now + DEALT_S
+        if step is None or now >= experiment.awaits_others_until:
+            return False
+        models = fitting.allowed_models(step, self._state.models)
+        servers = (server for model in models for server in model.servers if server.healthy)
+        dealt = [s for s in servers if s not in step.history.avoided and _may_be_asked(step, s)]
+        if dealt:
+            choice = experiment.requests[0].choice
+            experiment.requests += [
+                self._sides.control(now, step, replace(choice, model=server.model), server)
+                for server in dealt[:UNTRIED_ASKED]
+            ]
+            experiment.is_cornered, experiment.extended_at = False, now
+        return True
 
     def _take_out_of_service(self, now: float, experiment: _Experiment) -> None:
         """The leader deals out other servers only for those that are `failing`."""
