@@ -21,3 +21,16 @@ A search stops after half a second and returns a cursor, so a list that no mark 
 
 The sums already had a tick for every 10 s, so a period's end is one more bound. A roll-up that spans the end is replaced by its parts. Later segments must still be read, since a verdict counts in its job's tick.
 Subtracting two reports that both end now would have needed no change to the archive, but a job that ended between the two reads would be counted wrongly.
+
+## Among 20 million jobs
+
+`benchmarks/production/many_kept.py` filled one node's archive with a day's 20 million rows, of which one in 1,000 was late and one in 100,000 wrong. The node ran a load of jobs on three shared cores, and each question was asked once a second, for three rounds.
+
+| half a day back | seconds |
+| --- | --- |
+| 50 late jobs | 0.02 to 0.56 |
+| 50 wrong jobs | 0.11 to 0.57 |
+| An hour's report | 0.05 to 0.34 |
+
+Three of 82 lists ran out of time and gave a short page with a cursor. Beside a day's report and a list of 1,000 jobs each second, the slowest took 1.24 s. That was before a verdict's mark was trusted without a second read.
+Lists from a bucket, and those of earlier releases' jobs, were tested but not timed.

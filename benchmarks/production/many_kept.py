@@ -84,14 +84,23 @@ def keep_asking(url, is_right, times, stop):
 
 def measure(folder):
     counts, tagged, late, wrong, began_at = json.loads((folder / "expected.json").read_text())
-    noon = began_at + DAY_S / 2
+    noon = began_at + DAY_S / 2 + 0.001
 
     def lists_of(ids):
-        return lambda reply: len(reply["jobs"]) == 50 and {j["id"] for j in reply["jobs"]} <= ids
+        """The newest of the first half. A search that runs out of time gives a shorter page."""
+        wanted = ids[: len(ids) // 2][::-1]
+
+        def is_right(reply):
+            found = [job["id"] for job in reply["jobs"]]
+            if len(found) < 50:
+                print(f"  a page of {len(found)}")
+            return reply["next_cursor"] and found == wanted[: len(found)]
+
+        return is_right
 
     questions = {
-        f"jobs?late=true&created_before={noon}": lists_of(set(late)),
-        f"jobs?correct=false&created_before={noon}": lists_of(set(wrong)),
+        f"jobs?late=true&created_before={noon}": lists_of(late),
+        f"jobs?correct=false&created_before={noon}": lists_of(wrong),
         f"report?created_before={noon}": lambda reply: len(reply["rows"]) == 8,
         f"report?by=workflow&since_s={2 * DAY_S}": lambda reply: (
             counts.items() <= {row["name"]: row["ended"] for row in reply["rows"]}.items()

@@ -215,3 +215,20 @@ def test_check_tries_the_bucket(tmp_path, seaweed):
             assert all(word in each for word, each in zip(errors, found, strict=True))
         assert "bucket passed" in m.run("check", "--config", m.file(["n1"], archive=good)).stdout
         assert not list(Bucket.of(good).names(""))
+
+
+def test_late_and_wrong_jobs_are_listed_from_the_bucket(tmp_path, seaweed):
+    with machines_in(tmp_path, 1, cluster=CLUSTER, archive=seaweed.settings()) as m:
+        late = m.completed("n1", 2, "late", deadline_s=0.001)
+        wrong, others = m.completed("n1", 3, "wrong"), m.completed("n1", 3, "other")
+        for job in wrong.values():
+            assert m.call("n1", f"/v1/jobs/{job['id']}/feedback", {"correct": False})[0] == 204
+        only_in_the_bucket(m, ["n1"], late | wrong | others)
+        assert m.call("n1", f"/v1/jobs/{wrong.pop('wrong-0')['id']}", method="DELETE")[0] == 204
+        for query, jobs in ("late=true", late), ("correct=false", wrong):
+            found, cursor = set(), ""
+            while cursor is not None:
+                page = patiently(m, "n1", f"/v1/jobs?{query}{cursor}")[1]
+                found |= {job["id"] for job in page["jobs"]}
+                cursor = page["next_cursor"] and f"&cursor={page['next_cursor']}"
+            assert found == {job["id"] for job in jobs.values()}

@@ -50,11 +50,14 @@ class Outcomes:
         now, wanted = asyncio.get_running_loop().time, query.among
         until, found = now() + _SEARCH_S, list[JobSummary]()
         for candidates in self._lists(query):
+            # A verdict's mark needs no second look, since a verdict never changes.
+            is_judged = candidates.tag in (Mark.RIGHT, Mark.WRONG)
+            rest = replace(query, correct=None) if is_judged else query
             while listed := await self._list_jobs(candidates):
                 for at in range(0, len(listed), _READ_AT_ONCE):
                     some = listed[at : at + _READ_AT_ONCE]
                     async with in_time():
-                        found += filter(None, await all_of([self._kept(j, query) for j in some]))
+                        found += filter(None, await all_of([self._kept(j, rest) for j in some]))
                     if len(found) >= wanted.limit:
                         return OutcomePage(found[: wanted.limit])
                     candidates = replace(candidates, before=(some[-1].created_at, some[-1].id))
