@@ -74,17 +74,6 @@ class Lengths:
     def conclude(self, features: Features, size: Effect) -> None:
         variances = self.variances
         self.regression.conclude(features.words, size, explained=self._by_deadline(features))
-        self._jobs += 1
-        variances.jobs += 1
-        variances.dated_jobs += features.leeway is not None
-        if size.own:
-            dated, undated = variances.dated_jobs, variances.jobs - variances.dated_jobs
-            error = size.mean - size.prior_mean
-            # Until enough of one sort have been seen, the other sort is the best guide to it.
-            if features.leeway is not None or dated < GUESS_JOBS:
-                variances.dated = _follow(variances.dated, error, size.variance, dated)
-            if features.leeway is None or undated < GUESS_JOBS:
-                variances.job = _follow(variances.job, error, size.variance, undated)
         for mean, variance in size.own_parts():
             variances.model = _follow(variances.model, mean, variance)
 
@@ -129,7 +118,7 @@ class Lengths:
         position, features, size = model.position, forecast.features, forecast.size
         overall, kind, detail = features.steps[index]
         terms = [(overall, 1.0), (kind, 1.0), (position, 1.0)]
-        if not size.own:
+        if is_first := not size.own:
             # The weights may have moved since the job began, so its error is taken afresh.
             size.mean = size.prior_mean = self.size(features).mean
             terms += _deadline_terms(features)
@@ -144,7 +133,22 @@ class Lengths:
         self.variances.step = max(variance, LEAST_VARIANCE)
         self.variances.seen += STEP_RATE * (min(residual**2, MOST_VARIANCE) - self.variances.seen)
         _observe(forecast, position, residual, spread)
+        if is_first:
+            self._learn_job_variance(size, is_dated=features.leeway is not None)
         return residual / spread
+
+    def _learn_job_variance(self, size: Effect, *, is_dated: bool) -> None:
+        """From a job's first output, since in an overload only the short jobs reach their end."""
+        variances, error = self.variances, size.mean - size.prior_mean
+        self._jobs += 1
+        variances.jobs += 1
+        variances.dated_jobs += is_dated
+        dated, undated = variances.dated_jobs, variances.jobs - variances.dated_jobs
+        # Until enough of one sort have been seen, the other sort is the best guide to it.
+        if is_dated or dated < GUESS_JOBS:
+            variances.dated = _follow(variances.dated, error, size.variance, dated)
+        if not is_dated or undated < GUESS_JOBS:
+            variances.job = _follow(variances.job, error, size.variance, undated)
 
     def recall(self, forecast: Forecast, index: int, model: ModelState, tokens: int) -> float:
         """As `learn`, for a recorded output, which tells only about its own job this time."""
