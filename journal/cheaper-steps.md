@@ -39,6 +39,21 @@ A step makes no task unless it needs a new connection, which 0.4 do, and has no 
 - **The relay.** The inlet's new text goes straight to the job's audience, which puts it in the outbox. The audience passes over that text when it comes again by the usual way. A piece for another process fell from 37 µs to 6.
 - **85 ms.** A process gathered live text for 90 ms once it was 80% busy, and for 45 ms otherwise. So every saving went into smaller pieces. It now gathers for 85 ms from half a core on. **About half of the last column's gain is this, and it is paid for in smoothness.** On twelve nodes 0.7.0's executors were already gathering for 90 ms, so it gains less against those.
 
+## On twelve nodes: the target is missed
+
+`keelhaul bench cluster real --rate 500 --warmup 35 --measure 12 --drain 1` ran on 0.7.0 and on `4f17aaed` in turn, on 32 AMD EPYC cores that ran nothing else. That commit also has other work on followers and on the router. No job was refused or failed.
+
+| each run | 0.7.0 | `4f17aaed` |
+| --- | --- | --- |
+| CPU a step, ms | 6.04, 5.65, 6.14 | 4.73, 4.81, 4.90 |
+| Seconds of CPU that the host withheld | 21, 1, 16 | 1, 1, 5 |
+| Requests a step | 1.41, 1.45, 1.46 | 1.48, 1.42, 1.42 |
+| The gap between steps at the median, ms | 44, 41, 44 | 79, 80, 86 |
+| A chat's first token, added, at the median, ms | 7, 6, 7 | 10, 11, 13 |
+| Its longest pause at the median, ms | 111, 111, 110 | 110, 110, 111 |
+
+**A step takes 0.80 times 0.7.0's CPU by the medians, and 0.85 in the one pair that the host left alone.** The gap between steps was 59 ms before these changes, in runs of another day. Most of its rise is probably theirs, since a stream's end now waits for its cycle's reading. It adds about 0.3% to a job.
+
 ## What stands in the way
 
 The profile is flat again. After the router, no function has over 75 µs, but for the kernel's reads at about 200. [A call costs about 3 µs because its objects have left the cache](cold-caches.md), and a step still makes a thousand.
