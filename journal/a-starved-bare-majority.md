@@ -31,3 +31,20 @@ With three of seven dead and one stalling for up to 2 s, the leader stepped down
 - **Leads bounced** between a node whose host stole CPU and another. The first called itself fit again whenever enough peers were robbed too. The present leader now compares that node with itself before it hands back.
 
 Runners still refuse everything once the first partition has had no leader for 4.5 s, because a removed key must stop working within 5 s.
+
+## Peers before guests
+
+With those changes the elections took 2 s, and the cluster still collapsed. The first partition's new leader got a third of a core, and its turns took 5 to 8 s, because each read all of its 255 links. So the first guess was right too.
+A partition with 32 guests or more now gives their messages 50 ms of a turn, or up to 200 ms if other work makes the turns long. The rest wait in memory, where links take turns. Polls for the settings do not wait, and a leader blames no executor whose messages it has yet to read.
+Not reading those sockets would have been simpler, but their links would then fall silent and close.
+
+Three nodes shared a core with 30 busy loops, and 32 runners' workers offered 400 jobs a second for 36 s, repeating each refusal. These are single runs.
+
+| | before | after |
+| --- | --- | --- |
+| Jobs acknowledged | 1,660 | 3,369 |
+| Leads lost | 1 | 0 |
+| Refusals for unconfirmed keys | 75,000 | 47,000 |
+| Replies of 504 | 2,329 | 3,348 |
+
+With 14 busy loops neither build collapsed. A runner still fails its waiting reads when a node refuses them, and they come back as load. Holding them there is the next thing to try.

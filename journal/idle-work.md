@@ -94,6 +94,9 @@ Old and new ran at the same time on the same four cores, once, since the machine
 
 Here a fifth of the nodes' processes lead, and still tick twenty times a second. What is left of a node's process is its ticks (31%), messages (22%) and the executor (8%).
 
+On separate machines the large cluster then used **10.5 + 4.2 cores, against 15.8 + 10.2 before and a target of 10.** Those are single runs on machines of unequal speed.
+The heartbeats, probes and polls of the table are what stands in the way, and each keeps a promise about time.
+
 ### Fail-over
 
 Five nodes with two partitions were left idle for 17 s. Then both leaders' nodes were stopped or killed, and ten jobs were submitted at two others at once. These are the seconds until the last was acknowledged, in three rounds with both releases on the same cores.

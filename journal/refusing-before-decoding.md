@@ -24,7 +24,7 @@ Each step was first tried once on a machine that other work shared. At 1,000 cha
 
 Whole releases were then compared on a quiet machine, with three clusters of each at once. So these include every other change since 0.7.0.
 
-| offered a second | 0.7.0 | now | `busy` takes, p50, in ms: 0.7.0; now |
+| offered a second | 0.7.0 | then | `busy` takes, p50, in ms: 0.7.0; then |
 | --- | --- | --- | --- |
 | 100 chats | 98, 98, 99 | 97, 98, 98 | |
 | 200 chats | 119, 97, 127 | 91, 107, 93 | 94 to 127; 48 to 72 |
@@ -32,7 +32,44 @@ Whole releases were then compared on a quiet machine, with three clusters of eac
 | 60 agents' turns of 400 KB | 36, 35, 36 | 36, 35, 37 | 210 to 262; 171 to 200 |
 | 300 of those | 14, 17, 14 | 16, 14, 19 | 2,586 to 2,820; 93 to 482 |
 
-**The target, 80% of capacity at ten times that load, is missed:** chats reach about 40%, and agents' turns 45%, which is hardly more than before.
-At twice the load, chats may be a sixth worse than in 0.7.0. We do not know whether that comes from this change or from another.
+Against a target of 80% of capacity at ten times that load, chats reached about 40%, and agents' turns 45%.
 
-A body of 400 KB never arrives in one read, so it always goes through aiohttp, and searching it was 6% of the samples. The door also lets half as many again through as are admitted, and each of those is decoded and packed.
+A body of 400 KB never arrives in one read, so it always went through aiohttp, and searching it was 6% of the samples. The door also let half as many again through as were admitted, and each of those was decoded and packed.
+
+## Large bodies, new connections and a sparing door
+
+- A head that was shed now counts for the whole process, so a new connection needs no parsing either. Its reply is encoded once.
+- A body that comes in pieces is held unparsed, for 1 s and 32 MiB in all. It cannot be dropped as it comes, since only its end shows whether it holds a tool's result.
+- The door lets through 15% more than is admitted, rising to double when none of that is refused for a second. With no such floor, a model of a full leader was offered only 79% of its room.
+
+Both releases ran at the same time on a core each, three times, on a machine that other work shared. The changes were not measured apart.
+
+| offered a second | good calls: 0.7.0 | now |
+| --- | --- | --- |
+| 100 chats | 100, 96, 88 | 98, 90, 83 |
+| 200 chats | 75, 80, 58 | 82, 79, 75 |
+| 1,000 chats | 17, 20, 16 | 66, 50, 57 |
+| 36 agents' turns | 33, 35, 35 | 31, 35, 30 |
+| 72 of those | 19, 26, 24 | 29, 39, 31 |
+| 360 of those | 12, 6, 7 | 24, 21, 27 |
+
+**The target is still missed:** chats reach 53 to 69% of a capacity of 95, and agents' turns 60 to 77% of 35. Right at capacity this release refuses a few more than 0.7.0.
+Refusals take a fifth of the CPU. A quarter of that, or half with large bodies, is the search for a tenant's name and a call's id.
+
+## Why twice the load gets less done than capacity does
+
+A trace of the controller showed it. At 100 chats a second the leader runs 35 to 45 ms late, which is tolerated, and nothing is refused. Once the limit applies, it holds lateness at 30 ms, where processes batch less and finish 65 a second.
+0.7.0 does the same, and which of the two a short run shows depends on when the limit sets in.
+
+| one run each, beside the unchanged build | 200 chats | 1,000 chats |
+| --- | --- | --- |
+| Doubling `AIM_S`, which also delays the batching | 127 against 108 | 68 against 63, with swings from 19 to 91 |
+| Letting the limit grow faster near the aim | 82 against 82 | 49 against 44 |
+| Holding 45 ms, with batching unchanged | 108 against 80 | 70 against 67 |
+
+The last is in `refusing-before-decoding-later-aim.patch`. It lengthens every turn under overload, which is what brought [a large cluster](a-starved-bare-majority.md) down, and two of the controller's tests bound the jobs by 30 ms. Try it at scale first.
+
+## Long streams
+
+The limit counts jobs, so long streams that fill it kept every short chat out, though refusing those ends no stream. Up to 64 jobs younger than 10 s may now pass the limit, while lateness is under 0.1 s.
+Places that a job keeps until it ends would be filled by the next long streams. A job's `max_tokens` does not tell its length, since most chats name none or a large one. Only a unit test checks this.

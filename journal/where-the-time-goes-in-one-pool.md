@@ -41,3 +41,5 @@ The slowest 1% of the chains that ended took 109 s. They had more work: 6.7 step
 - **The longer beat has a price.** Against the undisturbed old run, a gap between steps went from 33 ms to 59, and an acknowledgement from 37 ms to 51. That is 0.3% of a job.
 - **The long gaps of the first table were its command's flaw.** With that mended, the longest total between a job's steps was 4.9 s, and not 25.
 - **This load hardly shows the reader's gain.** By its own entry, [the reader](native-reader.md) saves a third of a stream's cost alone, but nothing that could be measured here. The next profile should find out why.
+- **A follower has no hot spot.** On separate machines, at the same 450 jobs a second for each partition, nodes spent 6% of their samples applying entries, 2% decoding them, 2% opening sealed frames, 16% in the disks' threads and 14% in the loop itself.
+  A module in C for links would save about 1% of a step, so none was written. Only followers that keep no archive would save much.
