@@ -47,4 +47,5 @@ Three nodes shared a core with 30 busy loops, and 32 runners' workers offered 40
 | Refusals for unconfirmed keys | 75,000 | 47,000 |
 | Replies of 504 | 2,329 | 3,348 |
 
-With 14 busy loops neither build collapsed. A runner still fails its waiting reads when a node refuses them, and they come back as load. Holding them there is the next thing to try.
+With 14 busy loops neither build collapsed. Nor did the large cluster in its next run, which also had a more patient dealer: with five nodes cut off it carried 490,000 of 600,000 jobs a minute.
+A runner still fails its waiting reads when a node refuses them, and they come back as load. Holding them there is the next thing to try.

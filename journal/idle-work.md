@@ -94,7 +94,7 @@ Old and new ran at the same time on the same four cores, once, since the machine
 
 Here a fifth of the nodes' processes lead, and still tick twenty times a second. What is left of a node's process is its ticks (31%), messages (22%) and the executor (8%).
 
-On separate machines the large cluster then used **10.5 + 4.2 cores, against 15.8 + 10.2 before and a target of 10.** Those are single runs on machines of unequal speed.
+On separate machines the large cluster then used **10.5 + 4.2 cores in one run and 7.0 + 3.8 in the next, against 15.8 + 10.2 and 17.7 + 11 before. The target is 10.** Each run had other machines, of unequal speed, and a later build.
 The heartbeats, probes and polls of the table are what stands in the way, and each keeps a promise about time.
 
 ### Fail-over
