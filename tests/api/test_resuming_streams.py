@@ -23,7 +23,10 @@ SCHEMA = {"type": "object", "properties": {}}
 @pytest.fixture(scope="module")
 def machines(tmp_path_factory):
     def answer(body):
-        return m.model.answer(body, stops=not m.model.answered)
+        # A server that has failed may be sent a copy, which must not pass the pause.
+        pause = m.model.then
+        stops = not (m.model.answered if pause is CLOSE else pause.is_set())
+        return m.model.answer(body, stops=stops and "continue_final_message" not in body)
 
     pool = {"only": (4, {"slots": 8, "tools": True})}
     with machines_in(tmp_path_factory.mktemp("resuming"), 3, pool=pool, answer=answer) as m:
@@ -34,7 +37,7 @@ def machines(tmp_path_factory):
 
 @pytest.fixture
 def m(machines):
-    """The first request of a test stops where its `model` says."""
+    """A test's requests stop where its `model` says, until the first has failed or may go on."""
     machines.model = ToyModel(LENGTH, gap_s=0.003, counts_early="vllm", calls=True)
     assert within(30, lambda: machines.is_ready(*machines.founders) and not busy(machines))
     return machines
@@ -135,8 +138,8 @@ def test_reasoning_comes_as_it_is_written_and_only_if_asked_for(m, protocol):
     got = gather(
         protocol(m.url("n1"), None, thinks=True), lambda got: got["thought"], may_go_on.set
     )
-    (writer,) = writers(got["text"])
-    assert got["thought"] == thoughts(writer) and is_whole(got["text"], LENGTH)
+    assert got["thought"].endswith(thoughts(*writers(got["text"])))
+    assert is_whole(got["text"], LENGTH)
     got = gather(protocol(m.url("n1"), None))
     assert not got["thought"] and not got["late"]
 
@@ -145,7 +148,7 @@ def test_reasoning_comes_as_it_is_written_and_only_if_asked_for(m, protocol):
 def test_a_call_that_has_shown_nothing_starts_again_unseen(m, protocol):
     m.model.thinks, m.model.stops_at = THINKS, -5
     got = gather(protocol(m.url("n1"), None, tools=True))
-    assert is_whole(got["text"], LENGTH) and got["call"] == "look" and len(m.model.answered) == 2
+    assert is_whole(got["text"], LENGTH) and got["call"] == "look" and len(m.model.answered) > 1
     assert not got["thought"] and writers(got["late"] + got["text"]) == writers(got["text"])
 
 
@@ -154,9 +157,10 @@ def test_reasoning_that_was_lost_is_followed_by_all_of_the_next(m, protocol):
     m.model.thinks, m.model.after_pause, may_go_on = THINKS, (CLOSE,), m.model.pause_at(-5)
     pieces = protocol(m.url("n1"), None, thinks=True)
     got = gather(pieces, lambda got: "n-6x" in got["thought"], may_go_on.set)
-    lost, kept = writers(got["thought"])
+    *lost, kept = writers(got["thought"])
     gap = "\n\n" if protocol is chat else ""
-    assert got["thought"] == thoughts(lost, THINKS - 5) + gap + thoughts(kept)
+    assert lost and got["thought"].endswith(gap + thoughts(kept))
+    assert any(thoughts(each, THINKS - 5) + gap in got["thought"] for each in lost)
     assert writers(got["text"]) == [kept] and is_whole(got["text"], LENGTH)
 
 
