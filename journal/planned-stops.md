@@ -1,20 +1,41 @@
-# How long a planned stop waits
+# Planned stops that throw nothing away
 
-**Problem.** A stop gave chats 22 s and steps 26 s, as constants. With 60 s steps, a rolling restart of three nodes ran every step three times, and one
-stop broke 20 of 20 live chats at another node (an independent tester's figures, on 0.5.0).
+**Problem.** On 0.7.0, a rolling restart with default settings broke 60 of 60 long chats, and threw away 2.2 million tokens. A stop gave every step and stream 26 s.
 
-**Choice.** `cluster.drain_s` sets that time, for steps, chats and streams alike. The leader already gave a draining executor's slots to others and let its requests
-run on, so nothing else had to change. The default stays 26 s, since Kubernetes kills a pod after 30 s unless told otherwise.
+## Handing a step over
 
-| with `drain_s = 600`, three nodes, one run each | result |
+A stopping executor sends a step's text with its `Release`, and the leader passes it on with the next `Assign`. Nothing is stored. If that leader is lost in between, a live step gets its stem from its watchers, and any other starts again.
+
+The risk is that a request, once closed, cannot be opened again. If no server continues the text, the hand-over has destroyed what waiting would have saved.
+
+| how to know | verdict |
 | --- | --- |
-| Rolling restart under 20 steps of 60 s, the busiest node first | 20 requests, 1.00 times the tokens, no job late |
-| Stop of the node that runs 20 live chats of 45 s | 20 whole |
+| Probe each server before its first step | Every pool would pay for a rare event, and first tokens would wait. |
+| Start the next attempt first, and close the old one once it flows | Two executors would run one job, which the hand-outs exist to prevent. |
+| **Rehearse the checks on the step's own server, while it runs on** | Built, for steps past 4,096 tokens. It is one short request at a time beyond that server's slots, and its cache has the prompt. It shows nothing of the next executor's servers, so in a mixed pool a moved step can still start again. |
 
-Chats used to end 4 s before steps, which left short requests their full grace. Now both get all of `drain_s`, so with a small value a chat that fits is not
-cut. If the drain runs out, short requests get about 1.5 s before their 503 or 504.
+A shorter step is not rehearsed. It runs until the time is up, and is then handed over on the chance that its text can be used.
+A step whose client is on the stopping machine stays, since the stop waits for that client anyway.
 
-A `?wait=` may last 300 s, and would hold a long drain for nothing, since its caller can ask another node. It still ends after 22 s.
+A stem that nobody has seen is dropped after an output, or after a fault that it may have caused. Otherwise a second attempt for a low score would repeat the poor text.
 
-**Not built.** Moving a running request to another executor needs servers that can continue a text. A separate command that drains ahead of the stop
-would add a state that an operator must remember to undo.
+## Moving once
+
+The leader prefers an executor that is under half as old as the one that stops. The first machine of a rolling restart has no such executor to give to, so its steps may move twice. Waiting for them instead would break the promise of 30 s, and a second move costs only another reading of the prompt.
+
+## Waiting
+
+The stop ends 12 s after the last sign of work that is worth it, and all of a machine's workers share that time. A client's node cannot see hidden reasoning, so it asks the job's executor whether its server still sends.
+
+A chat that is not streamed, or that waits for a slot, does not prolong a default stop, which is promised to end in 30 s for all else. So [B109](bugs/B109-stop-breaks-a-workflows-chat.md) stays open for clients that cannot resume. [W215](bugs/W215-a-planned-stop-committed-poor-drafts.md) is about finished outputs that wait for a judge, and is untouched.
+
+## Results
+
+`benchmarks/planned_stops.py`, at 50 tokens a second with no `drain_s`. One run of each, side by side on three shared cores. About 408,000 tokens were in progress when the restart began.
+
+| the outputs | chats broken | tokens wasted | calls that moved once; twice | the three stops took |
+| --- | --- | --- | --- | --- |
+| Text | 0 of 60 | 290 | 29; 1 | 737; 10; 3 s |
+| Reasoning, and 500 tokens of text | 0 of 60 | 0 | 0; 0 | 766; 1; 1 s |
+
+The first stop lasts as long as its longest client's stream, and by then little is left for the other two. So these runs test the wait much harder than the choice of executor.

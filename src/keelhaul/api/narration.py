@@ -29,7 +29,7 @@ class _Sent:
     head: str = ""
 
     def add(self, text: str) -> None:
-        if len(self.head) == self.chars < _HEAD_CHARS:
+        if _HEAD_CHARS > self.chars == len(self.head):
             self.head += text[:_HEAD_CHARS]
         self.chars += len(text)
         self.checksum = zlib.crc32(text.encode(), self.checksum)
@@ -95,13 +95,17 @@ class Narrator:
 
     def add(self, piece: str) -> bytes:
         """The next piece of the attempt's transcript."""
-        if self._attempt.repeated_text is None:
-            self._text.add(piece)
-            events = self._form.text(piece)
-        else:
-            thoughts, text = self._attempt.reader.split(piece)
-            events = self._think(thoughts) + self._write(text)
-        return self._marked(events) if self._marks and events else events
+        if self.is_in_step:
+            return self.add_text(piece)
+        thoughts, text = self._attempt.reader.split(piece)
+        events = self._think(thoughts) + self._write(text)
+        return events and self._marked(events)
+
+    def add_text(self, text: str) -> bytes:
+        """As `add`, while it `is_in_step`. This runs for every piece of every live chat."""
+        self._text.add(text)
+        events = self._form.text(text)
+        return self._marked(events) if self._marks else events
 
     def closing(self, outcome: Outcome) -> bytes:
         self.begin_attempt()
