@@ -84,7 +84,9 @@ async def redeploy(cluster, pool, doors):
         await asyncio.sleep(2)
     for name in cluster.names:
         doors.remove(name)
+        began = time.monotonic()
         await asyncio.to_thread(cluster.stop, name, timeout_s=910)
+        print(f"redeploy: {name} stopped in {time.monotonic() - began:.0f} s", flush=True)
         cluster.start(name)
         await asyncio.to_thread(cluster.wait_ready)
         doors.append(name)
@@ -128,7 +130,10 @@ async def measure(http, cluster, pool, fault, options, traffic):
         doors[:] = [name for name in doors if name != lost]
         await offer(FAULT_S)
         undo()
-    await asyncio.gather(*tasks)
+    while unfinished := (await asyncio.wait(tasks, timeout=20))[1]:
+        oldest = next(chat for chat in chats if not chat.has_ended)
+        timing = oldest.id and await get(http, cluster, doors[0], f"/v1/jobs/{oldest.id}/timing")
+        print(f"{fault}: {len(unfinished)} chats still run. The oldest: {timing}", flush=True)
     flowing = [chat for chat in chats if chat.id] if fault == "redeploy" else flowing
     lost = None if options.adapter else lost
     await asyncio.to_thread(cluster.wait_ready)
