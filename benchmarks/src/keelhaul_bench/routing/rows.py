@@ -112,11 +112,9 @@ def _scored(draw: Draw) -> tuple[Pool, Case]:
 def _long(draw: Draw) -> tuple[Pool, Case]:
     """Many deadlines long, and busy before and after, so that a queue gains no free slots."""
     pool = Pool(draw.source.ground(draw.number), draw.size.scale / 8, draw.size.cells)
-    seconds = 0.6 * draw.size.jobs / (0.9 * pool.capacity)
+    seconds = draw.size.jobs / (0.9 * pool.capacity)
     lead_out_s = min(2 * _usual_deadline_s(pool.ground), seconds / 2)
-    return pool, Case(
-        lead_in_s=seconds * 2 / 3, measured_s=seconds, lead_out_s=lead_out_s, load=0.9
-    )
+    return pool, Case(lead_in_s=seconds, measured_s=seconds, lead_out_s=lead_out_s, load=0.9)
 
 
 def _usual_deadline_s(ground: Ground) -> float:
@@ -224,7 +222,7 @@ ROWS = {
         Row("scored", _scored, 20, ("0.3.0", "0.5.0")),
         Row("surge", _short_overload, 15, ("0.3.0", "0.5.0", "shortest-first", "slack-40")),
         Row("overload", _lasting_overload, 10, ("0.5.0", "0.3.0", "shortest-first"), edition=2),
-        Row("long", _long, 12, ("0.7.0",)),
+        Row("long", _long, 12, ("0.7.0",), edition=2),
         Row("no-scores", _no_scores, 10, ("0.5.0", *BLIND_RULES)),
         Row("text", _text, 30, ("0.5.0", *BLIND_RULES)),
         Row("labels", _labels, 5, (OURS + UNLABELLED,)),

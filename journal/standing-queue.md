@@ -1,0 +1,3 @@
+# A price for a standing queue
+
+The measurements are being added.
