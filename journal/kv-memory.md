@@ -222,8 +222,7 @@ The real clients had a fault of their own, which these runs did not meet. They t
 - Requests that are left unread show nothing where a model hides its reasoning. Streams that a
   server's own limit on requests holds up can make the guess too small, until hits raise it.
 - Other clients' use of a server's memory is not read from its gauges.
-- A headerless turn bids as a whole job, and a session's turn as a small part of one. So the first
-  kind wins the strong model's last room.
+- A headerless turn bid as a whole job, until [a later change](near-the-bound.md).
 
 ## On the held-out worlds, after those fixes
 

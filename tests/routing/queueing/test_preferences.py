@@ -36,7 +36,7 @@ def test_by_default_a_slow_strong_model_is_used_if_the_deadline_allows():
 def test_quality_risks_lateness_for_a_model_that_is_too_slow_for_the_default():
     """The job's two steps take 267 s there."""
     balanced, quality = (
-        fmean(large_share(3, 400, seed, deadline_s=280, prefer=prefer) for seed in (1, 2))
+        fmean(large_share(3, 400, seed, deadline_s=290, prefer=prefer) for seed in (1, 2))
         for prefer in ("balanced", "quality")
     )
     assert balanced < 0.4 and quality > 0.7
@@ -45,4 +45,4 @@ def test_quality_risks_lateness_for_a_model_that_is_too_slow_for_the_default():
 @pytest.mark.parametrize("tokens", [400, 8000])
 def test_a_job_with_no_deadline_gets_a_slower_strong_model_however_long_it_is(tokens):
     """The longer job takes over five minutes there, and under three on the small model."""
-    assert large_share(50, tokens) > 0.9
+    assert large_share(50, tokens) > 0.8

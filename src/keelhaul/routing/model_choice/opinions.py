@@ -24,6 +24,8 @@ HURRIED_STEPS = 2000
 # So is one that has too few scores to rank them, with the second.
 EXPLORATION_RATE, UNRANKED_RATE = 0.1, 0.3
 EARLY_SAMPLES = 25
+# A model that has work may also be idle by chance, but seldom for this many steps' time.
+LEFT_OUT_STEPS = 3.0
 TELLING_SCORES = 200
 USUAL_DOUBT = 0.15
 DOUBT_RATE = 0.04
@@ -147,7 +149,8 @@ def _is_left_out(now: float, model: ModelState) -> bool:
     """
     if model.running or model.allowance.reserve < FULL_RESERVE / 2:
         return False
-    return all(server.heard_at < now - model.speed.step_s for server in model.servers)
+    since = now - LEFT_OUT_STEPS * model.speed.step_s
+    return all(server.heard_at < since for server in model.servers)
 
 
 def _delay_s(first_s: float, second_s: float) -> float:
