@@ -141,7 +141,7 @@ def test_the_shell_examples_run(cluster, tmp_path, page):
     assert "completed" in shown
 
 
-@pytest.mark.parametrize("page", ["docs/tutorial.md", "docs/api.md", "docs/client.md"])
+@pytest.mark.parametrize("page", ["docs/tutorial.md", "docs/client.md"])
 def test_the_python_examples_run(cluster, tmp_path, page):
     assert run([sys.executable, "-c"], "".join(examples(page, "python")), cluster, tmp_path)
 

@@ -73,6 +73,7 @@ async def submit(
         context.doubtful_tries -= found.job_id not in own_ids
         return found
 
+    unheld = set[int]()
     while True:
         known = partitions.generations
         # A key hash that was drawn has a past only if a try of this very call may have made one.
@@ -97,17 +98,21 @@ async def submit(
             held = not (keyed and follows) or await _held(
                 partitions, known, context, key_hash, follows
             )
-            if held is False:
-                # The key has been used again since.
+            if held is False and follows not in unheld:
+                # The key may have been used again since. If the name comes again, it is of a
+                # deletion elsewhere, such as that of an earlier release's job.
+                unheld.add(follows)
                 follows = asked
                 continue
-            if held is not True and held.body_digest == request.body_digest:
+            if isinstance(held, Claim) and held.body_digest == request.body_digest:
                 if continues is not None:
                     return Rendered(continues, 0, False, b""), True
                 if asked != FIND_ONLY:
                     # The job could not take this request's results, so a new one has the key.
                     continue
-            elif held is not True and await _is_kept(partitions, known, context, held.job_id):
+            elif isinstance(held, Claim) and await _is_kept(
+                partitions, known, context, held.job_id
+            ):
                 raise key_reused() from None
             raise key_ended(follows) from None
         if job.job_id in own_ids:

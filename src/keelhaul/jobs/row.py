@@ -51,7 +51,10 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     part: bytes = b""
 
     def as_counted(self) -> Counted:
-        return Counted(self.index, self.ended_s, self.tenant, self.facts)
+        if isinstance(facts := self.facts, Verdict):
+            # This outlasts the job's erasure, so it must not name the job.
+            facts = msgspec.structs.replace(facts, job_id="", created_at=0.0)
+        return Counted(self.index, self.ended_s, self.tenant, facts)
 
     def summary(self) -> JobSummary:
         """A verdict's has only its job's id, tenant and time."""
