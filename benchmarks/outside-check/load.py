@@ -203,9 +203,9 @@ class Load:
         ]
         key = {"Idempotency-Key": secrets.token_hex(8)}
         instructions = [step["instruction"] for step in steps]
-        ids = []
+        ids, priority = [], random.choice(["normal", "background"])
         for _ in range(2):
-            body = {"input": text, "steps": steps}
+            body = {"input": text, "steps": steps, "priority": priority}
             job, about = await clients.surely(tenant, "POST", "/v1/jobs", body, key)
             ids += [job["id"]] if about["status"] in (200, 202) else []
         if not ids:
