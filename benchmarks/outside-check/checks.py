@@ -33,7 +33,10 @@ class Record:
         for read in self.of["read"]:
             if not read.get("foreign"):
                 self.reads[read["job"]].append(read)
-        self.last = {r["job"]: r for r in self.of["read"] if r["status"] == 200}
+        found = sorted(
+            (r for r in self.of["read"] if r["status"] == 200), key=lambda r: r["version"]
+        )
+        self.last = {read["job"]: read for read in found}
         self.deleting, self.deleted = (
             {job: event["at"] for event in reversed(self.of[kind]) for job in event["jobs"]}
             for kind in ("deleting", "deleted")

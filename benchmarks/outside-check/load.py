@@ -89,12 +89,11 @@ class Load:
                 break
             if len(turns) > 2 and self.chance(2 / most**1.2):
                 turns = turns[: 2 * random.randrange(1, len(turns) // 2)]
-            elif turns and self.chance(4 / most**1.2):
+            elif turns and not is_chain and self.chance(4 / most**1.2):
                 # An agent rewrites an earlier message, as when it shortens a tool's result.
                 old = turns[place := 2 * random.randrange(len(turns) // 2)]
-                words = old.text.split(" ")
-                words[random.randrange(len(words))] = toy.user_text(1)
-                turns = [*turns[:place], replace(old, text=" ".join(words)), *turns[place + 1 :]]
+                text = old.text.replace(random.choice(toy.WORD.findall(old.text)), toy.user_text(1))
+                turns = [*turns[:place], replace(old, text=text), *turns[place + 1 :]]
             size = random.choice(
                 [100] * (most // 8) + [3000, 9000, 30_000] if turns else [500, 12_000, 70_000]
             )
