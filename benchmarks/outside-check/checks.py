@@ -28,6 +28,12 @@ class Record:
         self.options = self.of["options"][0]
         self.calls = {call["call"]: call for call in self.of["call"]}
         self.call_of = {t["job"]: self.calls[t["call"]] for t in self.of["try"][::-1] if t["job"]}
+        # A job whose reply was lost is known by its input.
+        named = {each["call"] for each in self.of["try"] if each["job"]}
+        unnamed = {call["prompt"]: call for name, call in self.calls.items() if name not in named}
+        for read in self.of["read"]:
+            if read.get("input") in unnamed:
+                self.call_of.setdefault(read["job"], unnamed[read["input"]])
         self.submitted = {job["ids"][0]: job for job in self.of["job"]}
         self.reads = collections.defaultdict(list)
         for read in self.of["read"]:
