@@ -12,6 +12,13 @@ UNSTORED_S = 900
 # The times that the manual gives deleted text to leave the log and the archive, and some slack.
 ERASED_S, ERASED_FROM_ARCHIVE_S = 140, 10
 CRASHES = "kill", "kill-worker", "kill-all", "wipe", "restore"
+# Each list's path, and which jobs it should hold.
+LISTS = {
+    "/v1/jobs?limit=500": lambda read: True,
+    "/v1/ended?limit=500": lambda read: True,
+    "/v1/jobs?limit=50&late=true": lambda read: read["is_late"],
+    "/v1/jobs?limit=50&correct=false": lambda read: read["correct"] is False,
+}
 CHECKS = []
 
 
@@ -168,10 +175,20 @@ def lists_and_feeds_hold_each_job_once(record):
     for listing in record.of["listing"]:
         counts = collections.Counter(listing["jobs"])
         for job in {*record.last, *counts}:
-            least = not record.may_be_gone(job, listing["at"])
-            most = listing["began"] < record.deleted.get(job, math.inf) + 5
+            belongs = job not in record.last or LISTS[listing["path"]](record.last[job])
+            least = belongs and not record.may_be_gone(job, listing["at"])
+            most = belongs and listing["began"] < record.deleted.get(job, math.inf) + 5
             if not least <= counts[job] <= most:
                 yield f"{listing['path']} at {listing['machine']} has {job} {counts[job]} times"
+
+
+@check
+def labels_are_kept(record):
+    for label in record.of["label"]:
+        for read in record.reads[label["job"]]:
+            is_due = read["status"] == 200 and read["began"] > label["at"] + 5
+            if is_due and read["correct"] != label["correct"]:
+                yield f"{label['job']} at {read['machine']} shows {read['correct']}"
 
 
 @check

@@ -35,6 +35,7 @@ def summary(job):
         if step["status"] == "completed"
     ]
     fields = {"version": job["version"], "state": job["status"], "error": job["error"]}
+    fields |= {"correct": job["correct"], "is_late": "late_s" in job and not job["error"]}
     if "request" in job:
         fields["input"] = toy.digest(*request_texts(job["request"]))
     return {"steps": steps, **fields}
@@ -120,6 +121,11 @@ class Clients:
         about = {"machine": way.__name__, "began": began, "status": status}
         self.record("try", call=call["call"], job=answer.job, **about, **vars(answer))
         return answer, status
+
+    async def label(self, tenant, job, correct):
+        path = f"/v1/jobs/{job}/feedback"
+        if (await self.surely(tenant, "POST", path, {"correct": correct}))[1]["status"] < 300:
+            self.record("label", job=job, correct=correct)
 
     async def delete(self, tenant, job):
         self.record("deleting", jobs=[job])

@@ -58,6 +58,8 @@ class Load:
                 self.jobs[answer.job] = tenant
             if answer.is_whole:
                 await self.clients.read(tenant, answer.job)
+                if body["model"] == "auto" and self.chance(0.2):
+                    await self.clients.label(tenant, answer.job, self.chance(0.5))
                 return answer
             has_failed = status == 200 and answer.job and await self.has_failed(tenant, answer.job)
             if has_failed or status not in (200, *PASSING):
@@ -204,7 +206,7 @@ class Load:
         instructions = [step["instruction"] for step in steps]
         ids, priority = [], random.choice(["normal", "background"])
         for _ in range(2):
-            body = {"input": text, "steps": steps, "priority": priority}
+            body = {"input": text, "steps": steps, "priority": priority, "deadline_s": 5}
             job, about = await clients.surely(tenant, "POST", "/v1/jobs", body, key)
             ids += [job["id"]] if about["status"] in (200, 202) else []
         if not ids:

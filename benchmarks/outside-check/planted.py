@@ -101,6 +101,10 @@ PLANTS = {
         checks.lists_and_feeds_hold_each_job_once,
         lambda r: r.of["listing"][0]["jobs"].append(r.of["listing"][0]["jobs"][0]),
     ),
+    "labels change": (
+        checks.labels_are_kept,
+        lambda r: [label.update(correct=None) for label in r.of["label"]],
+    ),
     "a report counts twice": (
         checks.reports_count_each_job_once,
         lambda r: [row.update(ended=2 * row["ended"]) for row in r.of["report"][0]["rows"]],

@@ -116,7 +116,7 @@ class Run:
 
     async def audit_at(self, node):
         jobs = set(self.load.jobs)
-        for path in "/v1/jobs?limit=500", "/v1/ended?limit=500":
+        for path in checks.LISTS:
             began, listed = time.time(), await self.clients.pages(path, node)
             self.record("listing", path=path, machine=node, began=began, jobs=listed)
             jobs.update(listed)
