@@ -176,6 +176,8 @@ def lists_and_feeds_hold_each_job_once(record):
         counts = collections.Counter(listing["jobs"])
         for job in {*record.last, *counts}:
             belongs = job not in record.last or LISTS[listing["path"]](record.last[job])
+            if "late" in listing["path"] and "priority" in record.submitted.get(job, ()):
+                belongs = False  # Background jobs never count as late.
             least = belongs and not record.may_be_gone(job, listing["at"])
             most = belongs and listing["began"] < record.deleted.get(job, math.inf) + 5
             if not least <= counts[job] <= most:

@@ -204,9 +204,9 @@ class Load:
         ]
         key = {"Idempotency-Key": secrets.token_hex(8)}
         instructions = [step["instruction"] for step in steps]
-        ids, priority = [], random.choice(["normal", "background"])
+        ids, urgency = [], random.choice([{"deadline_s": 5}, {"priority": "background"}])
         for _ in range(2):
-            body = {"input": text, "steps": steps, "priority": priority, "deadline_s": 5}
+            body = {"input": text, "steps": steps, **urgency}
             job, about = await clients.surely(tenant, "POST", "/v1/jobs", body, key)
             ids += [job["id"]] if about["status"] in (200, 202) else []
         if not ids:
@@ -223,7 +223,7 @@ class Load:
         for place, step in enumerate(summary(job)["steps"] if job else ()):
             prompts.append(toy.digest(*seen, instructions[place]))
             seen += [step["text"], step["arguments"], results.get(place, "")]
-        about = {"input": toy.digest(text), "prompts": prompts}
+        about = {"input": toy.digest(text), "prompts": prompts, **urgency}
         self.record("job", ids=ids, tenant=tenant, **about)
 
     async def workflow(self):
