@@ -1,6 +1,6 @@
 # Checking the new promises of 0.8.0 from outside
 
-Release 0.8.0 adds tool calls in the middle of a job, sessions from one log, continued streams, stored responses and one pool. This check tried to make them lose data, leak it or answer wrongly. Its scripts share no code with the project's tests, and are not kept in the repository.
+Release 0.8.0 adds tool calls in the middle of a job, sessions from one log, continued streams, stored responses and one pool. This check tried to make them lose data, leak it or answer wrongly. Its scripts share no code with the project's tests. Those of the first two checks were not kept, and [the third's](#a-third-check-with-shared-text-and-resumed-streams) are in `benchmarks/outside-check/`.
 
 Every run used unchanged nodes as separate processes, on three cores of a busy machine. So the results say little about timing.
 
@@ -89,3 +89,69 @@ llama.cpp's early count, servers that publish gauges, and a guessed KV size were
 | `test_no_servers_in_a_planned_stop.py` | Yes. Only the set-up changed, and the test still asserts that the intended node holds the jobs. |
 | `test_busy_node_refuses_old_jobs.py` runs alone | Its load, limits and assertions are the same, and `make test-heavy` still runs it. But other tests no longer add to its load, so its conditions are milder. The refusals that it met beside them [remain in the product](bugs/C125-busy-node-refuses-old-jobs.md). |
 | The other changed tests | Yes. They add cases or assertions, or follow a documented change: a fifth request for each join, and an image that now continues a job. |
+
+## A third check, with shared text and resumed streams
+
+A third tester (a model) checked the changes that came next: a conversation's text stored once, resumed streams, planned stops, one ledger, schemas checked by libraries, the new dealer and quieter links.
+It wrote [a new load and checker](../benchmarks/outside-check/README.md), whose README has the method and the commands. There are 21 checks. `planted.py` puts 25 breaches into a clean record, at least one for each check, and all are found.
+
+As before, every run had unchanged nodes as separate processes, on three cores of a busy machine. Unless a row says otherwise, it is one run on three nodes with two partitions.
+
+### What it found
+
+| find | cause | outcome |
+| --- | --- | --- |
+| In an outage of the bucket, a new turn of an older conversation got 503 for a keyed repeat, a read of its response and `previous_response_id`. After a change of leader it did not finish until the bucket was back. A new conversation's turn had none of this. | Shared parts left the disks `local_s` after their own commit, although newer jobs held them. | Fixed. In later outages all 349 reads of recent turns worked, while 14 of 51 reads of old ones got the documented 503. |
+| A `$ref` such as `#/$defs/Größe` or `#/$defs/Page[int]` got 422 in a strict schema. In a loose one it let invalid outputs through. | The new library takes only percent-encoded references. | Fixed. |
+| The pattern `^%{s}$` took `x` and refused `%{s}`. | The `regex` module reads such braces as fuzzy matching. | Fixed. |
+| `^\d{3}$` took Arabic and full-width digits, which 0.7.0 refused. | It was changed on purpose, together with the tests that forbade it. | Fixed, and those tests are restored. |
+| One planned stop in about 30 took 29 s, although the node had no work left. | Probably an `asyncio.wait_for` swallowed a cancellation. It did not repeat, so this is a guess. | Both such calls were replaced. It has not been seen since. |
+| `?late=true` leaves out background jobs that show `late_s`. | Reports leave those out, and the list goes by the same facts. | Reported as a gap in the manual. |
+| A live step fails if its server breaks off and its holder's only other server cannot continue a text, although servers elsewhere can. It was seen twice. | A holder in a small pool now has just two whole servers. | Open. The manual states the limit. |
+
+Of 440 cases of odd schemas and outputs, two still get a wrong verdict, as they did before the libraries: `1.0000000000000000000001` passes for an integer, in a strict schema and in a loose one.
+
+### What held
+
+| what was tried | size |
+| --- | --- |
+| Shared text through deletion in any order, erasure by tag, forks, edits, a dozen samples of one history, and another tenant's copy of it. Nodes were killed, paused, cut off, emptied and restored, and partitions were added. | Four runs, 7,180 jobs. |
+| Erasure. After three of those runs every job was deleted, twice after a `recover`. No text was left in any file, and the bucket's rows had at most 20 bytes a job. | The search had found up to 3,879 texts on a disk before. |
+| A conversation of 305 turns, past the limit of 256 parts, while one node's files were damaged twice. | One of those runs. |
+| The real 15 minutes of `store: false`, with a bucket and a crash of every node. | One of those runs. |
+| `retention_s = 20`, with turns that outlast their ancestors, under faults. | 826 jobs. |
+| Streams resumed by cursor, by sequence number and by both SDKs, cut at random places, with reasoning and tools. No text or reasoning was spliced, repeated or dropped. | Over 4,500 resumptions. |
+| Resumable streams through seven kills, two pauses and three faults of servers. None broke unless its model had reasoned. | 490 streams in all, 55 joins. |
+| A rolling restart under steps of up to 45 s. No stream broke, and usage was exact. | 114 streams, 10 joins. |
+| Two different results of a tool, sent at once under one key. Exactly one was taken each time. | Most runs. |
+| The upgrade from a real 0.7.0 under load, once with a bucket, a `recover` and the deletion of every job. | Three runs. |
+| A spent quota and a budget through that upgrade, a crash and a stop of every node, and an emptied disk. `spent` equalled the provider's bill throughout. | One run. |
+| Links cut in one direction, and between two nodes, on five nodes. | 528 jobs. |
+| Fail-over on five idle nodes, twice each before and after the quieter links. New jobs ran 0.2 to 0.3 s after a kill in both. The longest waits after a pause were 3.6 and 3.7 s, against 3.4 and 3.6 s before. A paused node showed as down within 2.7 s. | 24 faults. |
+| Eight servers that all refuse work, of which one recovers (`e1daef0b`). The waiting job ended 0.5 to 20 s later. | Six tries. |
+
+No run overfilled a server outside a pause or a cut, overspent the budget or counted an answer twice. Usage lacked up to about 3% of the answers in runs with crashes.
+
+Two resumable streams were superseded when their executor was killed, in a run whose clients also dropped their own connections about once a second. They were probably between two connections, so that no process had their text.
+
+The checker's own false alarms were these. It edited a history that `previous_response_id` then supplied unedited. It did not know the jobs whose replies were lost, and so missed their tags and `store: false`. Its mock counted so few tokens that quotas took an estimate instead.
+And each node's file named other hosts for its peers, so the bucket's claims took the cluster for a copy of itself.
+
+### The tests that changed
+
+| change | is it as strict as before? |
+| --- | --- |
+| The sweep of file errors and the simulator, for shared text | Yes. They only gain cases. |
+| The quotas' unit tests, for one ledger | Yes. The tests that went were of a mechanism that is gone, and the new ones add late and repeated reports. |
+| The schemas' tests | No, in two places. A schema with 2^40 paths used to get a verdict and now gets none, which fails safely. A check's budget of CPU now allows for two starts of a process. The rows on `\d` were loosened too, and are restored. |
+| `test_stop_commits_a_poor_draft.py` | Yes. It leaves out a job that is no chat, and cannot pass with no chats. |
+| `test_slow_disks.py` no longer holds calls up | Its assertions are the same, but it still passes only by its seeds. Of 20 other seeds, three leave 10 appends in doubt, and four left 4 before these changes. The guarantees allow that 504. |
+| A link on standby has no heartbeat of its own | No. The test now shows only that the kernel's keep-alive is on. On real processes, a runner that was cut off left every node's list within 5.6 s. |
+
+### What was not tried
+
+- Full or slow disks and power loss with shared text, and a part that no node can read.
+- `recover` from backups that hold unfinished turns, and `reconfigure`.
+- Timing as a sign of shared text. Only a tenant's own requests share, so it could tell a tenant nothing about another.
+- Images in a shared history, judges, embeddings and reranking.
+- Real model servers, and the 15 minutes of a planned stop.
