@@ -146,6 +146,9 @@ And each node's file named other hosts for its peers, so the bucket's claims too
 | The schemas' tests | No, in two places. A schema with 2^40 paths used to get a verdict and now gets none, which fails safely. A check's budget of CPU now allows for two starts of a process. The rows on `\d` were loosened too, and are restored. |
 | `test_stop_commits_a_poor_draft.py` | Yes. It leaves out a job that is no chat, and cannot pass with no chats. |
 | `test_slow_disks.py` no longer holds calls up | Its assertions are the same, but it still passes only by its seeds. Of 20 other seeds, three leave 10 appends in doubt, and four left 4 before these changes. The guarantees allow that 504. |
+| `test_resuming_streams.py` allows for copies of a request | No. It no longer compares the whole reasoning, so it would miss a block that came twice. The check from outside does catch that. |
+| `test_preferences.py` has a deadline of 290 s in place of 300 | No. It is no fault test, but its workload was moved to fit the new router. |
+| The tests of stems with tools, of branching, of the dealer's shares and of guesses at the secret | Yes. They follow a documented change, and keep or add assertions. |
 | A link on standby has no heartbeat of its own | No. The test now shows only that the kernel's keep-alive is on. On real processes, a runner that was cut off left every node's list within 5.6 s. |
 
 ### What was not tried
