@@ -72,4 +72,5 @@ The last is in `refusing-before-decoding-later-aim.patch`. It lengthens every tu
 ## Long streams
 
 The limit counts jobs, so long streams that fill it kept every short chat out, though refusing those ends no stream. Up to 64 jobs younger than 10 s may now pass the limit, while lateness is under 0.1 s.
-Places that a job keeps until it ends would be filled by the next long streams. A job's `max_tokens` does not tell its length, since most chats name none or a large one. Only a unit test checks this.
+Places that a job keeps until it ends would be filled by the next long streams. A job's `max_tokens` does not tell its length, since most chats name none or a large one.
+One node was offered 9,000 long streams in 30 s, and then five short chats a second. In one run each, it served none of 76 before and 35 of 78 after, so this helps only in part. We did not trace the rest.
