@@ -44,7 +44,7 @@ from simulation.tuning import Setup, draw_setup
         ("jobs", 5, 11),
         ("agents", 1, 11),
         ("agents", 3, 33),
-        ("chats", 3, 20),
+        ("chats", 3, 80),
         ("handovers", 3, 20),
         ("graphs", 1, 6),
         ("graphs", 3, 20),
