@@ -80,3 +80,16 @@ The price is that an unbatched stream's end is seen 8 ms after it comes at the m
 - **The kernel.** With 2,173 streams on a crowded machine, `perf` gave the kernel 48% of 0.78 cores, or about 17 µs for a piece's read and write. At ten pieces a second, 5,000 streams would take 0.85 cores with no program at all. On loopback, that includes the client's receiving.
 - **Cold objects.** Python had 44%, and the module in C 0.5%. A piece still makes about a dozen calls, which touch about twenty objects that have left the cache. Writing from C could save perhaps a quarter, by our estimate. It must still call the transport and check the key.
 - **Past a full core, the slowest tokens are later than before.** We did not find out why.
+
+## After reasoning and resuming were added
+
+`26c6031d` against `c4f52f15`, in turn, with 2,000 streams offered to one node on one core. Its servers and clients had two more.
+
+| | before | after |
+| --- | --- | --- |
+| Streams carried | 2,054; 1,850; 2,063 | 1,869; 2,081; 2,055 |
+| Cores | 0.70; 0.79; 0.85 | 0.80; 0.97; 0.94 |
+| KiB for each | 59; 61; 59 | 62; 63; 63 |
+| Their tokens' delay at p99, ms | 92; 99; 100 | 103; 436; 106 |
+
+So a stream now costs about a sixth more CPU, and we did not find out why. Two suspects are the narrator, which adds a call and a checksum to each piece, and gathering for 85 ms in place of 90. Of 5,000 streams offered, 2,263 were carried and the rest refused.

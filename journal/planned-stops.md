@@ -39,3 +39,7 @@ A chat that is not streamed, or that waits for a slot, does not prolong a defaul
 | Reasoning, and 500 tokens of text | 0 of 60 | 0 | 0; 0 | 766; 1; 1 s |
 
 The first stop lasts as long as its longest client's stream, and by then little is left for the other two. So these runs test the wait much harder than the choice of executor.
+
+`stream_survival.py redeploy` broke none of 1,068 chats at 6 a second. At 12 a second, three runs were ended by our own time limits before they gave a count. In the one that we looked at, the three large servers were crowded, and stops took 28 and 52 s. Chats that wait for a slot may well break there.
+
+An independent tester (a model) found that in a small, mixed pool, a live step fails if the one other server of its executor cannot continue, though others' servers could. The step would have to move, and remember the servers that refused it. That is not built.
