@@ -917,7 +917,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B137](B137-cut-off-runner-ends-chats-late.md): a cut-off runner ends chats after 10.7 s, not 9
 - [B140](B140-reload-empties-a-tenants-list.md): a reload took a tenant's only model
 - [B141](B141-rename-before-finalize.md): a rename before `finalize` stranded steps
-- [K22](K22-listener-can-guess-the-secret.md): a listener can guess the cluster's secret offline
+- [K22](K22-listener-can-guess-the-secret.md): a listener can guess the cluster's secret offline (open)
 - [K24](K24-tenants-worsen-each-others-service.md): one tenant can worsen another's service (open)
 - [K36](K36-routers-share-a-false-lesson.md): routers that share a false lesson pass its limit
 - [K39](K39-starved-node-refuses-begun-sessions.md): a starved node refuses begun sessions while it admits new ones

@@ -130,7 +130,7 @@ async def test_a_recording_cannot_be_read_once_the_secret_is_known(start, monkey
     assert b"private text" in read(shared)
     assert not any(read(b"") + read(bytes(32)))
     assert shared not in b"".join(sent + answered)
-    assert OneTimeKey(SECRET).public not in public_keys
+    assert OneTimeKey().public not in public_keys
 
 
 @pytest.mark.parametrize("key", [bytes(32), b"short"])

@@ -1,12 +1,6 @@
-"""The key exchange of one connection, and the authenticated encryption of each direction.
+"""Authenticated encryption of one direction of one connection."""
 
-The exchange is X25519 on a base point that is derived from the cluster's secret, as in CPace. An
-end that lacks the secret must stake its key on one guess, and can test no other afterwards.
-"""
-
-import hashlib
 from collections.abc import Iterable
-from functools import lru_cache
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
@@ -19,8 +13,6 @@ TAG_BYTES = 16
 PUBLIC_KEY_BYTES = 32
 _KEY_BYTES = 32
 _COUNTER_BYTES = 12
-# Curve25519 is y² = x³ + Ax² + x, modulo this prime.
-_PRIME, _A = 2**255 - 19, 486662
 
 
 class Agreement(NamedTuple):
@@ -33,32 +25,14 @@ class Agreement(NamedTuple):
 
 
 class OneTimeKey:
-    def __init__(self, secret: bytes | None) -> None:
-        """With None it is a plain X25519 key, which lets the other end test guesses offline."""
+    def __init__(self) -> None:
         self._private = X25519PrivateKey.generate()
-        if secret is None:
-            self.public = self._private.public_key().public_bytes_raw()
-        else:
-            self.public = self._private.exchange(_base_point(secret))
+        self.public = self._private.public_key().public_bytes_raw()
 
     def agree(self, theirs: bytes, *, dialled: bool) -> Agreement:
         """Raises `ValueError` for a key of the wrong size, or one that would fix the result."""
         shared = self._private.exchange(X25519PublicKey.from_public_bytes(theirs))
         return Agreement(self.public + theirs if dialled else theirs + self.public, shared)
-
-
-@lru_cache(maxsize=32)
-def _base_point(secret: bytes) -> X25519PublicKey:
-    """Its time depends on the secret. That shows no peer anything, since it is worked out once."""
-    number = int.from_bytes(hashlib.sha512(b"keelhaul base point\n" + secret).digest())
-    return X25519PublicKey.from_public_bytes(point_for(number).to_bytes(PUBLIC_KEY_BYTES, "little"))
-
-
-def point_for(number: int) -> int:
-    """Elligator 2, as in RFC 9380: the x of a point on the curve, whose logarithm nobody knows."""
-    x = -_A * pow(1 + 2 * number * number, -1, _PRIME) % _PRIME
-    is_on_curve = pow(x * (x * x + _A * x + 1), (_PRIME - 1) // 2, _PRIME) == 1
-    return x if is_on_curve else (-x - _A) % _PRIME
 
 
 class Seal:
