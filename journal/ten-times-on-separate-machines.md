@@ -47,7 +47,15 @@ With those changes, and with runners that have two cores to spare for the tunnel
 A run a tenth the size goes beside it, on six more machines. If the nodes have room, the same nodes then get twice the load and twice the servers.
 
 **The answer, on 0f24fc1c.** Every job ended, six were refused, and misses were 0.24 points above the small run's. Acknowledgements missed their target in two spans of three.
-[The manual](../docs/performance.md#separate-machines) has the figures.
+It had 40 runners of 4 workers, and all 2,999,438 acknowledged jobs were verified. The miss rate was 12.3%. The nodes used 3 of their 8 cores.
+
+| acknowledgement | p50 | p99 |
+| --- | --- | --- |
+| All machines up | 55 ms | 281 ms |
+| The 10 s after five nodes are lost | 87 ms | 2.5 s |
+| Five nodes down | 75 ms | 401 ms |
+| The 10 s after ten runners are lost, with clients' retries | 76 ms | 4.1 s |
+| Five nodes and ten runners down | 65 ms | 245 ms |
 
 - These machines were half as slow again as the first, so the two runs do not show what the changes gained. Leaders were 80% busy, and runners' workers 62%, then 77%.
 - The rule on stolen time acted three times under load, with no refusal. In the 20 s before one node gave up its two partitions, p99 was 1.3 to 1.4 s at one client, and in the next 20 s it was 0.25 s.
