@@ -8,7 +8,7 @@ Vercel's AI SDK failed on its second turn with its default provider, since it re
 
 | question | chosen | the other ways |
 | --- | --- | --- |
-| Where a chain's history is kept | The API reads the previous job and copies its messages into the new request. | A reference in the job would save the copy, but deleting or losing one response would then break the later ones. [Storing text once](text-stored-once.md) will save those bytes for every kind of call, and needs nothing from here. |
+| Where a chain's history is kept | The API reads the previous job and copies its messages into the new request. | A reference in the job would save the copy, but deleting or losing one response would then break the later ones. [Storing text once](text-stored-once.md) saves those bytes for every kind of call, and needs nothing from here. |
 | How erasure finds the copies | A response inherits tags. | Deleting a response could delete its descendants, but OpenAI's clients do not expect that, and it needs an index of children. |
 | A response with `store: false` | It cannot be named, though its job lasts 15 minutes. | Otherwise a stored response could copy its text, and keep it for all of `retention_s`. |
 | Responses that earlier releases stored | They cannot be named. | Nothing in them says whether the first message was the `instructions`, which must not carry over. |

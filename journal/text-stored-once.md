@@ -1,10 +1,10 @@
 # Storing a conversation's text once
 
-**This is a design. Only its first step is built:** a conversation's turns now meet in one partition. [The patch](text-stored-once.patch) is a prototype for measuring, which loses text and must not be merged. [The Spin model](text-stored-once.pml) checks the rules for deletion.
+A turn's new messages are a **part**: a row of its own, at a place in a tree. Its job holds only a head and that place. [The manual](../docs/storage.md#shared-text) has what users see, and `spec/shared_text.pml` the rules.
 
 ## The problem
 
-An agent sends its whole history with each turn, and each turn is stored whole. For a conversation that grows to 1 MB in 200 turns, each node writes 89 MB and keeps 37. The aims are 8 MB and 3 MB, with 20 ms of CPU and 35 ms of delay for a turn of 900 KB.
+An agent sends its whole history with each turn, and each turn was stored whole. For a conversation that grows to 1 MB in 200 turns, each node wrote 89 MB and kept 37. The aims were 8 MB and 3 MB, with 20 ms of CPU and 35 ms of delay for a turn of 900 KB.
 
 A public trace of coding agents (`callanjfox/kv-cache-tester`, 48,658 calls) has 494 KB in its mean call, or 140 KB compressed. At 1,000 calls a second on 12 nodes, the leaders would send 1.5 GB a second, and each node would keep 12 TB a day.
 
@@ -31,53 +31,64 @@ A benchmark whose turns come ten a second would show none of this, since its who
 | References within one file | Under 3 times in the archive, at full load | See above. |
 | A cache of frames on each link | What is sent | It saves no disk. Each node would hold every live conversation in memory, about 140 KB for each. |
 | A store of frames on each node, under both the log and the archive | Disk | It is a third kind of file, with its own syncs, counts of references, repair and backup. Links, backfill and the bucket would still carry whole jobs. |
-| Frames as replicated rows of their own | Everything | A leader that dies between a frame's record and its job's leaves text that no job holds and no erasure finds. The last, partial frame is stored again in each turn. |
-| **A turn names its parent, and holds only what is new** | Everything | Chosen. An ordinary turn adds no record and no row. Followers, checkpoints, backfill, backups and the bucket all get the small record with no change of theirs. |
-
-## Measured
-
-Both prototypes only strip the earlier text from the record that the leader proposes. Eight conversations grew to 1 MB on three nodes, which shared three busy cores with their clients. The whole and the chain ran in turn, the second time with no session header. The last four columns are for turns of about 900 KB.
-
-| | a node writes, MB | keeps, MB | written for a turn, KB | between nodes, KB | CPU, ms | added to the first token, p50 ms |
-| --- | --- | --- | --- | --- | --- | --- |
-| Whole, as today | 89.4, 90.3, 89.7 | 37.1, 37.1, 38.3 | 741, 773, 770 | 866, 858, 858 | 36, 37, 44 | 113, 67, 84 |
-| Frames of 16 KiB, one run | 5.7 | 1.7 | 28 | 243 | 35 | 109 |
-| A chain | 3.5, 3.4, 3.5 | 1.0, 0.9, 0.9 | 18, 16, 17 | 338, 226, 544 | 39, 35, 45 | 92, 71, 103 |
-
-In two of the chain's three runs, one call of 1,600 failed with `internal_error`. The prototype cannot hand a job to a second executor, which is the likely cause.
-
-**A chain meets the aims for bytes, and does nothing for CPU or delay.** The guess was that the disks and links were most of those. But a turn of 92 KB already costs 17 to 21 ms here, and the rest is spread thinly. Of the time with the interpreter's lock held, for turns of 1.1 MB:
-
-| | share |
-| --- | --- |
-| Decoding and checking the body | 15% |
-| Sending on links | 7% |
-| Walking the messages in Python, for their sizes and images | 8% |
-| Unpacking at the executor; packing at the door; encoding for the server | 5%; 4%; 4% |
-| The router's admission | 6% |
-
-To reach 20 ms, the earlier text must not be parsed again at all. The process that takes the request could know the last turn's bytes by their hash, and the executor could keep the last turn's encoded messages. Both need a conversation's calls to reach the same process, and both are caches that may be lost.
+| Frames of a fixed size as replicated rows | A prototype wrote 5.7 MB and kept 1.7 | The last, partial frame is stored again in each turn, and nothing finds the jobs that hold a frame. |
+| A job holds its new text, and names the job before | [A prototype](text-stored-once.patch), which loses text, wrote 3.5 MB and kept 1.0 | This was the plan, and [has a model](text-stored-once.pml). But deleting a job must first copy its text to another row. Children are found by a list, which does not show such rows. And a damaged job damages later ones. |
+| **A row for each turn's new text, named by its place in a tree** | 3.6 MB and 1.0 | Chosen. Deleting a job is as before, and copies nothing. A place gives the keys of all its ancestors and of its eight possible children, so every question is a look-up by key. Followers, checkpoints, backfill, backups and the bucket move parts as they do any row. |
 
 ## The design
 
-**Finding the parent.** The process that takes a call cuts its messages before the last assistant's message, where the turn before ended. It packs the two parts apart, and sends a keyed digest of the first part and of the whole. The leader remembers each recent job by its tenant and its digest. If it knows the first part, it proposes the record without it, and with the parent's id. It keeps the whole in memory for the executor. A new leader remembers nothing, so each conversation is then stored whole once. A stored response finds its parent in the same way.
+**Finding the parent.** The process that takes a call cuts its messages before each assistant's message, where an earlier turn may have ended, and sends the digest of the text up to each cut. The leader remembers the parts of its own term by tenant and digest. It proposes a `Part` with the rest, and then the acceptance. A new leader remembers nothing, so each conversation then begins a new tree. A parent is always an earlier request's whole input, so a kept part never holds text that no kept job has.
 
-**What may share.** A chain never joins two tenants, or a job with `store: false` and one without. It starts afresh once its first job is an hour old, or a quarter of `retention_s` if that is less. That also bounds the walk to read a job.
+**Deleting.** A job's deletion notes its place in the ledger. The leader then walks from there toward the root, and deletes each part that its job has let go of and that has no child. A `Part` notes its own place until its acceptance is committed, which covers a leader that dies between the two.
 
-**Reading.** Showing a job needs only its head, as today. These need its input, and must first read its ancestors: a hand-out by a leader that did not accept the job, `include=request`, a keyed repeat whose digest differs, feedback's lesson, and `budget_check`. The leader's hand-out does no I/O today, so such a job must wait outside its queue meanwhile. A hidden tag that names the chain's first job lets one list find them all.
+**Expiry.** A ledger has two times: jobs have expired through the first, and rows may go through the second. The second stops short of the oldest tree that a live or kept job is in. A tree takes parts for an hour at most, and a job that runs on for long is committed whole (`Unshared`), which bounds the gap. With no shared text the two times are equal.
 
-**Deleting.** The model has three jobs, any tree of parents, and three leaders. It finds no error in 16,696 states, and finds one if any of these rules is left out:
+**`store: false`.** Its parts stay out of uploads, and a stub keeps them until they are deleted.
 
-1. The leader stops naming a job as a parent before it looks for that job's children.
-2. It counts the children that are only proposed.
-3. If there are any, it proposes a row that keeps the job's own part of the text, and only then the deletion. That row holds no output, tag or metadata. Like a verdict, it has a key hash of its own.
-4. Every replica notes the deleted job as one to check.
-5. It notes the parent of each deleted job or freed row too. The leader frees a kept row that has no child left.
-6. A check that frees nothing clears its note only if no child has gone meanwhile.
+**Recovery.** An archive may reach past its log, so `recover` reads the rows to find the holds and the notes that the log lacks. That is one more pass over the archive.
 
-**Expiry is not modelled, and is the hard part.** A parent expires before its child. So the log needs two times: the one through which reads find nothing, and an earlier one through which the archive and the bucket may remove files. The second is the oldest first job of any chain that still has a kept or running job. A child that runs for hours would hold back every removal, so the leader must then commit its text whole. Open and background jobs should not share at all.
+The model has three jobs and two leaders, and holds in 6.3 million states. Each of its eight switches gives a counterexample. Three leaders with three times did not end in two minutes. The simulator's `turns` workload passed 520 schedules, and catches its four planted bugs.
 
-**Damage.** A row that no node can read takes the input of its descendants with it, though not their outputs. Any sharing has that cost. `recover` must fail an unfinished job whose ancestor it lacks, and `backup` must refuse to leave one out.
+## What the first version got wrong
+
+- **New jobs needed the bucket.** A part left the disks `local_s` after its own commit, while live jobs still needed it, so an outage stopped them after a fail-over. A test on real nodes showed it. Stubs now wait for the same holds as expiry, and a tree takes parts for a quarter of `local_s`. By default that is 15 minutes, which by the table above costs about twice what an hour would.
+- **A damaged job could not be erased whole.** Only its text said where its part was. The index now has the part's key beside the job's tags, and the part's name holds its place.
+- **A full tree forked.** At 256 turns the leader went back to the last part with room, and stored ever more of each turn. It now begins a new tree.
+- **A field was added to `Row`,** and the conversion of old archives knew a deletion by encoding it with all but the last field. Only a heavy test showed that.
+
+## Measured
+
+Eight conversations grew to 1 MB on three nodes, which shared four cores of a busy machine with their clients and servers. Old and new ran in turn, once for each line. The last four columns are for turns of about 900 KB. Every answer was checked.
+
+| | a node writes, MB | keeps, MB | written for a turn, KB | between nodes, KB | CPU, ms | added to the first token, p50 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| One partition, before | 89.4 | 37.5 | 756 | 1,183 | 37.5 | 55 |
+| After | 3.6 | 1.0 | 19 | 110 | 35.6 | 52 |
+| With sessions, before | 91.3 | 37.5 | 788 | 862 | 40.5 | 63 |
+| After | 3.8 | 1.1 | 19 | 112 | 33.8 | 46 |
+| Four partitions, before | 95.2 | 38.2 | 812 | 1,130 | 45.5 | 71 |
+| After | 4.1 | 1.8 | 21 | 204 | 40.3 | 56 |
+| Four partitions with sessions, after | 4.4 | 1.6 | 23 | 252 | 36.6 | 47 |
+| A chain of `previous_response_id`, after | 4.2 | 2.5 | | | 35 | |
+
+Two more pairs of runs, with only large turns, gave 36.4 and 41.6 ms of CPU before, and 37.1 and 31.4 after. With 60 ms between zones, a session's first token takes 195 ms and a plain chat's 197.
+An ordinary job of 2 KB takes 1 µs more to pack. A whole node's CPU for one differed by less than the noise, which was about 20%.
+
+**The aims for bytes are met. Those for CPU and delay are not.** A turn of 92 KB already costs 21 to 26 ms here, before and after, since at 30 turns a second nothing is batched. The other 800 KB added 15 to 20 ms, and now add 11 to 19.
+
+| what a turn of 900 KB cost, alone on a warm core | ms | now |
+| --- | --- | --- |
+| Compressing the earlier turns | 3.0 to 3.9 | Gone. The leader holds the frames, and the sender leaves them out. If the leader lacks them, that costs a round trip. |
+| Decompressing and parsing them at the executor | 1.75 | Gone. The executor keeps the last turn's messages. |
+| Copying the body to check its depth | 0.2 | Gone. |
+| Scanning, decoding and checking the body | 2.5 | Stays. |
+| Encoding it again, and its digest | 1.2 | Stays. |
+| The router's hashes, and encoding it for the server | 1.0 | Stays. |
+
+Parts alone, without the first two, left a turn at 40.6 ms in one run. Weaker compression was no help: level -10 still took 1.7 ms, for frames 1.6 times as large.
+
+The 3.7 ms of the process that takes the request could go only with a cache of its own, by the body's raw bytes, in each of the three protocols. Behind a balancer and 240 workers, a conversation of 50 turns seldom meets one worker twice, so that was not built.
+The leader still sends an executor in another process all the frames, about 300 KB, which is most of what is left between nodes. To save that, an executor would have to be able to ask for what it lacks.
 
 ## Which partition a turn goes to
 
@@ -85,4 +96,4 @@ A session's calls go to its partition. A call with no session and no key of the 
 
 The first idea was to go by the first user's message, as prefix caches do. But a request that begins with fixed examples looks just like a later turn, and one program may send thousands of those a second. One leader would get them all. A count in each process could spread them again, but a proxy's repeat goes to another process and must find the same partition.
 
-So long chats with no tools stay spread. They could still share within each partition, if the door offered digests for several earlier turns.
+So long chats with no tools stay spread. They share within each partition, since a request carries the digests of its last 64 turns. With P partitions, such a chat is stored P times, and no more.

@@ -3,7 +3,9 @@
 Some go on under another tenant. A read or a model must get the very messages that were sent.
 """
 
+import asyncio
 import math
+from contextlib import suppress
 from unittest.mock import patch
 
 import msgspec
@@ -125,6 +127,7 @@ class TurnWorkload(JobWorkload):
     def __init__(self, cluster):
         super().__init__(cluster)
         self._kinds = {self._submit: 12, self._read_input: 3, self._cancel: 1, self._delete: 4}
+        self._kinds[self._delete_in_order] = 1
         self._patches.enter_context(
             patch.multiple(packing, _LEAST_FRAMED_BYTES=0, _LATEST_BYTES=90)
         )
@@ -165,6 +168,14 @@ class TurnWorkload(JobWorkload):
         self._cluster.counters["turns sent again whole"] += not how
         self._cluster.counters["turns sent in part"] += bool(turns) and not turns[0].frames
         return body, turns
+
+    async def _delete_in_order(self, front, wait_s):
+        """As calls with `store: false` go. The last deletion frees the text of the others."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(5):
+                for job in map(self._promises.jobs.get, self._acknowledged[-20:]):
+                    with suppress(Problem):
+                        await front.delete(Read(naming.key_hash_of_id(job.id), job.id, None))
 
     async def _read_input(self, front, wait_s):
         job = self._promises.jobs[self._random.choice(self._acknowledged[-30:])]
