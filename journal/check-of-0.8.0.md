@@ -129,6 +129,7 @@ Of 440 cases of odd schemas and outputs, two still get a wrong verdict, as they 
 | Links cut in one direction, and between two nodes, on five nodes. | 528 jobs. |
 | Fail-over on five idle nodes, twice each before and after the quieter links. New jobs ran 0.2 to 0.3 s after a kill in both. The longest waits after a pause were 3.6 and 3.7 s, against 3.4 and 3.6 s before. A paused node showed as down within 2.7 s. | 24 faults. |
 | Eight servers that all refuse work, of which one recovers (`e1daef0b`). The waiting job ended 0.5 to 20 s later. | Six tries. |
+| The default run's 15 faults, repeated after the fixes, on `c2aae772` and `17cf41ad`. The second also had a bucket and a `recover`. | 1,818 and 1,831 jobs, 1,516 resumptions. |
 
 No run overfilled a server outside a pause or a cut, overspent the budget or counted an answer twice. Usage lacked up to about 3% of the answers in runs with crashes.
 
