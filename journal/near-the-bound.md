@@ -58,6 +58,13 @@ Wrong guesses, and what gained nothing:
 - **The markup for a job of one step** makes no difference on reasoning alone (0.99 ± 0.02).
 - **A weight for each kind of dated job** took half of a kind's length with it. One faint weight for all does as well.
 
+## The result
+
+The held-out worlds were run once, at the end. Sessions missed 13.9%, reasoning 14.2%, short jobs 21.1% and the mix 11.9%, against 12.9, 16.8, 23.1 and 16.5% before. So sessions alone gained nothing. The open worlds were not run again in full with the final router.
+
+On the older rows, six tiny worlds each had these misses against `26c6031d`'s: 0.996 ± 0.012 with scores, 0.994 ± 0.008 without, 0.96 ± 0.03 in a surge, and **1.024 ± 0.007 in a lasting overload**.
+The last is over the 2% that was allowed, with more jobs refused. Giving jobs of unsure length more benefit of the doubt did not mend it (1.022). The other rows were not run.
+
 ## Faults that this brought out
 
 - **The variance between jobs was learned from those that ended.** In an overload only the short ones do, so it fell to 0.08 where the truth was 0.85, and jobs were refused for a length that nothing had shown.
