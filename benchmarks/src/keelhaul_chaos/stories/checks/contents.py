@@ -15,6 +15,7 @@ from keelhaul_chaos.stories.record import BUSY, Call, Json, Request
 
 TELLTALE = re.compile(r"<[RT]\d+>|\[\[.*?\]\]|racer\d|Result \d|A note on")
 SAME_IN_A_JOIN = ("mark", "step", "model", "messages")
+KEPT_CHARS = 2000  # The least text that a background step keeps when it gives way.
 TYPES = {"boolean": bool, "string": str, "number": float}
 PLACEHOLDER = re.compile(r"\{\{\{\{|\{\{(\w+)\}\}")
 
@@ -72,11 +73,9 @@ def outputs_are_replies(h: History) -> Iterator[str]:
 def stems(h: History) -> Iterator[str]:
     """A request's text includes its stem, so this accounts for the rest of a joined output."""
     for request in (request for request in h.record.requests if request.stem):
-        source, sent = h.reply_in({"output": request.stem}), h.record.submissions[request.mark].job
+        source = h.reply_in({"output": request.stem})
         where = f"request {request.n}, for step {request.step} of {request.mark},"
-        if not sent.get("live"):
-            yield f"{where} has a stem, though its job is not live"
-        elif not source or source.n >= request.n or not source.text.startswith(request.stem):
+        if not source or source.n >= request.n or not source.text.startswith(request.stem):
             yield f"{where} has a stem that no earlier request wrote: {request.stem!r}"
         elif any(getattr(source, name) != getattr(request, name) for name in SAME_IN_A_JOIN):
             yield f"{where} continues request {source.n}, of another step, prompt or model"
@@ -84,6 +83,26 @@ def stems(h: History) -> Iterator[str]:
             yield f"{where} has a stem that ends inside a token: {request.stem!r}"
         elif was_seen_to_be_spoiled(h, source, request):
             yield f"{where} continues request {source.n}, whose text is unusable ({source.outcome})"
+        elif not may_keep_text(h, source, request):
+            yield f"{where} has a stem, though it is not live, was not stopped and did not give way"
+
+
+def may_keep_text(h: History, source: Request, request: Request) -> bool:
+    """The causes of a stem in docs/live-streams.md."""
+    sent, life = (
+        h.record.submissions[request.mark].job,
+        h.timeline.life(source.sender, source.start),
+    )
+    if sent.get("live"):
+        return True
+    # A server may have written its last words while the request was being closed.
+    was_closed = source.outcome == "closed" or (
+        source.outcome == "whole" and source.text != request.stem
+    )
+    gave_way = sent.get("priority") == "background" and len(request.stem) >= KEPT_CHARS
+    if life.signal != "kill" and life.signalled < request.start:
+        return was_closed and (gave_way or life.signalled < source.end)
+    return was_closed and gave_way and request.sender == source.sender
 
 
 def was_seen_to_be_spoiled(h: History, source: Request, request: Request) -> bool:
