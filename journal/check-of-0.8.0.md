@@ -129,9 +129,9 @@ Of 440 cases of odd schemas and outputs, two still get a wrong verdict, as they 
 | Links cut in one direction, and between two nodes, on five nodes. | 528 jobs. |
 | Fail-over on five idle nodes, twice each before and after the quieter links. New jobs ran 0.2 to 0.3 s after a kill in both. The longest waits after a pause were 3.6 and 3.7 s, against 3.4 and 3.6 s before. A paused node showed as down within 2.7 s. | 24 faults. |
 | Eight servers that all refuse work, of which one recovers (`e1daef0b`). The waiting job ended 0.5 to 20 s later. | Six tries. |
-| The default run's 15 faults, repeated after the fixes, on `c2aae772` and `17cf41ad`. The second also had a bucket and a `recover`. | 1,818 and 1,831 jobs, 1,516 resumptions. |
+| The default run's 15 faults, repeated after the fixes, on `c2aae772` and `17cf41ad`. The second also had a bucket and a `recover`. Eight of them ran again on `7c889751`. | 1,818, 1,831 and 800 jobs. |
 
-No run overfilled a server outside a pause or a cut, overspent the budget or counted an answer twice. Usage lacked up to about 3% of the answers in runs with crashes.
+No run overfilled a server outside a pause or a cut, overspent the budget or counted an answer twice. Usage lacked up to 6% of the answers in runs with crashes, the most in a short run in which every node crashed.
 
 Two resumable streams were superseded when their executor was killed, in a run whose clients also dropped their own connections about once a second. They were probably between two connections, so that no process had their text.
 
@@ -149,7 +149,8 @@ And each node's file named other hosts for its peers, so the bucket's claims too
 | `test_slow_disks.py` no longer holds calls up | Its assertions are the same, but it still passes only by its seeds. Of 20 other seeds, three leave 10 appends in doubt, and four left 4 before these changes. The guarantees allow that 504. |
 | `test_resuming_streams.py` allows for copies of a request | No. It no longer compares the whole reasoning, so it would miss a block that came twice. The check from outside does catch that. |
 | `test_preferences.py` has a deadline of 290 s in place of 300 | No. It is no fault test, but its workload was moved to fit the new router. |
-| The tests of stems with tools, of branching, of the dealer's shares and of guesses at the secret | Yes. They follow a documented change, and keep or add assertions. |
+| The tests of stems with tools, of branching and of the dealer's shares | Yes. They follow a documented change, and keep or add assertions. |
+| The simulator's chats have 80 seeds in place of 20 | Yes for the properties, since the first 20 remain. The check that enough steps are continued now averages over more seeds. |
 | A link on standby has no heartbeat of its own | No. The test now shows only that the kernel's keep-alive is on. On real processes, a runner that was cut off left every node's list within 5.6 s. |
 
 ### What was not tried
