@@ -42,7 +42,7 @@ Later calls fall on partitions at random, and with so few slots one queue can gr
 
 ## Measured
 
-[The manual](../docs/sessions.md#what-it-gains) has the final means over three partitions. (Its last cell is from a run before the fix above, which touches only sessions.) These are from before that fix, in each world, in the order quillmark, 0, 1, 2, 4, 5:
+[The benchmark](../benchmarks/sessions.md) has the final means over three partitions. (Its last cell is from a run before the fix above, which touches only sessions.) These are from before that fix, in each world, in the order quillmark, 0, 1, 2, 4, 5:
 
 | load | whole jobs | sessions with labels | with none | bare chats |
 | --- | --- | --- | --- | --- |

@@ -80,7 +80,7 @@ We first ran nine clusters of 12 nodes at once on 32 cores, guessing three cores
 Up to a quarter of the sessions that had begun then failed, for a cause that was found later: [J76](bugs/J76-begun-sessions-refused-like-new-ones.md).
 
 One cluster on three cores was still starved. Sessions then missed 3.2, 2.5 and 13.0 points more than whole jobs at the three loads, and streamed ones 6, 27 and 37.
-On eight cores, in [the manual's runs](../docs/sessions.md#what-it-gains), those gaps are 0.3, 0.3 and 0.1 in the mean of two seeds, and from −1.2 to 1.8 in single runs. Streamed sessions are 4.4 to 4.8 behind.
+On eight cores, in [the benchmark's runs](../benchmarks/sessions.md), those gaps are 0.3, 0.3 and 0.1 in the mean of two seeds, and from −1.2 to 1.8 in single runs. Streamed sessions are 4.4 to 4.8 behind.
 The busiest 5 s of the second seed took 5.0 cores. During the first seed, runs on the virtual clock used the idle time, at the lowest priority.
 
 ## The held-out worlds
