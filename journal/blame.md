@@ -74,3 +74,45 @@ lower limit cuts starts the usual search upward. A bad request costs three more 
 
 Two simpler rules were dropped on paper. Lowering the limit at the first rejection would teach a broken server a false limit and
 spare it its strikes. Leaving `max_tokens` out would let a runaway output fill the context.
+
+## The rules in 0.8.0
+
+[The manual](../docs/routing.md#attempts) gives the outline. These details matter only to someone who changes the code.
+
+### Retries
+
+| what happened | what follows |
+| --- | --- |
+| A 5xx, a 408, a broken or malformed stream, a redirect, or 401 to 405 | Another server at once, then back-off up to 6 s, and after two servers another model. It returns to a server once that has worked, or if there is no other. While it has over two attempts left, it also does so after 5 s, which doubles with each failure. The job fails at a step's 8th counted failure, unless the step has an output. For 30 s, those on `failing` servers do not count, nor do the denials of a step that has moved from an executor that was denied. |
+| 429, 503, 529 or no connection | The same, but never counted. `timeout_s` ends the job, and its error names the cause. |
+| Another 4xx, or an unusable output | Counted. Each allowed server is tried once, and a lone one twice. An executor that has tried all of its own trades a slot for one on another's server, for which the step waits a second. For each server that only other executors hold, one that is held here is tried again. One that is only busy is awaited for 30 s. If the model has never taken so large a request, a lower `max_tokens` is tried too. |
+| The server crashes or hangs | The step is retried, but on no more than about four servers. |
+| The prompt or output does not fit | Counted. A lower `max_tokens`, or a model with more room. If a server first shows that its context is smaller than `context_tokens` and than the prompt, that is not counted, and for a minute such prompts try other servers first. A live step cannot be made again, so it goes where all its `max_tokens` surely fit, or else to the largest context, and asks for all of them first. |
+
+### A step that crashes servers
+
+A server that breaks off a request, reports a 400 in its stream, says 503 or falls wholly silent is **in doubt** until it sends output. That lasts for up to 7 s after an error, and for 10 minutes after silence or if it has failed other jobs since.
+If it goes down meanwhile, it has **crashed**.
+
+- A step with four servers crashed or in doubt is sent to no other. The fourth is one that is at work or has just answered a control request, if there is one.
+  Otherwise the step may only have met an outage, and may try more. It may also cost one more at each move to an executor with other servers.
+- A job's items and parallel steps are one suspect. In a pool of five or more they start at once on three servers, and take another only when those are full.
+  After a loss they try one further server at a time, up to five in all, until one of them gets past that point. Past five, they wait up to 10 minutes for one of those to return, unless others have failed too.
+  They try one more if all the servers that they began on hang. They also try another model if theirs has no server left, or only reports 400 in its streams.
+  A job that fills more than five servers at once can crash all of them, which is a known issue (S105).
+- A crashed server's steps are retried on separate servers, to find the cause, and after two crashes only on one that has just shown life.
+  It then prefers a server that has restarted or joined since its first crash, since a rolling restart is done with that one. After three, it waits for one if any of its own is back.
+- A step fails at its fourth crash, if it was the only suspect in the last two and they came at about the same point. It is no suspect once it is past that point, or after 30 s (longer for long steps).
+
+### What counts toward `failing`
+
+- Jobs that working servers also fail do not count. Nor does a 429 or 503 while the server runs earlier requests, or an output that the step's own limit or `stop` left empty.
+- Once it has answered a step, an output that misses a format or tools counts only if another server of the model meets them.
+- A job's items count as one job, unless only other servers of the model have answered them. If a server that has answered them then gives a 5xx to four in a row, it stays in service, but they get the same 30 s as on a `failing` one.
+- While it serves other tenants, one tenant's jobs count as one.
+- If it denies a key or model that it took before, one job is enough.
+
+If a `failing` server breaks off streams, a live step tests it with a copy.
+
+A request may be told to wait for its own size, so a step makes only the first such server `throttled`, and then waits alone.
+A step with nowhere else to go tries that server if only larger requests, or only one other tenant's, were told to wait. Its answer ends the pause.

@@ -227,3 +227,38 @@ The real clients had a fault of their own, which these runs did not meet. They t
 ## On the held-out worlds, after those fixes
 
 The router of `11bb86f5` missed 12.9% of sessions, 16.8% of reasoning, 23.1% of short jobs and 16.5% of the mix. That is 0.35 ± 0.10 of 0.7.0's on sessions, and 0.70 ± 0.06 of the best rival's on the mix. Both are within the error of the manual's figures.
+
+## The rules in 0.8.0
+
+[The manual](../docs/routing.md#kv-memory) gives the outline. These details matter only to someone who changes the code.
+
+A process that holds some of a server's slots counts on the same share of its memory.
+Until a process has read a server's gauges, as after a fail-over, it goes by the least size that the model's servers are known to publish. If none is known, large steps after the first wait up to 0.5 s for a reading.
+
+A guess never keeps a step from an idle server. A server that states no size can be sent more than fits, which makes its model look slow.
+So while such servers are idle, the model's predicted speed returns within a few minutes to the pace that lone requests have had.
+
+### Steps wait until they fit
+
+A request counts for its prompt, with a prefix that several running requests share counted once. It also counts for 40% of its predicted output, or for a little more than it has written if that is more.
+Requests may fill 98% of a server's memory, and a long one leaves up to 5% more for short ones.
+
+A step that does not fit waits in the scheduler, in the line of the server where it costs least, and may change lines or models. It holds no slot meanwhile, and chooses again at once if that server is lost.
+A step of at most half the size may pass it, but only into memory that the waiting step will not need. So the first step in a line waits only for the requests that were already running.
+
+A server reads one prompt at a time. So while live steps with short prompts are arriving, a model with four or more servers that state their memory keeps one of them free of prompts that take over 1.5 s to read.
+
+### Conversations
+
+For each tenant's workflow, with tools and without, the router learns how likely another turn is, how long the pause before it lasts, and how much text it adds.
+
+Between two turns, a conversation has a **claim** on the memory that holds its prompt, weighted by its chance of returning. A claim lasts for four usual pauses, but for at least 10 s and at most 60 s.
+
+- A new conversation starts on a server that has room beside the running requests, the claims and their next few turns' growth.
+  It pays a steep price for crowding others out, so conversations fill the strongest model's memory and then go to the next model.
+- A whole conversation is worth one job. So a turn's price is multiplied by the turns that its conversation is expected to have, and by the slots' worth of memory that it holds.
+  Where other jobs compete for the strongest model, long conversations give way first. Give them a `min_model` to prevent that.
+- A conversation stays on its server unless that server is overfull, or another is worth the time of reading the whole prompt again. That time is spread over the turns that are likely to be left.
+- A new conversation gets `busy`, with a `Retry-After` of 10 s, when all the models that it may use are overfull and are spending a fifth of their time reading prompts. Overfull here means that
+  about 1.3 times their memory is wanted, or less for a conversation that starts large. A later turn is never refused for that reason,
+  and nor is any conversation while a server whose size is only guessed is idle.

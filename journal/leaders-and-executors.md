@@ -147,3 +147,129 @@ With the nodes unable to reach the servers and 2,100 offers a second, 4 runners 
 
 Running steps survive elections, reloads and planned stops; membership and workers can change; runners scale; and the median
 acknowledgement is a quarter quicker. Against that stands the loss at the CPU limit, where 0.3.0 had no remedy and this has runners.
+
+## The rules in 0.8.0
+
+[The manual](../docs/architecture.md) gives the outline. These details matter only to someone who changes the code.
+
+### Calling a partition
+
+Each node tells the processes connected to it who leads, and whether it can serve. A node's workers believe their own node, and a runner goes by what most nodes say.
+One loop (`gateway/caller.py`) does all the retrying:
+
+| request | goes to |
+| --- | --- |
+| A submit, a subscription, a change of settings or nodes | The leader. If that link is missing, silent or slow, another node forwards one try. |
+| A read or a list | The node's own copy, or for a runner the node with the fewest open requests. |
+| A cancel, an append, feedback or a deletion | That same copy, which checks it against the job and then calls the leader. The index of the new entry serves as the read index for the reply. |
+
+News of a later term ends the wait for a leader's answer, so a paused leader holds nobody up. A request's context (`eventloop/request_context.py`) has its time limit and counts the tries
+that may have taken effect. Once there is one, every refusal is a 504.
+
+### Live text
+
+A new live job runs in the process that received it, if that has slots and room and the prompt is too short for a prefix cache to matter. Otherwise it runs at its conversation's home.
+A watcher subscribes at the leader, which passes that on to the job's executor. The text does not go through the leader (`leader/drafts.py`):
+
+| the client's process | the text's way from the executor |
+| --- | --- |
+| Is the executor's own | None. While many streams are watched, most text goes straight from the model's stream to a job's only watcher, and the executor gets it later (`eventloop/listeners.py`). |
+| Keeps the partition | One link. |
+| Is another worker of a node | Through its sibling that keeps the partition. |
+| Is on a runner | Through a follower, or a sole node. |
+
+If the executor has no link to that node, the leader passes the text on. Watchers renew every 3 s and at any gap, saying how much they have, so lost text is sent again.
+Text names its job's hand-out, and a watcher ignores any from an earlier one than it has seen. Once a new leader has heard the claims, each job's executor outranks those of earlier terms.
+
+A watcher's process keeps the text of a live step that could be continued. A job's next executor announces its hand-out to the watchers. Each then stops taking earlier hand-outs' text, and only after that
+reports what it has, so a paused executor that wakes cannot add to it. The step waits up to 1 s for the reports (`executor/stems.py`), and goes on from the longest. Nothing of this is replicated.
+
+### Chats that nobody waits for
+
+The job of a chat with no idempotency key is marked as attended. The process that serves the chat renews a 7 s lease on the job every second (`gateway/attending.py`), and so does one that serves a proxy's repeat.
+The leader cancels the job once all of its leases have lapsed (`leader/attendance.py`), unless the job waits for its client. If some process has fallen silent meanwhile, the leader first only takes the job from its executor, for up to 60 s. A new leader begins with a full lease on each such job, or with 4 s after a planned hand-over.
+Before a process tells a caller to read the job later, it has the leader commit an `Unattended` record, which ends the need for leases.
+
+### Overload
+
+| what runs short | what guards it | past the limit |
+| --- | --- | --- |
+| A process's CPU for requests | `eventloop/cpu_queue.py` begins 8 ms of work in each turn of the loop, or half of a longer turn, fairly by tenant and kind. It holds back those who have spent their share. | A wait, then `busy` for the tenant's new jobs, then 503. |
+| Its time to parse and refuse them | `api/arrivals.py` lets 512 requests begin in a turn, so that timers and heartbeats go on in a flood. | A wait, unparsed. |
+| Its time to decode them | Once a tenant's jobs are refused for the scheduler's own CPU, `api/shedding.py` refuses most of its further ones undecoded. `api/repeated_refusals.py` does so without parsing HTTP, if a request's head repeats one that was just shed. | `busy`, at once. |
+| Its connections, and memory for bodies and replies | `api/capacity.py` | A tenant loses its idle ones, then gets 503. |
+| Memory for reading the archive | A `Room` each for jobs, lists, feed pages and reports, so that a slow scan holds up no read of a job. | A wait, then 503. |
+| The leader's time to read submits | `gateway/intake.py` sends a window of them for each read index, and few from a process that is starved of CPU. It repeats the leader's refusals for like jobs. After a slow read index, it sends no large job that has under 6 s left. | A wait, then `busy`. |
+| The leader's links | `gateway/text_window.py` admits a second's worth of new jobs and appends, or at least 1 MiB. Appends pass another on their way to the leader, and those under 4 KiB have their own. | A wait, then `busy`. |
+| Links, for outputs | `admission/output_window.py` leaves a second's worth uncommitted, or at least 1 MiB, at each executor and at the leader. | A wait, in turns by tenant and job. |
+| Links, for ended jobs that are compressed as a whole | `consensus/leadership.py` leaves 1 MiB of them uncommitted. | The job is archived as its records are. |
+| A link to an executor, for labelled jobs | `leader/lessons.py` leaves 1 MiB unread. | A wait. Past 64 MiB, routing does not learn from the largest. |
+| CPU, memory and disks for accepted jobs | `admission/controller.py`, at the leader | `busy` |
+
+`busy` promises that no job has the request's key. So refusing a submit that has a key takes a read index, and refusing any other takes no message.
+
+### A job's steps
+
+| | in `jobs/` | what it is |
+| --- | --- | --- |
+| What a client sends | `bodies.py` | Strict types with every limit. Each narrows a stored type. |
+| What is stored | `request.py`, `messages.py` | Types with no limits, which pass over unknown fields. |
+| A step id | `step_ids.py` | Names a step, an item or a round in records and orders. A plain step's is its index. |
+| `JobProgress` | `progress.py` | Says what is `ready()`, holding back any step that sees a tool call with no result, and gives each step's `inputs()`. Executors and readers work it out from the request and the commits. |
+| Shared text | `shared_text.py` | A turn's new messages are a `Part` record, and its acceptance has only a head. The leader picks the parent (`leader/shared_text.py`), and deletes needless parts (`gateway/part_keeper.py`). |
+| A prompt's size | `prompt_size.py` | Measures a prompt by its content parts, and has the one estimate of tokens. |
+
+Replicas and leaders never unpack a job's steps. They know only which ids are committed, and take the executor's word on which output is the last.
+So an executor holds back an output that may be the last until its others are confirmed.
+They also take its word that a job can run nothing until tools' results come. The leader records that as `Waiting`, if the job is still at the version that the executor saw,
+and hands the job out again after the next `Answered` or `Appended` record.
+
+An executor gives each running step a **branch** (`executor/run.py`), which its router sees as a task. A branch goes on to the next step, so a chain has just one.
+Tenants share a limit on further ones (`executor/branching.py`).
+A whole job stays on one executor, whose leader tells it of each append.
+
+Chats and responses are restated as one request by an adapter for each protocol (`api/protocols.py`). A repeat under a key is the same job if the client's
+body has the same digest, or makes the same job (`jobs/repeated_requests.py`).
+
+### Changes of leader and executor
+
+An executor is connected to every node, and in each partition follows the leader with the highest term
+(`leader/protocol.py`). After a start, a node's executors follow none until that node has heard a leader. Who runs what is not replicated.
+
+| when | what happens |
+| --- | --- |
+| The leader changes | Requests run on. New ones start only if the executor still follows some leader. Executors tell the new leader what they hold and run, and again send the outputs and failures that they do not know to be committed. What nobody claims within 1 s is handed out again. A live runner that may hold slots gets 5 s. Of two claims to a job, the later hand-out wins, so live jobs' outputs wait until all have claimed. |
+| The leader wakes from a pause, or loses an executor that has jobs | It hands out nothing until a majority has confirmed that it still leads. |
+| An executor disconnects, is silent for 2 s, or echoes a ping over 5 s late | Its slots and jobs go to the others, most urgent first, and its running steps start again, or go on from their live text. A long message on its way is no silence, and a late executor stays if no other could do better. |
+| An executor wakes from a pause | It starts nothing for 0.2 s, while it reads its orders. |
+| An executor stops or is no longer needed | It gives back waiting jobs at once, and the others as their steps commit. It keeps one of a judge's slots until its last outputs are graded or its stop is nearly over, unless that is its only one. One that stops waits out silence, and an election while it reaches a majority. Any other gives back a step that stays silent for 8 s (20 s before a first token). A job with parallel steps can move only when none runs. So one that is only no longer needed takes no new jobs, but keeps a share of the slots until such jobs end, or until new jobs need them: one is refused, or they need over half of a model's and both do not fit. |
+| An executor has far more jobs than its slots warrant | It gives back its most patient waiting jobs. |
+
+Safety depends on none of this. The leader
+proposes one output for each step, from the job's present hand-out, and an executor builds on its
+output only when told that this very attempt was committed. It keeps a job through a change of leader only if the log holds
+every output and append that it knows of, which a log on an old disk may not.
+
+### One request to a server
+
+A router makes an **attempt**, which holds the step's inputs and the model's settings as they were then. `runtime/executor_host.py` takes it from there:
+
+1. It may wait for money, for the server's list of models and for a connection.
+2. Just before each write, `Router.confirm` checks that the model is unchanged, lists that server and may see that text. If not, the attempt is closed and its step is routed again. A scorer gets the output only if the same check still passes.
+3. Whether it is answered, fails or is closed, `_end` frees its slot, settles its money and counts its tokens.
+
+A job and each append carry the version of the settings that accepted them. An executor starts no step until it has that version, and has heard
+that its settings were current within 4.5 s before the job reached it (`executor/settings_gate.py`). If that takes over 2 s, its slots and jobs go to the others.
+
+### Settings
+
+The first partition's log holds named **documents**, which the whole cluster shares. A process changes one by compare-and-swap: it
+works out the next revision from its own copy, and tries again if another came first. One document is the settings, whose rules are in `settings/`.
+Another is the table of the ids that servers answer with (`routing/model_ids.py`).
+The third is the dealer's roster.
+
+The others make up the **ledger**, which only the leader revises (`runtime/treasury.py`). Each process sends it one kind of report, and it keeps running totals of paid models' money, the last minute of tenants' quotas and each day's usage.
+Of those, processes are sent only the list of tenants that are at their quotas.
+
+Every process asks for the documents four times a second (`runtime/cluster_settings.py`). The answer says how long ago that node's replica was last
+known to be current, which every heartbeat renews. A process honours keys, and lets jobs expire, only while that was under 4.5 s ago.

@@ -93,3 +93,56 @@ Some first guesses were wrong:
 - A job that loses its executor goes to the emptiest holder, since the log does not keep its affinity.
 - [J82](bugs/J82-graph-stalled-without-slots.md) stays. Its items could go on only if one job ran on two executors.
 - A chat with no key at a silent machine stops after 7 s, but is cancelled only 60 s later. The leader cannot tell that machine from a paused one, whose client is still waiting. See [the leases](leases-on-chats.md).
+
+## The rules in 0.8.0
+
+[The manual](../docs/pool.md) gives the outline. These details matter only to someone who changes the code.
+
+### Dealing slots
+
+- Holders are on at least three machines, so that the loss of one restarts about a third of the steps. That needs a model with two servers, and 8 slots of the scarcest model for each holder. Where there are runners, only their machines count.
+- A process that keeps a partition runs no jobs if its machine has a spare worker, even when the others are full. No such process runs any once the other executors number five or more, and at least half as many as those that keep a partition.
+- Runners come first. Each gets slots if that leaves every holder 4 slots of the scarcest model, and with enough runners the nodes run no jobs.
+- An executor gets no slots if it reaches no server. The same holds if over a fifth of a model's servers are unknown to it, need a secret that its file lacks, or answer other executors but not it.
+- An executor that the servers deny gets no slots while another has a different `api_key`. If the servers have denied every key, the keys take turns.
+- Holders share each model equally, or by their CPU once one of them is short of it. They get whole servers if there are two for each, and otherwise slots on up to three servers each. Slots move only when a holder is 10% from its due, and then as few as possible.
+
+### Placing jobs
+
+A job whose prompt has 1,024 characters or more has an **affinity**, a number that all turns of its conversation share (`jobs/affinity.py`).
+Every leader ranks the holders by the same hash of the affinity and the holder's name. The first is the conversation's **home**, whose router knows which server has the prompt cached.
+
+| job | where it goes |
+| --- | --- |
+| It has an affinity | To its home, while that has a free slot or little more than its share of all jobs. Otherwise to the next of the first eight that does. |
+| The leader already has a job with that affinity there | The same, but only while the holder is near its share. So a prompt that many jobs share spreads out. |
+| It is live and has no affinity | To the process that received it, if that is a holder and is near its share. |
+| The pool has only a few jobs | To the holder with the fewest, counting one less for the oldest of three or more. |
+| Any other | To the holders in turn, in proportion to their working slots. With four partitions and eight holders or more, each partition prefers a few of them while they are near their share, so that its messages carry many outputs each. |
+| Its executor was lost | To the emptiest holder. |
+
+A holder that is short of CPU gets no job by the first three rules, unless most holders are.
+
+Each batch of messages from an executor ends with a count of the jobs that it has from other partitions. Until the next count, a leader counts each job that it places there once for every partition, since the other leaders are probably making the same choice.
+Each partition gets an even part of a holder's room for background jobs, and can grow into what the others leave unused.
+
+Replayed sessions of coding agents find 97.9% of their prompt tokens cached with one, four or eight partitions, where the ideal is 98%. That was one run each, with 64 sessions of about 390 KB on 16 mock servers ([details](one-pool.md)).
+
+### Memory
+
+Leaders pass over a full executor, and keep a job packed while all are full. Jobs that grow a tenth past the limit are given back between their steps.
+
+### The roster
+
+The roster lists every process that is attached to the dealer, each with the revision at which it was added. That revision names the process's **stint**.
+
+1. A process uses slots only during the stint for which it was given them. It needs no dealer for that, as long as it follows some leader.
+2. The slots of a process that the dealer has lost are used again 0.5 s after a roster without that process is committed. With one partition there is no such wait, since the process has lost its only leader and has stopped by itself.
+3. A process never goes back to the dealer of an earlier term. If only such a dealer has invited it for 5 s, as after a restore, it gives up its stint and attaches as a new process.
+4. A new dealer moves no slot until every process on the roster has claimed its slots or has been removed.
+5. When a stint ends, every leader takes its jobs back from that process, and the process itself gives them back.
+6. If most of the holders' machines fall silent at once, and they are two or more, the dealer's node first offers the lead to another node (`isolation.py`). The next dealer removes those that it cannot reach either.
+
+A dealer whose timers run over 90 ms late may lose sound processes. So if it lacks more than three, and over a tenth of the roster, it waits for them as in rule 4, for up to 10 s.
+
+The roster also names the machines that hold slots. Any other leader that hears under half of them for 3 s offers its lead to another node, since its jobs would have few executors or none.

@@ -66,3 +66,25 @@ The tester of the fixes left these, all from reading. Only the second could lose
 - Erasing in a stray can tear, which voids that batch for filling gaps. With a torn blank in a segment that had lost its index, `recover` kept all five other jobs (`tests/recover/test_made_folders.py`).
 - A set-aside folder that must stay keeps its deleted text, as does a stray while the bucket cannot be read back.
 - Rows that are mended into a stub can take it past the size of one page.
+
+## The rules in 0.8.0
+
+[The manual](../docs/storage.md#damage) gives the outline. These details matter only to someone who changes the code.
+
+Every record and page has a checksum, which is checked when it is read. No page is rewritten in place, so a write that the disk lost shows as damage too.
+A running node rereads its indexes and directory at up to 2 MiB a second. Idle jobs are read only by `keelhaul backup`, and by a change of nodes, which checks one remaining copy before others go.
+
+A job that no node can read is treated as on a single node, and does not keep new nodes from joining. Those ask for it
+again every few seconds. But no node is removed until it reads or is deleted, since that node's disk may yet give it.
+
+A read error may pass, and may strike every node at once, so nothing is discarded before it is replaced. A damaged segment
+stays where it is, and whatever can be read there later is copied back. It goes only when each of its jobs is deleted, has expired, or has been read back
+from the new copy. A job that is marked as unreadable is no copy. Until then, deleted jobs are erased from the parts of it that can be read.
+A node stops serving a partition before it gives up a segment, and asks its peers for those jobs until it has them again.
+
+A log that cannot be read is renamed to `log.unread`, and is put back if it reads again before the node has recovered. A node removes the folders that it has set aside once it is whole,
+unless they may have the text of a job that it cannot read.
+One that is alone or was vouched for, or cannot rule out that they are from another cluster or from before a recovery, keeps them for `retention_s`, or until a job from before the damage is deleted, so copy them
+away if you want them. They go sooner if a refill needs their room, and the peers have given the text of every job in their range.
+
+A manifest that gave a read error is kept, and says what had expired once it reads again.

@@ -93,3 +93,135 @@ owners. Two of the five changed nothing, because a frame with a higher term depo
 its acks or echoes are read; they were replaced. A missing crash vector is still the hardest to
 catch, at over 2,000 seeds. A missing second echo went unnoticed in 5,000 schedules on 4 nodes,
 which is the case for keeping both the model and the simulator.
+
+## The rules in 0.8.0
+
+[The manual](../docs/replication.md) gives the outline. These details matter only to someone who changes the code.
+
+### Elections and reads
+
+| part | rule |
+| --- | --- |
+| terms | A term is a counter, random bits and the candidate's id, so no two elections share one. To vote is to save it. |
+| pre-vote | A node stands only if a majority has no leader, so one that is cut off unseats nobody. |
+| winning | A majority has saved the term, with no log ahead of the candidate's. One that is behind copies the best log first. It serves once an empty entry of its own is committed. |
+| slow disks | If a majority has saved the winner's very log, and was in no term between that log's last and this one, the votes commit the log, and it serves at once. A fail-over and a request then take three syncs and not four. A change of membership still waits for the empty entry. |
+| following | An entry is taken only if it chains on the follower's last. Otherwise the follower copies a log that is further on. |
+| read index | A reader asks the leader, which answers with its commit index once a majority has echoed a later heartbeat. If the two of them are a majority, it answers at once. There are no leases. |
+| ended jobs | A node serves these without asking, if its last read index is under 1.5 s old. Heartbeats renew it. |
+| time | Time-outs and retention use the log's own clock, which each leader resumes from the best reading among its peers. It can lose time but not gain it. Wall clocks only tell how long machines that rebooted were off, which can delay an expiry but never hasten one. |
+| retention | The leader uses the committed `retention_s`, and expires nothing while it cannot confirm that. After an outage nothing expires for as long again, at most `retention_s`. |
+
+### Recovery
+
+Every heartbeat lists the incarnations that its sender knows: the **crash vector**. On learning of a
+restart, a node drops that peer's earlier acks, votes and reports, since its disk may have lost them.
+
+A disk is **untrusted** until its node has recovered if it is empty, fails a checksum, was made by
+`keelhaul restore`, or is behind where a peer last saw it. Its node counts reporters that are themselves
+recovering only if every voter is in reach. `--vouch` lets a node with a trusted disk recover with a bare majority, for that one start.
+
+A node saves where it last saw each peer's disk with its next write, or after 0.25 s without one. On a slow or full disk it waits longer. A crash before then makes it forget, which is a known issue (L133).
+A partition also distrusts a disk that another partition of its node has found rolled back.
+Unless enough reporters are up, it waits for those partitions to hear the same peers. If every voter is in reach with its log, it waits for at most 5 s.
+
+### Lineage
+
+Each log keeps the index at which each of its last 256 terms ended. Within the fault model all logs agree on that.
+Beyond it, a cluster may go on without entries that were committed, and the lineage then keeps the two histories from mixing:
+
+- Heartbeats carry the sender's commit position. Two nodes are **apart** if one's lies outside the other's lineage. They ignore each other and say so, until the operator empties one side.
+- A cursor of the feed that lies outside it moves back.
+- Nobody leads with a log that ends before an archive in reach, since new entries would reuse those indexes.
+
+`keelhaul recover` does not rely on this. It writes one checkpoint past all that its folders hold, under a new cluster id, which every link checks.
+
+### Planned restarts
+
+With an odd number of nodes, a bare majority is one reporter short. So on SIGTERM a node makes a last write and
+names the peers that are up as **witnesses**. Each remembers the stop in memory only, and attests just
+the first start that it hears of. If all attest, they make a majority with the node, the disk is the one that stopped, and the membership
+has not changed, the node completes a majority as if vouched for. A copy of that disk is not attested
+once the node has run again, unless a `--vouch` missed the witnesses.
+
+Until they hear of a start, the witnesses also report in the stopped node's place, with its last position. So a
+bare majority recovers from a crash during that node's maintenance.
+
+### Changing the membership
+
+A node's id is never used again, even if its name is. New nodes first copy every ended job, as learners. A joint
+membership then needs a majority of both the old and the new nodes. The old ones exit once a majority of the new has
+archived all that came before. The first partition orders these stages, and each waits until every partition has committed the last,
+and until a majority of the new nodes reach each other and have saved it. If that fails for 20 s before the joint stage, the change is called off.
+
+### Backfilling
+
+A peer that is behind the trimmed log gets a checkpoint of the live jobs, and the archive in pages. If
+half the voters, and at least two, have archived the ended jobs and are in reach, it takes the
+checkpoint first and is ready. Otherwise it copies the archive first, so replacing disks one after
+another never uses up the copies. A node that is up and that a majority needs also counts the archives of absent nodes, by their
+last word. A node that loses only its archive keeps its log, and backfills.
+
+Until its archive is whole, such a node votes, archives new jobs and answers. It asks a peer for the
+ended jobs that it lacks, and answers 503 if none replies. It leads only if no whole node is fit.
+
+If no node in reach has some of the ended jobs, a node that lacks them waits for one that does, or for `keelhaul recover`.
+A single node comes up with its gap. It then accepts jobs without a key, and answers 503 to whatever might concern a missing job.
+
+### Adding partitions
+
+The nodes first try the new ports among themselves. The first partition then commits the larger number, with the ids of the members' disks. Only those disks may begin the new logs; any other counts as having lost them.
+A node that has run since before that entry has forgotten nothing in them, so a bare majority of such nodes is enough.
+Once the new logs have leaders, every partition commits a **generation**, and from then on refuses new jobs that name an earlier one. A job's id names its generation, and so its partition.
+
+A key's job may be in any partition that the key has had. So a submit first asks those for a job or a last deletion. Any replica that has committed the generation may answer,
+since no job can appear there later. Each number is a multiple of the last, so no key returns to a partition.
+
+### Who leads
+
+None of this bears on safety. With several partitions, each has a home node. A leader hands over when it is stopping or being
+removed, when its disk is full, failing or far slower than the majority's, or when it is apart from a peer that others reach.
+It also does when it is starved of CPU (late for seconds, on under half a core) or its file leaves a model without servers,
+unless most of its peers are no better off. A peer that was starved in the last three minutes counts as no better off.
+A virtual machine also hands over if its host has lately stolen 15% of its CPU time over 9 s, and three times as much as from most of its peers.
+A node that has handed over for want of CPU gets the lead back only once its remembered shortage has halved, which takes well over a minute.
+
+Followers replace a leader that **lags**: for 3 s, each of its round trips takes over 0.5 s, and three times as long as a majority's.
+It is allowed 2.2 s while it is busy on the CPU. A majority must see this, so nothing moves
+for one slow link, or when all have the same delay. Each must also send the others a second's worth of the leader's traffic within 0.4 s, so nothing moves for a load that would
+fill their links too. Such a leader is passed over for a minute, and for up to 16 minutes if it lags again each time that it leads.
+If all the others are being passed over, one of them still replaces a leader whose round trips exceed 2.2 s, after 6 s or, with relapses, up to 96 s.
+
+### Slow or dead
+
+Followers give up on a leader after 0.5 s of silence, or at once if its connection closes. A leader that no majority echoes
+for 1.2 s, plus their round trip, steps down. Load alone should do neither, so a peer whose heartbeats have been late is allowed up to five times
+as long, and a leader waits as long as the slowest peer that its majority needs. A process does not count its own stalls against its peers, until it has read nothing from one for 2.5 s. The bytes of a long message count as life while they arrive.
+An echo that is over 5 s old counts as silence, so a node behind a lagging link is replaced as leader and is not ready.
+
+In a cluster of five nodes or more, a follower that has seen no trouble for 2 s goes **quiet**. Two quiet followers exchange a heartbeat only every 0.9 s, and take their leader's word that the other is alive.
+The leader also tells them how far each disk has got. A follower wakes if its leader has been silent for 0.25 s, if the leader has not heard some node for that long, or if the two disagree about who is in reach.
+Every peer then sends to it ten times a second again, so a fail-over is no slower. A broken link between two quiet followers takes up to 3 s to show.
+
+A fail-over takes up to two fsyncs in a row, or three if the survivors' logs differ. A request takes up to two more.
+
+### Links on standby
+
+Every process that runs jobs is connected to every copy of each partition, so that a new leader can reach it at once. With five nodes or more, it puts a link that it has not used for 10 s on **standby**.
+Such a link carries only TCP's keep-alives, and any message wakes it. These links never stand by: the one to the dealer, those to the leaders while the process has jobs, and those from a machine's first worker to the first partition.
+If a link in use falls silent, or a leader stops hearing a node, the links to that node wake, and close unless they are answered within 1.5 s. They are dialled again when the leader hears it, or every 10 s.
+A runner's process sends its reads of a partition to one follower for as long as that one is quick, so that the other links can rest.
+
+A copy with 32 such links or more gives their messages only a part of each turn of its loop, so that its peers' heartbeats do not wait behind them.
+
+### The commit cycle
+
+A leader sends its new entries, and syncs them, once in each **cycle**. An entry that comes after a lull goes at once. A cycle costs every node a write and a heartbeat, however few entries it has, so its length follows the cluster:
+
+| | length |
+| --- | --- |
+| Under light load | 3 ms with up to three nodes, 6 ms with up to six, and otherwise 12.5 ms |
+| Under more load | Up to 50 ms, in doublings: 2.5 µs for each entry that the nodes together apply in a second. Twelve nodes reach 50 ms at about 1,700 entries a second, and three at 6,700. |
+| When the leader or its executors are short of CPU | Up to 37.5 ms |
+
+Busy executors send their outputs once in each cycle too, just ahead of it.

@@ -78,3 +78,102 @@ first few requests, and ten times more slowly while the pool is crowded. In a fl
 the jobs that it admitted in its first 40 s was late.
 
 [Tenants' shares](tenant-shares.md) have their own entry.
+
+## The rules in 0.8.0
+
+[The manual](../docs/routing.md) gives the outline. These details matter only to someone who changes the code.
+
+### Prediction
+
+    log length = w·x + the job's own effect
+    P(right)   = Φ(the model's place in the order + v·x + the job's own effect)
+
+`x` holds the job's words, tenant, workflow and deadline, the step's kind and instruction, and the model.
+A deadline that is loose for its tenant predicts a longer job, as far as deadlines have done so. That weight is learned jointly with those of models and kinds, so a model that gets the long jobs is not taken for a wordy one.
+The job's own effect follows what its earlier steps showed. A wrong step spoils a sound job with chance
+`harm`, and a right one mends a spoiled job with chance `repair`, so
+
+    stake = (s × harm + (1 − s) × repair) × the part of that which lasts to the job's end
+
+where `s` is P(sound so far) to the power 0.65, since mistakes cluster.
+
+### Scores
+
+| signal | how it is used |
+| --- | --- |
+| A score | Its rank among its model's scores is read as `normal noise + d × right`. `d` follows the histogram's shape, but is at least 1.7 (0.5 for `logprobs`) until agreement or feedback corrects it. If `d` is below 0.45, the score causes no second attempts. A score with `d` below 1.2 is read against its tenant's usual rank on that model. |
+
+Ranks teach which jobs and steps are hard for each model. They cannot show how good a model is, so it keeps its place in the configured order unless its scores form two clear modes, or fall.
+A model's first 20 scores have no rank. Such an output gives way to one that scores over 0.45 higher on a model that is no weaker. So does one that is thought wrong, if a tenth of its own model's scores are as much higher.
+
+Tenants share each model's scale of scores. One that gives over a twentieth of them, and whose scores hardly overlap with the rest
+(a Kolmogorov-Smirnov distance over 0.5), is set apart and read as if it were alone. That takes 20 to 100 scores on each side. Up to 32 are kept apart.
+
+Without scores, the configured order is what the router knows best. Models that share their mistakes agree as if they were right, so
+agreement can hardly raise a model above its place, or put the last one behind the others. It can show that any other is worse than its place says.
+
+Without scores, a step may also start on a weak model and be redone by a stronger one if it proves short, since a strong slot saves
+most misses on short steps. That happens only where one model's length has predicted another's, the pool is not crowded, and the weak model has not set `side_requests = false`.
+
+### Labels
+
+A labelled job is judged again from its record, and the error teaches a Kalman filter that belongs to its tenant alone. That corrects `harm` by kind of step, each
+model's error rate and good topics, how alike two attempts are, and how far to trust scores, lengths and what they have taught. A tenant's labels are ignored while they are all the same.
+Labels do not change `repair`, because a step whose score shows an earlier mistake looks just like one that mends it.
+
+Labels move a tenant's bids for slots between its own steps, but do not raise their sum. Its stakes are scaled so that its last hundred or so jobs claim no more, from stronger models
+or from second attempts, than they would with no labels.
+
+### Prices and waits
+
+A request has `n` predicted tokens left, revised as it streams, and its model's usual request has `u`. For a model with `c` slots:
+
+    load  = Σ 2n / (n + u), over its running and waiting steps
+    price = (floor + level × exp((load − target) / (0.1 c + √c))) / a usual step's seconds
+            + the delay to its neighbours on a server
+
+`level` drifts until the load is at `target`, which is near `c`, and higher where an idle slot costs more than a wait.
+A step that is k-th in line waits at least until the request with the k-th fewest predicted tokens left has ended.
+`floor` rises in an overload, so second attempts give way to waiting jobs. It also rises once half a step for each slot has waited for half of the usual deadline, in a pool that could keep up with first attempts.
+
+A pool with no scores has few second attempts to save time for, so while it can keep up with its load, it does two more things:
+
+- **Steps queue for a stronger model**, even beside an idle weak one. Under steady load they wait about a third of their slack, and in a burst longer. So a batch with a loose
+  `deadline_s` gets strong models and takes longer. Slack counts up to 24 steps' time for each step, and for little in a job with no deadline. The pool's tightest jobs count most.
+- **Strong models do whole jobs, the shortest first.** Prices count for up to three times as much in a long job, and for as little as a third in a short one. With scores this holds too, at half the power.
+
+### Prefix caches
+
+The router hashes each prompt in blocks, tools first, with the tenant and the adapter. It learns how long prefixes survive from timing and `cached_tokens`.
+
+A prefix that many requests use at once counts for less, so it spreads to further servers from about three requests on each.
+
+Of the servers that have its prefix and a few free ones, a step goes to the one where it costs the least time, counting the uncached prefill and the delay that
+this causes its neighbours. It waits briefly for a full server that is better. A server that is over 1.6 times as slow as its model's others is a last resort,
+for steps whose delay costs less than a quick slot's price.
+
+### Queueing
+
+Unless the pool is crowded, a live step passes most others. While every slot is taken, steps wait roughly in the order of their jobs' deadlines, so jobs with loose deadlines absorb a
+surge. While the queue grows or most jobs have no deadline, and above all once an overload has lasted 18 s plus 40% of the usual deadline, each job is put back in
+proportion to its predicted tokens left. So the order becomes shortest remaining work first. The prediction is revised after every step, and a job
+whose outputs seem worse than was expected of their models counts as longer.
+
+A job is refused if an overload has lasted, and the job is surely longer than those now being served. This comes later for a loose deadline, and only after a
+  minute for a job with none. Longer jobs get 3% of the pool, so that retries succeed at last.
+
+Work that is due minutes later than the rest claims no share.
+
+### Parallel steps and loops
+
+Each running step, item or round is routed as the start of a chain: the longest path from it to the job's end. A step off the job's longest
+path therefore has time to spare. Admission counts the job's whole predicted work, and takes its time from the longest path, or from the slots if those are too few.
+A loop counts for the rounds that the tenant's loops of that workflow and kind have taken, and not for its `max`. Arrays that are yet to be written count likewise.
+
+### The judge, and several routers
+
+A judge's grades go ahead of its own steps, and are read as scores with `d` = 1.5 until agreement or feedback corrects that. A decoy is the output with its last number changed, or else the job's own input as the reply.
+
+A new router starts from the others' speeds and prices. Where more than twelve routers hold slots, each hears only a sample of the others.
+
+The finer rules of [KV memory](kv-memory.md#the-rules-in-080), [silence](silence.md#the-rules-in-080) and [failures](blame.md#the-rules-in-080) are in those entries.

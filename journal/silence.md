@@ -61,3 +61,21 @@ Sessions got worse, by a ratio of 1.17 ± 0.08. The cause was not traced. That r
 
 A model's only server that is stuck, but answers probes, is now left after about 25 s. It used to be left after 3 s, and so was one that was thinking. If all its slots are full, no request for one token can be sent, and its steps wait for their deadline or for 300 s.
 A live stream can still be cut by the margin on its limit, if it needs nearly the whole context.
+
+## The rules in 0.8.0
+
+[The manual](../docs/routing.md#silence) gives the outline. These details matter only to someone who changes the code.
+
+A request that has been silent for 3 s reserves no tokens, but keeps its slot. It is **overdue** after four times its model's usual silence for such a prompt, or after 12 s if that is not yet known.
+The other prompts that its server has to read add up to 120 s to that.
+
+A step whose requests are all overdue gets a **copy**, up to three requests in all, and the first to finish wins. These rules hold until the silent server is `failing` or `down`:
+
+| rule | detail |
+| --- | --- |
+| A copy goes to the same model or a stronger one. | A weaker model gets it only at the last moment at which that model could still meet the job's `deadline_s`, or else 80% of its time-out. |
+| A request that is being worked on gets no copy, except to save its deadline. | Keep-alives, such as SSE comments, show that for 60 s. Gauges show it for as long as the server counts all its requests, and its token counters rise while no other request streams. Both count as progress for the job's time-out. |
+| A copy never goes to a paid model. | A paid request is closed and made again only after 900 s with no keep-alive, or after 300 s in the middle of its text. |
+| Copies share one budget: 5% of requests, and one more every 50 s. | If a copy streams promptly while the first server sends nothing at all, that server is stuck. Its other requests then get copies outside the budget. |
+
+A server that has only silent requests is asked for one token, unless it is paid or runs the pool's only model. If it cannot write that within 20 s, it becomes `failing`.
