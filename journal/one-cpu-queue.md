@@ -60,3 +60,11 @@ One run of two minutes on shared cores, at twice the peak of 66 jobs a second th
 The share passes 1 because the peak is the most that is acknowledged within 250 ms, and a fuller process batches better. The search is noisy too: it found 56 and 79 on two earlier builds.
 
 The target for `busy` was missed. [Quicker refusals](quicker-refusals.md) came next.
+
+## The shares in detail
+
+Each kind of each tenant's requests gets an equal share of the CPU for requests, as far as it wants it. The kinds are reads, lists, the feed, events, changes, and submits that are large or create nothing. Reads of jobs come before new jobs:
+
+- A job's long poll counts for only a third, if it lasts a second and no other is waiting for that job in the process.
+- While reads wait for over 1 s, the least share of 25% of a core is for each tenant that reads, up to 90% in all.
+- For the rule that refuses a tenant's new jobs once its reads have waited 3 s, an operator's key is a tenant of its own, whichever tenant it acts for. So are all callers together where there are no keys.

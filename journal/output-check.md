@@ -75,3 +75,13 @@ back-off, was not enough: the server aborts every running request at once, so th
 in 70 s, and 1 job of 8 finished. Now each such error also caps the server's requests at those still running, and every
 finished request raises the cap by an eighth. The same 70 s then had 5 such errors and finished 2 jobs, one at a time on a
 loaded machine. With shorter outputs and a longer time limit, all 8 finished whole, in at most two attempts.
+
+## Finer rules, which the manual leaves out
+
+- **Endings.** The texts `"null"` and `"None"` are no `finish_reason`. A count that reaches the limit does not overrule `stop` if reasoning or the chunks show that the limit did not end the text. A `stop_reason` or `matched_stop` shows a cut if it is neither one of the step's stop strings nor a chat template's marker. What an error quotes of the request or the output is not read as a limit or an overload.
+- **Calls.** A call that the server sends again, or begins with `{}`, is one call, unless it could as well be two.
+- **Model ids.** An answer's id is that of the chunks with its output. Its other chunks may have any id but another model's. If a server does not list the model asked for, its id is the only one that it lists, or else another configured one. A gateway is exempt: a server that lists several models, and is paid, names their owners, or lists the id without its `:` suffix.
+- **Dialects.** `max_completion_tokens` is used until an answer passes that limit, and is remembered for a paid model only if the refusal named it. A refused role is remembered only from a chat that begins with one plain system message and a user's.
+- **Stated limits.** A limit on `max_tokens` that a server states is used for other steps only once the refused step has succeeded within it. After refusals that name no limit, a live step guesses at one only for a server that has refused it more.
+- **Waiting for a schema's check.** An output that has waited about 3 s gives up its slot. A tenant may have as many of those as the executor has slots, and at least 16, before its steps with a `response_format` wait.
+- **Reading.** In a process with 128 connections or more, a stream's first token and its end wait for the next commit cycle, except for a watched stream's first token. Watched streams are read every 85 ms while the process uses over half a core or runs late, and the end of one that is over 4 s old may be seen that much later.

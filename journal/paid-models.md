@@ -51,7 +51,7 @@ It is now kept out of all three, and out of admission's queues.
 
 ## The result
 
-[The guide](../docs/paid-models.md#what-it-saves) has the one run on fresh worlds, at `d3083db7`. The router was ahead of first come in 11, 13 and 13 of 16 worlds at the three budgets,
+[The benchmark's page](../benchmarks/paid-models.md) has the one run on fresh worlds, at `d3083db7`. The router was ahead of first come in 11, 13 and 13 of 16 worlds at the three budgets,
 by medians of 0.44, 1.22 and 0.54 points. Only worlds whose deadlines are short beside the shortened day take part, and every run is a first day, with a cold router and an unspent budget.
 It leaves 28 to 53% of the money unspent, while some jobs are still refused at the peak. A pace that learned the shape of earlier days might use that, and was not tried.
 
@@ -60,3 +60,7 @@ It leaves 28 to 53% of the money unspent, while some jobs are still refused at t
 | A one-step job on three nodes of one busy machine, with a server that answers at once | 44 ms on a paid model and 21 ms on a free one, as medians of 40 |
 | 1,000 such steps through 64 paid slots | 670 a second, after which `spent` equalled the server's bill |
 | A routing benchmark's run with no paid model, before and after | The same miss rate, 0.01% more calls, and CPU time within 0.6% in each of four pairs that shared a core |
+
+## Naming the budget in a time-out
+
+Some jobs time out before any executor has tried them, as in a batch or after a fail-over. To find out whether money held them up, a worker spends only about 0.1 s of CPU each half second, and a partition looks at only 500 background jobs in that time ([B176](bugs/B176-more-time-outs-name-no-budget.md)).

@@ -171,3 +171,8 @@ With sessions and graphs, four of six are. Case 2014's late or refused jobs were
 | 2013 | quillmark items | [9, 4, 2] to [9, 8, 2] | 0.5 | 34.4 | 27.9 | 27.5 ± 1.2 | 3.6 / 4.0 | 28 / 30 | 23 |
 | 2014 | random-2014-unscored sessions | [12, 6, 2] to [24, 6, 4] | 0.7 | 49.5 | 43.6 | 32.7 ± 1.1 | 14.8 / 0.0 | 21 / 22 | 28 |
 | 2015 | random-2015 loop | [9, 3] to [14, 3] | 1.0 | 19.0 | 18.9 | 17.0 ± 0.8 | 1.7 / 2.1 | 15 / 15 | 20 |
+
+## Two bounds that the manual leaves out
+
+- The sample goes no further back than a minute's lull, or than it needs for a minute of traffic and 30,000 jobs of one partition. A refused job counts as none if it got in at last.
+- The metric counts accepted steps as they come, up to twice those that end, so that a backlog does not count again as it drains.

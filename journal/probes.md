@@ -78,3 +78,14 @@ Every tenant ran the same agent, whose tools and system prompt are 10,000 tokens
 
 With few tenants the loss is lost in the noise, since single worlds differ by up to two points either way. With many, it was 0.1 to 1.3 points of the cached share in each world, so the servers read about a tenth more prompt. The misses differ by less than chance.
 The router matches no prefix across tenants in either case. Short chats behind one long shared prompt would lose far more, and were not measured. `shared_cache` is for those.
+
+## Each probe's requests
+
+A probe runs in the slot of the attempt that needs its verdict. It is asked again after ten minutes, or when the server has failed to list its models or has closed the connection on which it did so.
+
+| question | how it is asked |
+| --- | --- |
+| Does it see tools? | One prompt with a long tool and one without. If the counts are alike, a longer prompt checks that they mean anything, and a last request asks for a call. Any reply with a tool call also answers it. |
+| Does it continue a text? | The server writes one token greedily. Sent back as the start of an answer, that must add exactly one token to the prompt, and lead to the same next three tokens as an unbroken request. |
+| Does it take `cache_salt`? | One request with a salt and one without, unless it has lately answered a salted one. The step is then sent again without, at no cost to its attempts. |
+| Does it heed salts? | One salt must hit a prompt of 600 words. Two other salts must then miss its first half, and the first salt must still hit its second half. |
