@@ -22,7 +22,7 @@ The studies' mock steps every 20 ms. A run here covers 20 to 60 minutes on nine 
 A run with a plain rule takes 1 to 3 s of CPU. With 0.7.0 it takes 3 to 48 s, so the router is what a run costs. About 40% of that is the router's tick.
 
 The memory holds a prompt as segments, each with a key that depends on all the text before it. The virtual clock makes a segment of each message, or of each 4,096 tokens of a long one. The server processes make one of each 128 tokens.
-Nothing else differs between the two servers, and [their results mostly agree](../docs/agents-benchmark.md#on-real-processes).
+Nothing else differs between the two servers, and [their results mostly agree](../benchmarks/agents-benchmark.md#on-real-processes).
 
 What the model leaves out:
 
@@ -96,7 +96,7 @@ World 6 is close to tipping, so small differences grow. With six seeds of its tr
 
 ## What it shows
 
-[The benchmark's page](../docs/agents-benchmark.md#results) has the current figures. These were the first, in percent missed, on the open worlds and then the held-out ones:
+[The benchmark's page](../benchmarks/agents-benchmark.md#results) has the current figures. These were the first, in percent missed, on the open worlds and then the held-out ones:
 
 | | sessions | reasoning | short | mixed |
 | --- | --- | --- | --- | --- |

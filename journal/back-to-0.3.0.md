@@ -70,7 +70,7 @@ Real, against 0.3.0, one seed a world. The cases are steady load, bursts, drift 
 | This, 600 servers and 12 routers | 10 | 0.960 ± 0.010 | 1.02 | 1.01 | 0.95 |
 
 The aim was 0.95 in no more time, so it is just missed, even on the worlds that were tuned on. The last row had a slightly stricter
-test of plain modes (2.2 to 3.0), which was not kept. [The benchmark's page](../docs/routing-benchmark.md) has the held-out worlds.
+test of plain modes (2.2 to 3.0), which was not kept. [The benchmark's page](../benchmarks/routing-benchmark.md) has the held-out worlds.
 
 Stand-in, 90 worlds with bursts and drift. Each row takes one lever out of the final router, so a positive figure is its gain.
 

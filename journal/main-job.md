@@ -38,4 +38,4 @@ against a router that knows the truth: half where that router manages half, and 
 everywhere. Job times come second, and are compared only at equal shares right and completed.
 
 [The fair test](fair-test.md) says how this is measured, and
-[the benchmark's page](../docs/routing-benchmark.md) how far we got.
+[the benchmark's page](../benchmarks/routing-benchmark.md) how far we got.

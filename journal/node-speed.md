@@ -5,7 +5,7 @@
 The target is half of DBOS's CPU for each committed step, summed over 12 nodes that each save every
 record, with an acknowledgement p99 of 25 ms. The first version took 2.7 to 3.1 ms a step against
 DBOS's 6.0, with a p99 of 39 to 51 ms. Then the better router began to ask for 1.2 to 1.4 answers a
-step, and the cost rose to 3.5 ms or more. Current figures are in `docs/performance.md`.
+step, and the cost rose to 3.5 ms or more. Current figures are in `benchmarks/performance.md`.
 
 ## The profile is flat
 

@@ -29,7 +29,7 @@ room, which is the stale view again. Three simpler rules cover the cases that it
    servers, and moves slots only to a cell that is 10% short.
 
 The cost: a cell cannot borrow for a few seconds' burst. Jobs are spread by a keyed hash, so bursts
-reach all cells alike; `docs/routing-benchmark.md` measures 12 cells against one.
+reach all cells alike; `benchmarks/routing-benchmark.md` measures 12 cells against one.
 
 ### A wrong guess: that a small pool means a small load
 

@@ -4,7 +4,7 @@
 
 Do 12 machines of 8 cores hold 300,000 jobs a minute on 6,000 servers for ten minutes, within a point
 of today's miss rate, and then keep every promise when five are lost? The figures and commands are in
-`docs/performance.md`. This is every run behind them.
+`benchmarks/performance.md`. This is every run behind them.
 
 | target | 0.1.0, runs 3 and 5 | 0.2.0, run 6 | 0.3.0, run 8 | 0.3.0, run 9 |
 | --- | --- | --- | --- | --- |
