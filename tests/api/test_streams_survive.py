@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+from functools import partial
 
 import openai
 import pytest
@@ -83,6 +84,26 @@ def test_no_text_comes_from_a_server_that_would_start_again(cluster):
     (chat := begin(cluster, CLOSE, continues=False)).join(60)
     assert is_whole(chat.text, CUT) and "had begun to stream" in chat.error.message
     assert len(cluster[1].answered) == 1
+
+
+def test_a_chat_moves_to_an_executor_whose_servers_can_continue(tmp_path):
+    """Each executor holds two servers. The first two that are asked to continue cannot."""
+    able, unable = (ToyModel(LENGTH, continues=can, stops_at=CUT) for can in (True, False))
+    asked = {}
+
+    def answer(server, body):
+        if body.get("continue_final_message"):
+            asked.setdefault(server, able if len(asked) >= 2 else unable)
+        return asked.get(server, unable).answer(body, stops=not unable.answered)
+
+    pool = {"only": ([partial(answer, n) for n in range(6)], {"slots": 8})}
+    with machines_in(tmp_path, 3, pool=pool) as m:
+        for server in m.pool["only"]:
+            server.plays_probes = True
+        held = 'keelhaul_model_slots{model="only"} 16'
+        assert within(30, lambda: all(held in m.call(n, "/metrics")[1] for n in m.founders))
+        require_unbroken(m, Chat(m.url("n1"), "moving"), "n1")
+        assert len(unable.answered) == len(able.answered) == 1
 
 
 @pytest.mark.parametrize("fault", ["pause", "stop", "kill"])

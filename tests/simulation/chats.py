@@ -66,6 +66,9 @@ class ChatWorker(Worker):
         if text := self._outputs[attempt]:
             self.executor.drafted(attempt, 0, text)
 
+    def _is_unable(self, attempt, luck):
+        return luck < 0.1
+
     def _write(self, attempt, stem, writer):
         if attempt not in self.executor.attempts:
             return
@@ -75,7 +78,7 @@ class ChatWorker(Worker):
         attempt.next_stem = Stem(shown, attempt.model) if shown and luck < 0.04 else None
         if attempt.is_control:
             executor.finished(now, attempt, Completion("OK", "stop", 1))
-        elif stem and not shown and luck < 0.1:
+        elif stem and not shown and self._is_unable(attempt, luck):
             executor.failed(now, attempt, _UNABLE)
         elif luck < 0.03:
             executor.failed(now, attempt, Failure(Fault.DISCONNECTED, "The stream broke."))
@@ -110,6 +113,18 @@ class HandingOverWorker(ChatWorker):
             self.process.settle()
         else:
             super()._write(attempt, stem, writer)
+
+
+class SearchingWorker(ChatWorker):
+    """Only one server of each model can continue a text, so most executors hold none that can."""
+
+    def _send(self, attempt):
+        if attempt.stem and attempt.stem.search and not self._is_unable(attempt, 1.0):
+            self._cluster.counters["searches that found a server"] += 1
+        super()._send(attempt)
+
+    def _is_unable(self, attempt, luck):
+        return not attempt.server.endswith("4")
 
 
 class ChatWorkload(JobWorkload):
@@ -160,6 +175,11 @@ class ChatWorkload(JobWorkload):
 class HandingOverWorkload(ChatWorkload):
     def attach(self, process):
         return HandingOverWorker(process, self._promises, self._retention_s)
+
+
+class SearchingWorkload(ChatWorkload):
+    def attach(self, process):
+        return SearchingWorker(process, self._promises, self._retention_s)
 
 
 def _goes_on(text, sent):

@@ -5,7 +5,7 @@ from random import Random
 
 from simulation import endings
 from simulation.agents import AgentWorkload
-from simulation.chats import ChatWorkload, HandingOverWorkload
+from simulation.chats import ChatWorkload, HandingOverWorkload, SearchingWorkload
 from simulation.clients import JobWorkload, LateWorkload
 from simulation.cluster import Cluster
 from simulation.graphs import GraphWorkload
@@ -31,6 +31,7 @@ WORKLOADS = {
     "agents": AgentWorkload,
     "chats": ChatWorkload,
     "handovers": HandingOverWorkload,
+    "searches": SearchingWorkload,
     "graphs": GraphWorkload,
     "tools": ToolWorkload,
     "sessions": SessionWorkload,

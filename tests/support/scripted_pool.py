@@ -15,6 +15,7 @@ from keelhaul.routing.interface import (
     Fail,
     Failure,
     Fault,
+    Move,
     Probe,
     Send,
     SpendRetry,
@@ -76,6 +77,7 @@ class ScriptedPool:
         self.completed, self.failures, self.refusals = [], {}, []
         self.spent = Counter()
         self.ended_at, self.messages = {}, {}
+        self.moved = {}
         self._probes_due = []
         self._ids = itertools.count()
         self.router.hold(self.now, self.models, {u: s.model.slots for u, s in self.servers.items()})
@@ -142,6 +144,8 @@ class ScriptedPool:
             case Fail(task, code, message):
                 self.failures[task], self.messages[task] = code, message
                 self.ended_at[task] = self.now
+            case Move(task, stem):
+                self.moved[task] = stem
             case SpendRetry(task, has_failed):
                 self.spent[task] += has_failed
             case Probe(_, url):

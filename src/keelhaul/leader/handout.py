@@ -5,6 +5,8 @@ import itertools
 import math
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from keelhaul.consensus.membership import count_of_term, first_term_of
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.jobs.ledger import History
@@ -13,7 +15,7 @@ from keelhaul.leader.attached import Attached
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.drafts import Subscriber
 from keelhaul.leader.executors import Executors
-from keelhaul.leader.job import ACCEPTED, OFFERED, LiveJob
+from keelhaul.leader.job import ACCEPTED, OFFERED, Handover, LiveJob
 from keelhaul.leader.protocol import (
     Assign,
     Claim,
@@ -206,17 +208,27 @@ class Handout:
             elif _needs_executor(job):
                 goes_on = job.is_open or bool(self._history(job).answers)
                 last = self.executors.placer.if_not_full(job.last_executor) if goes_on else None
-                if job.stems is not None:
-                    # One that is not half as old as the executor that stopped.
-                    last = self.executors.placer.restarted(
-                        (self._replica.waking_s + job.stems[1]) / 2
-                    )
+                if job.handover is not None:
+                    last = self._successor(job.handover)
                 if (executor := last or self.executors.placer.emptiest()) is None:
                     return
                 self._assign(now, job, executor)
             heapq.heappop(waiting)
         if self.background.tenants:
             self._hand_out_background(now)
+
+    def _successor(self, handover: Handover) -> Attached | None:
+        """The best executor to go on from the text. None if any will do."""
+        placer = self.executors.placer
+        for step, stem in handover.stems.items():
+            if stem.search is not None:
+                asked = stem.search.asked | {handover.name}
+                executor = placer.emptiest(but=asked)
+                search = replace(stem.search, asked=asked, is_over=executor is None)
+                handover.stems[step] = replace(stem, search=search)
+                return executor
+        # One that is not half as old as the executor that stopped.
+        return placer.restarted((self._replica.waking_s + handover.started_at) / 2)
 
     def _hand_out_background(self, now: float) -> None:
         wanting = list(filter(_wants_background, self.executors.placer.holders.values()))
@@ -247,7 +259,7 @@ class Handout:
         parked_steps = self._parked.get(job, 0) if job.last_executor == executor.connection else 0
         if appends := _appends_since(history, parked_steps):
             del self._parked[job]
-        stems = job.stems[0] if job.stems else {}
+        stems = job.handover.stems if job.handover else {}
         self._give(job, executor)
         self._last_handout = job.handout = max(self._last_handout, self._first_of_term()) + 1
         if appends:
@@ -264,7 +276,7 @@ class Handout:
 
     def _give(self, job: LiveJob, executor: Attached) -> None:
         self.unpark(job)
-        job.stems = None
+        job.handover = None
         job.executor = job.last_executor = executor.connection
         executor.add(job)
         self.executors.placer.note_placed(executor, job)

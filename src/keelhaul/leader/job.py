@@ -31,6 +31,15 @@ class JobStage(enum.Enum):
 OFFERED, PROPOSED, ACCEPTED = JobStage.OFFERED, JobStage.PROPOSED, JobStage.ACCEPTED
 
 
+class Handover(msgspec.Struct):
+    """The text that an executor has left for the job's next one."""
+
+    stems: dict[StepId, Stem]
+    # These are of the executor that left it.
+    name: int
+    started_at: float
+
+
 class LiveJob(msgspec.Struct, eq=False):
     # It has a `place` only while its leader has yet to read its input.
     record: Accepted
@@ -67,8 +76,7 @@ class LiveJob(msgspec.Struct, eq=False):
     is_unasked: bool = False
     # The one that had it last. An open job goes back there, to the servers that have it cached.
     last_executor: int | None = None
-    # What a stopping executor has handed over for its next, and when that one had started.
-    stems: tuple[dict[StepId, Stem], float] | None = None
+    handover: Handover | None = None
     # Those on their way through the log. The ledger says which are committed.
     outputs: dict[StepId, Output] = {}
     # No step with this id or a higher one has had an output, which spares a look at the ledger.

@@ -9,7 +9,7 @@ message between an executor and a leader would carry a single output.
 
 import math
 import statistics
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from keelhaul.leader.attached import Attached
 from keelhaul.leader.job import LiveJob
@@ -75,8 +75,9 @@ class Placer:
         full = (each for each in self.holders.values() if not each.status.has_room)
         return next((each for each in full if each.has_memory), None)
 
-    def emptiest(self) -> Attached | None:
-        sound = (executor for executor in self.holders.values() if executor.is_available)
+    def emptiest(self, but: Container[int] = ()) -> Attached | None:
+        """Leaves out the executors with those names."""
+        sound = (e for e in self.holders.values() if e.is_available and e.name not in but)
         return min(sound, key=_load, default=None)
 
     def restarted(self, since: float) -> Attached | None:

@@ -33,6 +33,19 @@ LOST_THINKING_S, LOST_PAUSED_S = 20.0, 8.0
 _NEW = JobProgress(JobRequest())
 
 
+class Search(msgspec.Struct, frozen=True):
+    """How far a live step has got in looking for an executor whose servers can continue it."""
+
+    # The servers that broke off, or did not show that they would continue it.
+    ruled_out: frozenset[str] = frozenset()
+    # The code and words to fail with if there is none. Without them, the step starts again.
+    problem: tuple[str, str] | None = None
+    spent_s: float = 0.0
+    # The leader adds these: the executors that have given up, and whether that is all of them.
+    asked: frozenset[int] = frozenset()
+    is_over: bool = False
+
+
 class Stem(msgspec.Struct, frozen=True, gc=False):
     """The start of a step's output, which a client may have seen. It ends between tokens."""
 
@@ -42,6 +55,7 @@ class Stem(msgspec.Struct, frozen=True, gc=False):
     # For a score from log-probabilities: the sum of its tokens' chances, and how many had one.
     chance_sum: float = 0.0
     chance_count: int = 0
+    search: Search | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -339,6 +353,14 @@ class Fail:
 
 
 @dataclass(slots=True)
+class Move:
+    """Give the job to another executor, to go on from this text. The router has let go of it."""
+
+    task: Task
+    stem: Stem
+
+
+@dataclass(slots=True)
 class Probe:
     """Ask for the server's list of models. `probed` follows within about 2 s."""
 
@@ -354,7 +376,7 @@ class ReadGauges:
     server: str
 
 
-Action = Send | Close | FreeSlot | Commit | SpendRetry | Fail | Probe | ReadGauges
+Action = Send | Close | FreeSlot | Commit | SpendRetry | Fail | Move | Probe | ReadGauges
 
 
 class Gauges(msgspec.Struct):

@@ -4,8 +4,8 @@ import pytest
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.routing.attempts.continuing import SLOTS_WITHIN_S
-from keelhaul.routing.interface import Failure, Fault, Stem, Task
+from keelhaul.routing.attempts.continuing import SEARCH_S, SLOTS_WITHIN_S
+from keelhaul.routing.interface import Failure, Fault, Search, Stem, Task
 
 UNABLE = Failure(Fault.UNUSABLE, "no", is_blameless=True, cannot_continue=True)
 
@@ -72,6 +72,19 @@ def test_it_waits_a_while_for_servers_that_other_executors_hold(is_dealt_one):
     assert (task in pool.completed) is is_dealt_one is (task not in pool.failures)
 
 
+@pytest.mark.parametrize("held", [1, 2])
+def test_it_moves_at_once_if_only_servers_of_other_executors_are_left(held):
+    pool, task, first = begin(servers=5)
+    urls = sorted(first.config.servers, key=lambda url: url != first.server)[:held]
+    pool.router.hold(pool.now, pool.models, dict.fromkeys(urls, 4))
+    able_only_on(pool)
+    pool.servers[first.server].dead = True
+    pool.run(0.2)
+    stem = pool.moved[task]
+    assert (stem.text, stem.search.ruled_out) == ("So far", set(urls))
+    assert not pool.failures and pool.is_idle()
+
+
 def test_text_that_is_no_answer_is_not_continued():
     pool, task, first = begin()
     del pool.servers[first.server].streams[first]
@@ -117,9 +130,9 @@ def test_an_attempt_that_lost_its_client_cannot_win_after_a_second_fault():
     assert task.results[0].routing[-1].stem_chars == len("So far, so good")
 
 
-def inherited(pool, model):
+def inherited(pool, model, search=None):
     request = JobRequest("Why?", (StepRequest(),), live=True)
-    task = Task("moved", request, pool.now, stem=Stem("So far", model))
+    task = Task("moved", request, pool.now, stem=Stem("So far", model, search=search))
     pool.router.advance(pool.now, task)
     pool.perform()
     return task
@@ -140,6 +153,21 @@ def test_such_a_step_starts_again_if_it_cannot_go_on(trouble):
     task = inherited(pool, "gone" if trouble == "removed" else "small")
     pool.run(SLOTS_WITHIN_S + 5)
     assert task.results[0].routing[-1].stem_chars == 0
+
+
+@pytest.mark.parametrize("bound", [{}, {"is_over": True}, {"spent_s": SEARCH_S}])
+def test_a_search_asks_no_server_twice_and_ends_with_the_first_failure(bound):
+    pool = ScriptedPool(models(5))
+    asked, fresh = pool.models[0].servers[:2]
+    pool.router.hold(pool.now, pool.models, {asked: 4, fresh: 4})
+    able_only_on(pool)
+    task = inherited(pool, "small", Search(frozenset({asked}), ("a_code", "It broke."), **bound))
+    pool.run(0.2)
+    assert [each.server for each in pool.sent] == [fresh]
+    if bound:
+        assert pool.failures == {task: "a_code"} and not pool.moved
+    else:
+        assert pool.moved[task].search.ruled_out == {asked, fresh} and not pool.failures
 
 
 @pytest.mark.parametrize(("chars", "is_kept"), [(5000, True), (50, False)])

@@ -3,12 +3,18 @@
 Until then the step is pinned to the attempt whose text its client gets (`Task.streaming`). Once it
 is unpinned, every new attempt is given the stem, and the first to pass on more text is pinned. That
 may be the silent one, which stays open, so a server that has only paused loses nothing.
+
+If none of the servers that are held here can continue it, the step moves to each other executor in
+turn (`Search`).
 """
 
 import math
 
+from msgspec.structs import replace
+
 from keelhaul.routing.attempts import requests
-from keelhaul.routing.interface import Failure, Fault, Stem
+from keelhaul.routing.interface import Failure, Fault, Search, Stem
+from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.step_history import Continuation
 from keelhaul.routing.pool.work import Run, Step
 from keelhaul.routing.server_choice import fitting
@@ -18,6 +24,8 @@ from keelhaul.routing.state import RouterState
 _INTERRUPTIONS = (Fault.DISCONNECTED, Fault.BROKEN, Fault.OVERLOADED)
 # If only other executors hold servers for it, a step waits this long to get one or to move.
 SLOTS_WITHIN_S = 10.0
+# It is moved no further after this long, so that a large pool of such servers keeps nobody waiting.
+SEARCH_S = 30.0
 _WORTH_KEEPING_CHARS = 2000
 
 
@@ -41,7 +49,8 @@ def _unpin(state: RouterState, now: float, run: Run, problem: tuple[str, str]) -
     is_repeat = earlier is not None and earlier.stem is run.next_stem
     since, unable = (earlier.since, earlier.unable) if earlier and is_repeat else (now, set())
     continuation = Continuation(run.next_stem, run.choice.model, since, unable, run.host, problem)
-    if _has_hope(now, step, continuation):
+    # A silent request may yet wake, so it is not given up for a move.
+    if _has_hope(now, step, continuation) or (not run.live and _may_move(now, step, continuation)):
         # Their text would not begin with this stem.
         _close_others(state, now, step, run)
         step.history.continuation, run.task.streaming = continuation, None
@@ -51,7 +60,12 @@ def inherit(state: RouterState, step: Step, stem: Stem) -> None:
     """The text is from the step's last executor, or from a watcher if that was lost."""
     for model in fitting.permitted_models(step.job, step.index, state.models):
         if stem.model in (each.name for each in fitting.variants(step, model)):
-            step.history.continuation = Continuation(stem, model, step.ready_at, set())
+            search = stem.search or Search()
+            unable = {server for server in model.servers if server.url in search.ruled_out}
+            step.history.avoided.update(dict.fromkeys(unable, math.inf))
+            step.history.continuation = Continuation(
+                stem, model, step.ready_at, unable, problem=search.problem
+            )
 
 
 def after_giving_way(now: float, step: Step) -> None:
@@ -80,6 +94,21 @@ def note_unable(run: Run) -> bool:
     return True
 
 
+def stem_to_move_with(now: float, step: Step) -> Stem | None:
+    """The step's stem, if only servers that other executors hold are left to take it."""
+    continuation = step.history.continuation
+    if continuation is None or step.runs or not _may_move(now, step, continuation):
+        return None
+    search = continuation.stem.search or Search()
+    search = replace(
+        search,
+        ruled_out=search.ruled_out | {server.url for server in _ruled_out(continuation)},
+        problem=continuation.problem,
+        spent_s=search.spent_s + now - continuation.since,
+    )
+    return replace(continuation.stem, search=search)
+
+
 def is_hopeless(now: float, step: Step) -> bool:
     """Whether the step has a stem that no server is left to take. Its client must not wait."""
     continuation = step.history.continuation
@@ -103,16 +132,36 @@ def call_off(state: RouterState, now: float, step: Step) -> tuple[str, str] | No
 
 
 def _has_hope(now: float, step: Step, continuation: Continuation) -> bool:
-    model, ruled_out = continuation.model, {continuation.left, *continuation.unable}
+    model = continuation.model
     if not fitting.allowed_models(step, [model]):
         return False
-    working = [server for server in model.servers if server.slots and server.down_at is None]
-    if not ruled_out.issuperset(working):
+    if _has_server_left(continuation):
         return True
     # A step that is moved gets its stem again from its watchers. One that has just come here may
     # be ahead of its slots.
-    is_expected = model.servers_elsewhere > 0 and not continuation.unable
+    is_expected = model.is_elsewhere or (model.servers_elsewhere > 0 and not continuation.unable)
     return is_expected and now - continuation.since < SLOTS_WITHIN_S
+
+
+def _may_move(now: float, step: Step, continuation: Continuation) -> bool:
+    model, search = continuation.model, continuation.stem.search or Search()
+    if not step.job.task.is_live or model.is_elsewhere or _has_server_left(continuation):
+        return False
+    if search.is_over or search.spent_s + now - continuation.since >= SEARCH_S:
+        return False
+    known = {server.url for server in model.servers if server.slots}
+    known.update([server.url for server in _ruled_out(continuation)], search.ruled_out)
+    untried = set(model.config.servers).difference(model.config.draining, known)
+    return bool(untried and fitting.allowed_models(step, [model]))
+
+
+def _has_server_left(continuation: Continuation) -> bool:
+    working = [each for each in continuation.model.servers if each.slots and each.down_at is None]
+    return not _ruled_out(continuation).issuperset(working)
+
+
+def _ruled_out(continuation: Continuation) -> set[Server]:
+    return continuation.unable | ({continuation.left} if continuation.left else set())
 
 
 def _close_others(state: RouterState, now: float, step: Step, kept: Run | None) -> None:

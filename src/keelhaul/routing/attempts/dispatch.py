@@ -21,7 +21,7 @@ from keelhaul.routing.attempts.grading import Grading, TakeOutput
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
 from keelhaul.routing.culprits import works_on_step
-from keelhaul.routing.interface import TICK_S, Commit, Completion, Fail, SpendRetry
+from keelhaul.routing.interface import TICK_S, Commit, Completion, Fail, Move, SpendRetry
 from keelhaul.routing.model_choice.paid import PaidModels
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
@@ -168,6 +168,10 @@ class Dispatcher:
             return
         if step.history.gave_way is not None:
             continuing.after_giving_way(now, step)
+        if stem := continuing.stem_to_move_with(now, step):
+            self.forget(now, step.job)
+            self._state.actions.append(Move(step.job.task, stem))
+            return
         if continuing.is_hopeless(now, step):
             if problem := continuing.call_off(self._state, now, step):
                 self.end_live_step(now, step, *problem)
