@@ -89,7 +89,24 @@ Tracing the superseded chats of a later run gave three causes. None gave wrong t
 
 With that one fix, seeds 0 to 399 supersede 7 chats beside 1,012 whole ones, all in the three seeds with a lagging machine.
 
+## When no held server can continue
+
+Servers are dealt whole, so a holder in a small pool may have two. An independent tester (a model) found that a job failed in 50 ms if one broke off and the other could not continue, although three servers at other executors could.
+
+| option | verdict |
+| --- | --- |
+| Ask a server that another executor holds | Not tried. It would take a slot that the dealer has given to another. |
+| Have the leader choose the holder of an untried server | Only the dealer knows who holds what, and most leaders are not the dealer. |
+| **Hand the step to each other executor in turn** | Built, on the hand-over of a planned stop. |
+
+The stem carries the servers that are ruled out, so none is asked twice, and the first failure, which is the job's error if nobody can continue. The leader adds the executors that have given up.
+The search ends when no server or no executor is left, or after 30 s. A new leader knows nothing of it, and the next executor then gets the stem from the watchers.
+
+The simulator's workload `searches` lets one server in nine continue. In 80 seeds on three nodes, a moved step reached that server 43 times, and no promise was broken. 117 chats were whole, 3 were superseded and 5 jobs failed. We did not trace those eight.
+
 ## In the chaos checks
+
+The check `stems` once allowed a stem only in a live job. It then failed on a background step that had given way three times with over 2,000 characters, which was right of the product. It now allows each cause that the manual gives, and no other.
 
 The mock servers continue a text with words of their own, so a joined output names both of its requests. Its last request must be whole, and each stem must be the start of an earlier request's text for the same step, prompt and model.
 One run each of `servers`, `live-chats` and `continued-chats` committed 1, 11 and 9 joined outputs, and broke no promise. Two continuations were made to start again, and neither reached a client.
@@ -103,7 +120,7 @@ Two llama.cpp servers ran SmolLM2-135M at 16 bits behind three nodes. Two greedy
 
 - Steps with tools that have shown only text, reasoning, and formats.
 - Handing a flowing stream over in a planned stop. `Attempt.next_stem` is only set at a pause or a failure.
-- Only the servers that the executor holds are tried. If those cannot continue, one that another executor holds is not asked.
+- A step whose server is only silent stays with its executor, so only the servers that are held there are asked.
 - A count that meets a passing error rules its server out for that stem, and is not tried again.
 - A continuation with a wrong count costs the step an attempt, though another server at that address might do.
 - A keyed chat that runs in its client's own process has only one copy of its text.
