@@ -47,3 +47,5 @@ Once both were mended, all eight elections of the next run ended within 3 s.
 
 An idle process waited for a core as long as it ran, on a machine that was three quarters idle, because all 16 ticked at the same moment. Workers now tick in four phases.
 Walls 2 and 4 were mended between the same two runs, so neither has a figure of its own from here. Together they took 600,000 jobs a minute from 27 to 39% refused to 1.7%.
+
+A later question: which change made agents' caches slow to recover from the loss of a quarter of the runners? Six clusters of a fifth the size, side by side, should tell. Together they need 168 cores.

@@ -49,6 +49,11 @@ class NodeLink:
             if breaker.expired():
                 raise NodeSilent from None
             raise
+        except RuntimeError:
+            # A stream's reader can meet its closed session before the breaker has fired.
+            if breaker not in self._breakers:
+                raise NodeSilent from None
+            raise
         finally:
             self._breakers.discard(breaker)
 
