@@ -92,4 +92,14 @@ The price is that an unbatched stream's end is seen 8 ms after it comes at the m
 | KiB for each | 59; 61; 59 | 62; 63; 63 |
 | Their tokens' delay at p99, ms | 92; 99; 100 | 103; 436; 106 |
 
-So a stream now costs about a sixth more CPU, and we did not find out why. Two suspects are the narrator, which adds a call and a checksum to each piece, and gathering for 85 ms in place of 90. Of 5,000 streams offered, 2,263 were carried and the rest refused.
+That looked like a sixth more CPU for each stream. Of 5,000 streams offered, 2,263 were carried and the rest refused.
+
+We then compared `26c6031d` with `cac75643` by the piece, since the two do not carry the same number of streams. The machine was crowded, and has no counter of instructions.
+
+| | before | after |
+| --- | --- | --- |
+| Calls in 8 s under `cProfile`, with 399 and 404 streams | 1,660,207 | 1,710,017 |
+| CPU for a piece with 2,000 streams offered, in turn, µs | 41.5; 38.9; 35.5 | 40.5; 42.0; 39.7 |
+
+So the gap is nearer 5%, which is less than the spread between runs of one build. A piece makes two more calls: the narrator's `add_text`, and a checksum with its encoding, less one `len`. No other count rose by much.
+Gathering for 85 ms in place of 90 must also make 6% more reads in a full process. We did not measure either cause alone, and removed neither: a cursor needs the checksum at each piece, and the shorter period keeps a token's delay under 100 ms.
