@@ -88,8 +88,8 @@ def test_no_text_comes_from_a_server_that_would_start_again(cluster):
 
 def test_a_chat_moves_to_an_executor_whose_servers_can_continue(tmp_path):
     """Each executor holds two servers. The first two that are asked to continue cannot."""
-    able, unable = (ToyModel(LENGTH, continues=can, stops_at=CUT) for can in (True, False))
-    asked = {}
+    able, unable = ToyModel(LENGTH), ToyModel(LENGTH, continues=False, after_pause=(CLOSE,))
+    may_break, asked = unable.pause_at(CUT), {}
 
     def answer(server, body):
         if body.get("continue_final_message"):
@@ -102,7 +102,11 @@ def test_a_chat_moves_to_an_executor_whose_servers_can_continue(tmp_path):
             server.plays_probes = True
         held = 'keelhaul_model_slots{model="only"} 16'
         assert within(30, lambda: all(held in m.call(n, "/metrics")[1] for n in m.founders))
-        require_unbroken(m, Chat(m.url("n1"), "moving"), "n1")
+        chat = Chat(m.url("n1"), "moving")
+        # A step that has shown nothing would simply start again.
+        assert within(30, lambda: is_whole(chat.text, CUT))
+        may_break.set()
+        require_unbroken(m, chat, "n1")
         assert len(unable.answered) == len(able.answered) == 1
 
 
