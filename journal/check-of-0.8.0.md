@@ -160,3 +160,13 @@ And each node's file named other hosts for its peers, so the bucket's claims too
 - Timing as a sign of shared text. Only a tenant's own requests share, so it could tell a tenant nothing about another.
 - Images in a shared history, judges, embeddings and reranking.
 - Real model servers, and the 15 minutes of a planned stop.
+
+## After a stem could move between executors
+
+On `5f52795e`, with 15 faults and one server in six unable to continue, all 21 checks passed over 1,269 jobs and 61 joins. Three harsher runs had mostly such servers, and long hangs. They gave no wrong text, and showed three things that are not yet mended:
+
+- A step whose server hangs does not move, so two streams failed although a server elsewhere could have continued them. The cause is the test of `run.live` in `continuing._unpin`.
+- The check `reports_count_each_job_once` expects background jobs, which reports leave out.
+- The checker excuses every stream that fails after it had begun, so it cannot see a search that wrongly gave up.
+
+The chaos rule on stems now allows a background step's, without checking that the step was really displaced.

@@ -99,7 +99,7 @@ Servers are dealt whole, so a holder in a small pool may have two. An independen
 | Have the leader choose the holder of an untried server | Only the dealer knows who holds what, and most leaders are not the dealer. |
 | **Hand the step to each other executor in turn** | Built, on the hand-over of a planned stop. |
 
-The stem carries the servers that are ruled out, so none is asked twice, and the first failure, which is the job's error if nobody can continue. The leader adds the executors that have given up.
+The stem carries the servers that are ruled out, so few are asked twice (two of 80 seeds had one), and the first failure, which is the job's error if nobody can continue. The leader adds the executors that have given up.
 The search ends when no server or no executor is left, or after 30 s. A new leader knows nothing of it, and the next executor then gets the stem from the watchers.
 
 The simulator's workload `searches` lets one server in nine continue. In 80 seeds on three nodes, a moved step reached that server 43 times, and no promise was broken. 117 chats were whole, 3 were superseded and 5 jobs failed. We did not trace those eight.

@@ -42,16 +42,20 @@ class Chat(threading.Thread):
         self.client.close()
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    """Its first request for each chat stops at `CUT`, as `model.then` says."""
+@pytest.fixture
+def cluster(tmp_path):
+    """Its first request for each chat stops at `CUT`, as `model.then` says.
+
+    Tests share none: a server that one has broken would be tried with a copy of the next one's
+    request, and the request that did not stop would win.
+    """
     model = ToyModel(LENGTH, gap_s=0.005)
 
     def answer(body):
         return model.answer(body, stops=not model.answered)
 
     pool = {"only": (4, {"slots": 8})}
-    with machines_in(tmp_path_factory.mktemp("streams"), 3, pool=pool, answer=answer) as m:
+    with machines_in(tmp_path, 3, pool=pool, answer=answer) as m:
         for server in m.pool["only"]:
             server.plays_probes = True
         yield m, model
@@ -139,5 +143,3 @@ def test_a_chat_outlives_its_executor(cluster, fault):
         m.resume(executor)
     require_unbroken(m, chat, sound)
     striking.join()
-    if fault != "pause":
-        m.start(executor)
