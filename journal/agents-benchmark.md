@@ -122,3 +122,16 @@ What is left to take, going by these rows:
 - We expected the plain rule to leave 0.7.0 as far behind as the independent workload had. Here it has about half of 0.7.0's misses on sessions, and not a quarter. About half of what it misses is the weak models' wrong answers, which no placement mends.
 - We expected `cache_aware` to lose to the plain rule. With its default thresholds it almost never moves a conversation, so the two are the same within their errors.
 - The first test of the new time-out used a model that hides its reasoning, on servers with no keep-alives. It failed, rightly, since such a job shows no progress for 900 s.
+
+## The new bids on real processes
+
+Tuning worlds 4 to 6 ran side by side with `keelhaul bench cluster agents --measure 80`, on a machine that ran nothing else. The two commits ran in turn, three times.
+
+| missed, percent | `26c6031d` | `e32cc077` |
+| --- | --- | --- |
+| All 2,393 jobs | 16.2, 15.8, 15.9 | 14.9, 14.8, 14.4 |
+| **132 sessions** | 6.1, 6.8, 6.1 | **12.9, 15.2, 12.9** |
+| 1,030 reasoning jobs | 16.2, 14.6, 15.2 | 12.0, 11.8, 11.2 |
+| 1,231 short jobs | 17.2, 17.9, 17.5 | 17.5, 17.1, 17.2 |
+
+The gain over all is real but small, and sessions pay far more for it than on the virtual clock. The likely cause is that a conversation now bids as one job, and so gives way first. That has not been tried alone. The miss rate counts a session of fifty turns like one chat, which may be the wrong weight for a router whose main work is agents.

@@ -69,3 +69,15 @@ The profile is flat again. After the router, no function has over 75 µs, but fo
 | The executor's bookkeeping; packing | 280; 140 | |
 
 Polling and reading in one call of C would save about 60 µs, by our estimate, and was not built. Never asking a watched stream's server to close would save 17, and would show its end 40 ms later.
+
+## Against 0.7.0, with acknowledgements and misses
+
+These are three rounds in turn of `keelhaul bench cluster real --breakdown --rate 500 --warmup 35 --measure 12 --drain 100`. The host withheld over two cores in 0.7.0's first two runs, so only the third pair compares fairly: 0.83 times the CPU, with acknowledgements that take 1.4 times as long.
+
+| | 0.7.0 | `e32cc077` |
+| --- | --- | --- |
+| CPU a step, ms | 7.13, 7.01, 5.88 | 5.28, 5.18, 4.86 |
+| Acknowledgement p50, ms | 102, 110, 39 | 61, 59, 54 |
+| Acknowledgement p99, ms | 276, 271, 81 | 128, 122, 113 |
+| Missed, percent, with about 3 still unfinished | 11.4, 11.5, 11.6 | 11.5, 11.4, 11.2 |
+| A finished chain's mean time, s | 29.4, 28.9, 29.0 | 29.5, 29.2, 29.1 |
