@@ -1,6 +1,7 @@
 """When a process gives up on confirming its keys."""
 
 import asyncio
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -81,3 +82,37 @@ def test_a_process_whose_news_has_long_been_late_gives_up_soon(
     with asyncio.Runner(loop_factory=lambda: loop) as runner:
         assert runner.run(refusal()).lag is lag
     assert loop.now == pytest.approx(late_for_s + wait_s)
+
+
+class ElectingNodes(Nodes):
+    """The first partition has no leader until `elected_at`."""
+
+    def __init__(self, elected_at):
+        self.elected_at = elected_at
+
+    async def ask_first_partition(self, request):
+        is_led = asyncio.get_running_loop().time() >= self.elected_at
+        return News({SETTINGS: Document(SETTINGS, 1, 1, BODY)}, 0.0 if is_led else 5.5)
+
+
+@pytest.mark.parametrize(("elected_at", "is_current"), [(27, True), (300, False)])
+def test_a_call_under_way_outwaits_a_long_election_but_not_for_ever(
+    monkeypatch, elected_at, is_current
+):
+    loop = VirtualLoop()
+    monkeypatch.setattr(cluster_settings, "time", SimpleNamespace(monotonic=loop.time))
+    monkeypatch.setattr(cluster_settings, "next_tick", asyncio.sleep)
+
+    async def outwait():
+        profile = Profile("runner", 0, is_runner=True)
+        settings = ClusterSettings(FILE, profile, is_exposed=False, on_change=lambda: None)
+        following = asyncio.create_task(settings.follow(b"id", ElectingNodes(elected_at)))
+        await asyncio.sleep(3)
+        with nullcontext() if is_current else pytest.raises(Problem):
+            await settings.outwait_doubt()
+        assert following.cancel()
+        return settings.is_current
+
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        assert runner.run(outwait()) is is_current
+    assert loop.now == pytest.approx(min(elected_at, 60), abs=0.3)

@@ -32,32 +32,33 @@ class _Rest(msgspec.Struct):
 
 
 async def next_change(
-    call: Call, job_id: str, after_version: int = _NO_VERSION, from_step: int = 0
+    call: Call,
+    job_id: str,
+    after_version: int = _NO_VERSION,
+    from_step: int = 0,
+    *,
+    with_request: bool = False,
 ) -> Rendered | None:
     """The job once it has ended or passed that version, or None when a heartbeat is due."""
-    job = await read_patiently(call, job_id, limits.HEARTBEAT_S, after_version, from_step=from_step)
-    return job if job.ended or job.version > after_version else None
+    job = await _wait_patiently(call, job_id, after_version, from_step, with_request=with_request)
+    return job if job is None or job.ended or job.version > after_version else None
 
 
 async def next_rest(call: Call, job_id: str) -> Rendered | None:
     """The job once it has ended or waits for its client, or None when a heartbeat is due."""
-    job = await read_patiently(call, job_id, limits.HEARTBEAT_S)
-    return job if job.ended or msgspec.json.decode(job.json, type=_Rest).waiting else None
+    job = await _wait_patiently(call, job_id, None, 0, with_request=False)
+    if job is None or job.ended or msgspec.json.decode(job.json, type=_Rest).waiting:
+        return job
+    return None
 
 
-async def read_patiently(
-    call: Call,
-    job_id: str,
-    wait_s: float = 0,
-    after_version: int | None = None,
-    *,
-    with_request: bool = False,
-    from_step: int = 0,
-) -> Rendered:
-    failing_since = None
+async def _wait_patiently(
+    call: Call, job_id: str, after_version: int | None, from_step: int, *, with_request: bool
+) -> Rendered | None:
+    failing_since, wait_s = None, limits.HEARTBEAT_S
     while True:
         try:
-            return await call.read(
+            return await call.wait_for(
                 job_id, wait_s, after_version, with_request=with_request, from_step=from_step
             )
         except Problem as problem:
@@ -88,13 +89,12 @@ async def report_steps_in_a_stop(call: Call, job_id: str) -> None:
 
 async def confirm_key_patiently(call: Call) -> None:
     """For a watcher. The job's reader may ride out a doubt, and the text must then go on too."""
-    while True:
+    while not call.service.settings.is_current:
         try:
-            return await call.confirm_key()
-        except Problem as problem:
-            if problem.status < 500:
-                raise
-        await asyncio.sleep(_PAUSE_S)
+            await call.service.settings.outwait_doubt()
+        except Problem:
+            await asyncio.sleep(_PAUSE_S)
+    call.check_key()
 
 
 @contextlib.contextmanager

@@ -44,6 +44,8 @@ _MOST_OPEN_QUESTIONS = 8
 # How long a request waits for the settings to be confirmed, as after a pause or in a fail-over.
 _PATIENCE_S = 2.0
 _LAGGING_S = 1.0
+# Long enough for several elections in a row on starved nodes.
+_LONGEST_DOUBT_S = 60.0
 _UNCONFIRMED = "This machine cannot confirm its keys and settings with a majority of the nodes."
 
 
@@ -130,6 +132,10 @@ class ClusterSettings:
         is_sure = self._copy.is_current(time.monotonic())
         return self.committed.entries.retention_s if is_sure else math.inf
 
+    @property
+    def _stale_s(self) -> float:
+        return 0.0 if self._stale_since is None else time.monotonic() - self._stale_since
+
     def trouble(self) -> str:
         """Why this process is not ready, if so."""
         if self._sources is None:
@@ -148,14 +154,26 @@ class ClusterSettings:
         is_worth_waiting = self._sources is not None or self._profile.worker > 0
         # News that has been late for this long will stay so. The caller may have spent 9 of its
         # 10 s on a slow read, so it neither waits long nor tries again.
-        stale_s = time.monotonic() - (math.inf if self._stale_since is None else self._stale_since)
-        lag = Lag.HOPELESS if self.are_usable and stale_s > _LAGGING_S else None
+        lag = Lag.HOPELESS if self.are_usable and self._stale_s > _LAGGING_S else None
         with suppress(TimeoutError):
             async with asyncio.timeout(2 * _ASK_S if lag else _PATIENCE_S):
                 while is_worth_waiting and not (self.is_current or self._refusal):
                     await self._heard.wait()
         if not self.is_current:
             raise unavailable(self.trouble(), self._refusal[1] if self._refusal else lag)
+
+    async def outwait_doubt(self) -> None:
+        """Returns once the settings are current, or raises 503 once they have long been in doubt.
+
+        A call that is under way loses more by a refusal than a new one does. If this machine is cut
+        off, the call learns that from its own job's partition.
+        """
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_LONGEST_DOUBT_S - self._stale_s):
+                while not self.is_current:
+                    await self._heard.wait()
+        if not self.is_current:
+            raise unavailable(self.trouble(), Lag.HOPELESS)
 
     async def catch_up(self) -> None:
         """Waits for the usual news, so that callers with no key can cause no messages."""
@@ -167,9 +185,8 @@ class ClusterSettings:
 
     async def seek_majority(self) -> None:
         """Returns once the settings are current, or no majority has been in reach for a while."""
-        left_s = (self._stale_since or time.monotonic()) + _PATIENCE_S - time.monotonic()
         with suppress(TimeoutError):
-            async with asyncio.timeout(left_s):
+            async with asyncio.timeout(_PATIENCE_S - self._stale_s):
                 while not self.is_in_touch:
                     await self._heard.wait()
 
