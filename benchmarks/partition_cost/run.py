@@ -61,7 +61,9 @@ def start(stack, venv, nodes, plan, options):
     cluster = stack.enter_context(LocalCluster(file, folder, command=[venv / "bin/keelhaul"]))
     cluster.start()
     cluster.wait_ready()
-    command = [venv / "bin/python", Path(__file__).with_name("stand_in.py"), file, json.dumps(plan)]
+    # Each installation has the stand-in that speaks its peer protocol.
+    stand_in = venv.parent / "benchmarks/partition_cost/stand_in.py"
+    command = [venv / "bin/python", stand_in, file, json.dumps(plan)]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     return cluster, [
         stack.enter_context(subprocess.Popen(command, **pipes)) for _ in range(options.processes)

@@ -11,13 +11,14 @@ import time
 from keelhaul.config.schema import Model
 from keelhaul.leader.executors import Executors
 from keelhaul.leader.protocol import Attach, Profile, Status
+from keelhaul.telemetry.counters import Counters
 
 TICK_S, TICKS = 0.05, 100
 
 
 def share_of_a_core(runners, servers):
     urls = [f"http://10.0.{n // 256}.{n % 256}/v1" for n in range(servers)]
-    executors, draw = Executors(0, 1, lambda _: None), random.Random(1)
+    executors, draw = Executors(0, 1, Counters(), lambda _: None), random.Random(1)
     executors.configure([Model(f"m{n}", tuple(urls[n::3]), slots=16) for n in range(3)])
     executors.lead(0.0, 1)
     for n in range(-runners, 0):

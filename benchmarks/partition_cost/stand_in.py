@@ -1,12 +1,10 @@
 """Stands in for several runners, at a twentieth of their CPU. `run.py` starts it.
 
-It runs under the Python of the release that is measured, and speaks its peer protocol. Each job is
-submitted straight to the leader, run with outputs that were packed beforehand, awaited at some
-node, and checked. A line of running totals is printed whenever one is read.
+Each job is submitted straight to the leader, run with outputs that were packed beforehand, awaited
+at some node, and checked. A line of running totals is printed whenever one is read.
 """
 
 import asyncio
-import inspect
 import json
 import os
 import random
@@ -23,8 +21,10 @@ import uvloop
 
 from keelhaul.config.load import load_config
 from keelhaul.eventloop.garbage import collect_garbage
+from keelhaul.executor.attachment import Attachment
 from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs import packing
+from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.jobs.records import Accepted, Entry, Facts, StepDone, Summary
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, Option, StepResult
@@ -34,7 +34,7 @@ from keelhaul.peers import requests
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.uplink import Uplink
 
-BATCH_S = 0.0125
+BATCH_S = 0.05
 TENANTS = [f"tenant-{n}" for n in range(8) for _ in range(8 // (n + 1))]
 OUTPUT_CHARS = 800
 
@@ -77,7 +77,8 @@ def templates(plan):
 class Runner:
     def __init__(self, number, config, plan, jobs, totals, acks):
         self.senders, self.leader, self.term = {}, None, 0
-        self.version, self.echo, self.has_slots = 0, 0.0, False
+        self.hold, self.echo, self.attachment = protocol.Hold(0, {}, {}), 0.0, Attachment()
+        self.process, self.slots = random.getrandbits(63), 0
         self.plan, self.jobs, self.totals, self.acks = plan, jobs, totals, acks
         # By key hash: the nonce, the hand-out and the next step. By batch: the key hashes due.
         self.running, self.due, self.batch = {}, defaultdict(list), 0
@@ -91,8 +92,15 @@ class Runner:
     def disconnected(self, node):
         self.senders.pop(node, None)
 
+    def hear_cycle(self, partition, cycle_s):
+        pass
+
+    def works_for(self, node, within_s):
+        return node == self.leader
+
     def status(self):
-        return protocol.Status(self.version, reaches_servers=True, has_room=True, echo=self.echo)
+        version = self.hold.version
+        return protocol.Status(version, reaches_servers=True, has_room=True, echo=self.echo)
 
     def receive(self, node, orders):
         for order in orders:
@@ -111,15 +119,17 @@ class Runner:
                 self.start_step(job.key_hash)
             elif kind is protocol.Ping:
                 self.echo = order.stamp
+                self.notices.append(self.status())
             elif kind is protocol.Hold:
-                self.version, self.has_slots = order.version, bool(order.slots)
+                self.hold, self.slots = order, sum(order.slots.values())
+                self.notices.append(self.status())
             elif kind is protocol.Invite and order.term >= self.term:
                 self.leader, self.term, self.echo = node, order.term, order.stamp
                 self.totals["invitations"] += 1
                 self.running.clear()
                 self.due.clear()
-                attach = protocol.Attach(order.session, self.profile, self.status(), {}, [], False)
-                self.notices = [attach]
+                held = self.status(), {}, [], False, {}, self.process
+                self.notices = [protocol.Attach(order.session, self.profile, *held)]
 
     def start_step(self, key_hash):
         if key_hash in self.running:
@@ -135,13 +145,13 @@ class Runner:
             run[2] += 1
             if last := run[2] == len(job.outputs):
                 del self.running[key_hash]
-            done = StepDone(key_hash, step, last, job.outputs[step], nonce, random.getrandbits(62))
+            attempt = random.getrandbits(62)
+            done = StepDone.of(key_hash, nonce, step, job.outputs[step], attempt, run[2], last=last)
             summary = job.summary if last else None
             self.notices.append(protocol.Output(done, "m", 200, handout, summary))
-        if self.batch % 20 == 0:
-            self.notices.append(self.status())
         if self.notices and self.leader in self.senders:
-            self.senders[self.leader](self.notices)
+            load = protocol.Load(0, 0, False, self.slots, self.slots > 0, self.hold.stint)
+            self.senders[self.leader]([*self.notices, load])
         self.notices = []
 
     def call(self, node, request, then):
@@ -155,7 +165,9 @@ class Runner:
         body = self.jobs[key_hash[-1]].body
         job = Accepted(key_hash, new_job_id(key_hash), tenant, 0.0, body, 900.0, 60.0, workflow="w")
         self.totals["offered"] += 1
-        self.call(self.leader, ACCEPT(record=job), partial(self.accepted, job, time.monotonic()))
+        affinity = 1 + random.getrandbits(32) if self.plan["input"] >= SHORTEST_PREFIX_CHARS else 0
+        accept = requests.Accept(0, job, True, affinity)
+        self.call(self.leader, accept, partial(self.accepted, job, time.monotonic()))
 
     def accepted(self, job, sent_at, reply):
         if reply.exception():
@@ -164,13 +176,9 @@ class Runner:
         self.acks.append(time.monotonic() - sent_at)
         self.totals["accepted"] += 1
         if random.random() < self.plan["reads"]:
-            read = READ(job.key_hash, job.job_id, job.tenant, 30.0)
-            self.call(self.reader(), read, partial(self.check, job.key_hash))
-
-    def reader(self):
-        """The node that this release's runners would ask. Up to 0.5.0, all took turns."""
-        choose = getattr(self.uplink.to_others, "_way_to_copy", None)
-        return choose(set())[0] if choose else random.choice(self.uplink._names)
+            read = requests.Read(job.key_hash, job.job_id, job.tenant, 30.0, unpacks_itself=True)
+            node, _ = self.uplink.to_others._way_to_copy(set())
+            self.call(node, read, partial(self.check, job.key_hash))
 
     def check(self, key_hash, reply):
         if error := reply.exception():
@@ -182,16 +190,12 @@ class Runner:
             self.totals["right" if is_right else "wrong"] += 1
 
 
-HAS_SHARD = "shard" in inspect.signature(requests.Accept).parameters
-ACCEPT = partial(requests.Accept, keyed=True, **({"shard": 0} if HAS_SHARD else {}))
-UNPACKS = "unpacks_itself" in inspect.signature(requests.Read).parameters
-READ = partial(requests.Read, **({"unpacks_itself": True} if UNPACKS else {}))
 decode_job = msgspec.msgpack.Decoder(Rendered).decode
 
 
 async def offer(runners, most, totals):
     """After refusals it offers less, as a runner does, and then more again."""
-    while not all(runner.has_slots for runner in runners):
+    while not all(runner.slots for runner in runners):
         await asyncio.sleep(0.1)
     due_at = steer_at = time.monotonic()
     rate, refused = most / 2, 0

@@ -5,12 +5,18 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
+from support.lone_dealer import runners
 from support.scripted_partition import ScriptedPartition, pool
 
+from keelhaul.admission.load import LoadSignal
 from keelhaul.jobs.messages import Message
 from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.records import Appended
 from keelhaul.jobs.request import StepRequest
+from keelhaul.leader.attached import Attached
+from keelhaul.leader.homes import Homes
+from keelhaul.leader.job import ACCEPTED, OFFERED
+from keelhaul.leader.protocol import Load, Status
 
 RULES = "Be helpful. " * 100
 
@@ -18,6 +24,19 @@ RULES = "Be helpful. " * 100
 def chat(conversation, turn):
     opening = (Message("system", RULES), Message("user", f"Question {conversation}"))
     return {"messages": opening + (Message("assistant", "Yes."), Message("user", "Why?")) * turn}
+
+
+def long_chat(conversation, turn):
+    messages = chat(conversation, turn)["messages"]
+    return {
+        "text": "",
+        "messages": (
+            *messages[:2],
+            Message("assistant", "Go on."),
+            Message("user", RULES * 80),
+            *messages[2:],
+        ),
+    }
 
 
 def keyed(conversation, turn):
@@ -75,10 +94,73 @@ def test_chats_that_all_arrive_in_one_process_are_still_spread():
     assert 60 < counts[own.connection] < 80 and min(counts.values()) > 45
 
 
-def test_conversations_spread_evenly_over_their_homes():
-    placer, random = three_executors().leader.executors.placer, Random(1)
-    homes = Counter(placer.next_in_turn(random.getrandbits(32) + 1) for _ in range(3000))
-    assert 900 < min(homes.values()) <= max(homes.values()) < 1100
+def homes_of(holders):
+    homes, random = Homes(holders), Random(1)
+    return [homes.of(random.getrandbits(32) + 1, 1)[0] for _ in range(4000)]
+
+
+def test_conversations_spread_by_weight_and_only_those_that_must_move():
+    holders = [Attached(0, profile, 0, Status(), 0.0) for profile in runners(4)]
+    even, first = homes_of(holders), holders[0]
+    assert all(900 < count < 1100 for count in Counter(even).values())
+    first.load = Load(weight=1 / 3)
+    for homes, kept in (homes_of(holders), range(340, 460)), (homes_of(holders[1:]), [0]):
+        assert homes.count(first) in kept
+        assert {old for old, new in zip(even, homes, strict=True) if old is not new} == {first}
+
+
+def run_late(partition, executor, late_s, seconds, *, turns=False):
+    load = LoadSignal()
+    for tick in range(round(10 * seconds)):
+        load.observe(late_s)
+        executor.note_load(load)
+        if turns and tick % 2:
+            partition.submit(**long_chat(100 + tick, 1))
+        partition.run(0.1, answering=True)
+
+
+@pytest.mark.parametrize(("job", "place"), [(long_chat, "home"), (chat, "slow")])
+def test_only_a_short_conversation_leaves_a_home_that_is_short_of_cpu(job, place):
+    partition = three_executors()
+    home = partition.submit(**job(1, 1)).executor
+    run_late(partition, partition.executors[home], 0.1, 1)
+    assert (partition.submit(**job(1, 2)).executor == home) == (place == "home")
+    assert partition.counters.turns_placed == Counter(["home", place])
+
+
+def test_a_long_conversation_waits_for_its_homes_verdict_but_not_for_ever():
+    partition = three_executors()
+    home = partition.submit(**long_chat(1, 1)).executor
+    run_late(partition, partition.executors[home], 0.1, 1)
+    partition.delay_orders(partition.executors[home])
+    job = partition.submit(**long_chat(1, 2))
+    partition.run(1.5)
+    assert (job.executor, job.stage) == (home, OFFERED)
+    partition.run(1)
+    assert job.executor != home and job.stage is ACCEPTED
+
+
+def test_a_turn_that_loses_its_executor_goes_where_the_next_turn_will():
+    partition = three_executors()
+    jobs = [partition.submit(**long_chat(number, 1)) for number in range(24)]
+    partition.kill(partition.executors[jobs[0].executor])
+    partition.run(0.5)
+    places = [job.executor for job in jobs]
+    partition.run(1, answering=True)
+    assert [partition.submit(**long_chat(number, 2)).executor for number in range(24)] == places
+
+
+@pytest.mark.parametrize(
+    ("turns", "late_s", "do_move"), [(True, 0.1, False), (True, 0.2, True), (False, 0.1, True)]
+)
+def test_servers_with_long_conversations_leave_only_an_overwhelmed_holder(turns, late_s, do_move):
+    partition = three_executors()
+    slow, before = next(iter(partition.executors.values())), partition.counters.slots_moved
+    run_late(partition, slow, late_s, 9, turns=turns)
+    assert (partition.counters.slots_moved > before) == do_move
+    assert (
+        partition.leader.executors.attached[partition.connection(slow)].load.weight < 1
+    ) == do_move
 
 
 def test_tenants_do_not_share_a_key():

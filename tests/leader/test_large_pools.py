@@ -1,14 +1,16 @@
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 from support.lone_dealer import dealing, runners
 
 from keelhaul.config.schema import Model
+from keelhaul.jobs.records import Accepted
 from keelhaul.leader import dealer
 from keelhaul.leader.attached import Attached
+from keelhaul.leader.job import OFFERED, LiveJob
 from keelhaul.leader.placer import Placer
 from keelhaul.leader.protocol import Attach, Load, Pool, Profile, Status, digest_of, listing_of
+from keelhaul.telemetry.counters import Counters
 
 
 def test_a_burst_of_failures_in_a_large_pool_is_dealt_with_once_and_soon(monkeypatch):
@@ -77,12 +79,12 @@ def test_a_small_pool_is_spread_over_three_machines_unless_it_is_tiny(slots, mac
 @pytest.mark.parametrize(("holders", "busiest_partition"), [(240, 1), (50, 1), (240, 8)])
 def test_each_partition_keeps_to_a_few_holders_and_all_are_evenly_used(holders, busiest_partition):
     def place(number):
-        executor = placers[number].next_in_turn(0)
+        executor = placers[number].next_in_turn(job)
         executor.jobs[len(executor.jobs)] = job
         placers[number].note_placed(executor, job)
 
-    job = SimpleNamespace(affinity=0, held_bytes=1, record=SimpleNamespace(is_background=False))
-    placers = [Placer(number, 16) for number in range(16)]
+    job = LiveJob.of(Accepted(b"", "", "t", 0.0, b"x", 900.0, 60.0), 0, 0.0, OFFERED)
+    placers = [Placer(number, 16, Counters()) for number in range(16)]
     for placer in placers:
         for number, profile in enumerate(runners(holders)):
             placer.holders[number] = Attached(number, profile, number, Status(), 0.0)

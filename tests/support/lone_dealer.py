@@ -2,6 +2,7 @@
 
 from keelhaul.leader.executors import Executors
 from keelhaul.leader.protocol import Attach, Profile, Status
+from keelhaul.telemetry.counters import Counters
 
 SOUND = Status(reaches_servers=True)
 
@@ -12,7 +13,7 @@ def runners(count):
 
 def dealing(models, profiles, status=lambda profile: SOUND, *, partitions=1, first_connection=1):
     """Returns once the slots are dealt. Connection 0 is the dealer's own process."""
-    executors = Executors(0, partitions, lambda executor: None)
+    executors = Executors(0, partitions, Counters(), lambda executor: None)
     executors.configure(models)
     executors.lead(0.0, 1)
     for number, profile in enumerate(profiles, first_connection):

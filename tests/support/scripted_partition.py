@@ -201,5 +201,6 @@ class ScriptedPartition:
         return next(c for c, other in self.executors.items() if other is executor)
 
     def _new_leader(self):
-        self.leader = Leader(self.replica, 0, 1, Counters(), on_bug=self.bugs.append, learned=bytes)
+        self.counters = counters = Counters()
+        self.leader = Leader(self.replica, 0, 1, counters, on_bug=self.bugs.append, learned=bytes)
         self.leader.executors.configure(self.models)

@@ -34,6 +34,7 @@ _COUNTERS = {
     "background_jobs_completed": "Background jobs that ended with an output.",
     "jobs_on_time": "Normal jobs completed within their deadline.",
     "elections_won": "Times that this node became the leader of a log.",
+    "slots_moved": "Slots that the dealer took from an executor that was still attached.",
 }
 _LABELLED_COUNTERS = {
     "jobs_failed": ("code", "Jobs that ended with an error."),
@@ -41,6 +42,7 @@ _LABELLED_COUNTERS = {
     "steps_committed": ("model", "Steps whose output was committed."),
     "output_tokens": ("model", "Tokens in committed outputs."),
     "judge_requests": ("model", "Requests that asked this model to grade an output."),
+    "turns_placed": ("place", "Jobs with a long prompt: sent to their home, or why they were not."),
     "attempts_failed": ("fault", "Requests to model servers that failed."),
 }
 _USAGE_COUNTERS = {

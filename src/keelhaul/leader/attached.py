@@ -122,15 +122,18 @@ class Attached:
             if others := self.affinities.pop(job.affinity) - 1:
                 self.affinities[job.affinity] = others
 
-    def take_slots(self, slots: Slots, shares: dict[str, Slots] | None = None) -> None:
-        self.shares = shares or {}
+    def take_slots(self, slots: Slots, shares: dict[str, Slots] | None = None) -> int:
+        """Returns how many it has lost."""
+        self.shares, total = shares or {}, 0
         if slots != self.slots:
             overstays = self.overstays = dict(self.overstays)
             for url, count in sorted(self.slots.items() - slots.items()):
                 if (lost := count - slots.get(url, 0)) > 0:
                     overstays[url] = overstays.get(url, 0) + lost
+                    total += lost
             self.slots = slots
             self.version += 1
+        return total
 
     def has_graph(self) -> bool:
         """Such a job may never be without a request, and can move only then."""

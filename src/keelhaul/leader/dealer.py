@@ -14,6 +14,7 @@ from random import Random
 from keelhaul.config.schema import Model
 from keelhaul.leader.attached import PING_S, SILENCE_S, Attached
 from keelhaul.leader.fitness import fittest, key_to_try, preferred, sparing_the_logs, standing
+from keelhaul.leader.homes import bearable_lateness_s
 from keelhaul.leader.isolation import Isolation, Patience
 from keelhaul.leader.protocol import (
     Attach,
@@ -28,10 +29,12 @@ from keelhaul.leader.protocol import (
     Steps,
     digest_of,
     listing_of,
+    utilization_of,
 )
 from keelhaul.leader.roster import GRACE_S, Roster, RosterKeeper
 from keelhaul.leader.sizing import Demand, executors_wanted, machines_wanted, reweighed
 from keelhaul.leader.slots import assign, pool_slots, trade
+from keelhaul.telemetry.counters import Counters
 
 _CHECKED_SERVERS = 32
 # A review takes time for each server, and news comes more often the more there are. So in a large
@@ -58,8 +61,9 @@ class Dealer:
         attached: dict[int, Attached],
         outbox: dict[int, list[Order]],
         isolation: Isolation,
+        counters: Counters,
     ) -> None:
-        self.attached, self.outbox = attached, outbox
+        self.attached, self.outbox, self._counters = attached, outbox, counters
         # Those that have slots, and so take jobs.
         self.holders: list[Attached] = []
         # Those that take no more jobs, but keep slots for the graphs that they cannot give back.
@@ -193,15 +197,15 @@ class Dealer:
         self._now = now
         self._is_stale |= now >= self._gathered_until
 
-    def tick(self, now: float) -> None:
-        """Call a few times a second while this process leads."""
+    def tick(self, now: float, rereading_s: float) -> None:
+        """Call a few times a second while this process leads, with the placer's `rereading_s`."""
         if self._partitions > 1:
             self.isolation.observe_as_dealer(now, self.holders)
         if self.is_settled:
             self._is_stale |= self._key_in_turn != key_to_try(now, self._fittest(), len(self._pool))
             if self._leaving or self._has_stayer:
                 self._review_soon()
-            self._resize(now)
+            self._resize(now, rereading_s)
             if self._is_awaited != self._are_slots_awaited():
                 self._send_holds()
 
@@ -288,16 +292,18 @@ class Dealer:
             if other != source:
                 self.outbox[other].append(learned)
 
-    def _resize(self, now: float) -> None:
+    def _resize(self, now: float, rereading_s: float) -> None:
+        """A server that changes holder loses its caches, since only the old one knew of them."""
         before = self.demand.executors
         utilizations = [executor.status.utilization for executor in self.holders]
         fill = sum([e.load.text_bytes / e.load.most_text_bytes for e in self.holders])
-        self.demand.observe(now, max(sum(utilizations), _CORES_A_FULL_MEMORY * fill))
+        self.demand.observe(now, max(sum(utilizations), _CORES_A_FULL_MEMORY * fill), rereading_s)
         if self.demand.executors != before:
             self._is_stale = True
         elif now >= self._reweigh_at and len(self.holders) > 1:
             self._reweigh_at = now + _REWEIGH_S
-            weights = reweighed([executor.weight for executor in self.holders], utilizations)
+            bearable = utilization_of(0.0, bearable_lateness_s(rereading_s))
+            weights = reweighed([each.weight for each in self.holders], utilizations, bearable)
             for executor, weight in zip(self.holders, weights, strict=True):
                 self._is_stale |= weight != executor.weight
                 executor.weight = weight
@@ -324,7 +330,8 @@ class Dealer:
                 shares[executor][name] = share
         for executor in self.attached.values():
             if not (own := shares.get(executor, {})) or own != executor.shares:
-                executor.take_slots(functools.reduce(operator.ior, own.values(), {}), own)
+                slots = functools.reduce(operator.ior, own.values(), Slots())
+                self._counters.slots_moved += executor.take_slots(slots, own)
 
     def _trade_for(self, executor: Attached, tried: list[str]) -> None:
         """A step gives up only after the servers that others hold have had their chance."""
@@ -443,7 +450,9 @@ class Dealer:
                 occupied = dict(Counter(occupied) | Counter(executor.was_occupied))
             give_way, is_leaving = self._is_awaited and bool(own), executor in self._leaving
             stint = self.roster.stint_of(executor.process)
-            hold = Hold(executor.version, slots, occupied, give_way, stint, is_leaving)
+            hold = Hold(
+                executor.version, slots, occupied, give_way, stint, is_leaving, executor.weight
+            )
             if hold != executor.hold:
                 executor.hold = hold
                 self.outbox[executor.connection].append(hold)

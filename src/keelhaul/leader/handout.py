@@ -28,6 +28,7 @@ from keelhaul.leader.protocol import (
     fingerprint,
     fingerprints,
 )
+from keelhaul.telemetry.counters import Counters
 
 # At most this many jobs are handed out in a tick, so that new jobs and running steps never queue
 # behind the thousands of a fail-over.
@@ -43,6 +44,7 @@ class Handout:
         replica: ReplicaStatus,
         partition: int,
         partitions: int,
+        counters: Counters,
         jobs: dict[bytes, LiveJob],
         find: Callable[[bytes], LiveJob | None],
         ask_majority: Callable[[], Callable[[], bool]],
@@ -54,7 +56,7 @@ class Handout:
         self._ask_majority = ask_majority
         self.background = BackgroundQueue()
         self._jobs, self._find = jobs, find
-        self.executors = Executors(partition, partitions, self._take_back_all)
+        self.executors = Executors(partition, partitions, counters, self._take_back_all)
         # Offers with no verdict yet, each with when it was made, on the pause-aware clock.
         self.offers: dict[LiveJob, float] = {}
         # The disk's room for outputs, and the size of the last one that did not fit.
@@ -79,7 +81,7 @@ class Handout:
 
         Asking costs the client a round trip, so one that has room for a chain is not asked.
         """
-        executor = self.executors.placer.next_in_turn(job.affinity, job.watcher)
+        executor = self.executors.placer.next_in_turn(job)
         if executor is None and job.executor is None:
             executor = self.executors.placer.overloaded()
         if executor is None:
@@ -206,16 +208,23 @@ class Handout:
             if _needs_executor(job := waiting[0][2]) and job.record.place is not None:
                 self.lacking_input[job] = None
             elif _needs_executor(job):
-                goes_on = job.is_open or bool(self._history(job).answers)
-                last = self.executors.placer.if_not_full(job.last_executor) if goes_on else None
-                if job.handover is not None:
-                    last = self._successor(job.handover)
-                if (executor := last or self.executors.placer.emptiest()) is None:
+                if (executor := self._next_executor(job)) is None:
                     return
                 self._assign(now, job, executor)
             heapq.heappop(waiting)
         if self.background.tenants:
             self._hand_out_background(now)
+
+    def _next_executor(self, job: LiveJob) -> Attached | None:
+        placer, chosen = self.executors.placer, None
+        if job.handover is not None:
+            chosen = self._successor(job.handover)
+        elif job.is_open or self._history(job).answers:
+            chosen = placer.if_not_full(job.last_executor)
+        elif job.affinity and job.rereading_s:
+            # Its next turn will go there too, so the prompt is read again only once.
+            chosen = placer.home(job)
+        return chosen or placer.emptiest()
 
     def _successor(self, handover: Handover) -> Attached | None:
         """The best executor to go on from the text. None if any will do."""

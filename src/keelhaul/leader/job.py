@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.jobs.packing import Turn, expanded_bytes, unpack_head
+from keelhaul.jobs.packing import Turn, expanded_bytes, has_turns, unpack_head
 from keelhaul.jobs.records import Accepted, Addition, Appended, Entry, RetrySpent
 from keelhaul.jobs.request import DEFAULT_TIMEOUT_S
 from keelhaul.jobs.session_table import Session
@@ -18,6 +18,8 @@ from keelhaul.leader.protocol import Output, Profile
 from keelhaul.routing.interface import Refusal, Stem
 
 _NOTHING_HEARD = Unsettled()
+# About 10,000 tokens, which is a usual rate for one server.
+_PROMPT_BYTES_A_SECOND = 40_000
 
 
 class JobStage(enum.Enum):
@@ -55,6 +57,8 @@ class LiveJob(msgspec.Struct, eq=False):
     payer: str | None = None
     # Jobs that share this number go to one executor, whose servers have their prompts cached.
     affinity: int = 0
+    # If it continues a conversation: about how long a server with no cache would take to read it.
+    rereading_s: float = 0.0
     # The process that submitted it, if it is live. Its text costs least if it runs there.
     watcher: Profile | None = None
     # For a call of a session: how that stands elsewhere, if it has a past there.
@@ -161,4 +165,6 @@ class LiveJob(msgspec.Struct, eq=False):
         job.counted_bytes = job.held_bytes = size + record.object_bytes
         job.payer = None if record.is_background else record.tenant
         job.packed_bytes = len(record.body)
+        if has_turns(record.body):
+            job.rereading_s = size / _PROMPT_BYTES_A_SECOND
         return job

@@ -1,7 +1,7 @@
 """Which executor gets a job. Each leader has a placer for the jobs of its partition.
 
-Leaders do not talk to each other. They agree on a conversation's home because they rank executors
-by the same hash, and they avoid a full executor because it reports the jobs of all partitions.
+A conversation's turns go to its home (`homes.py`). Leaders do not talk to each other, and avoid a
+full executor because it reports the jobs of all partitions.
 
 Other jobs go to a few holders that are near the partition. Were they spread over hundreds, each
 message between an executor and a leader would carry a single output.
@@ -12,8 +12,10 @@ import statistics
 from collections.abc import Container, Iterable
 
 from keelhaul.leader.attached import Attached
+from keelhaul.leader.homes import Homes, is_worth_the_wait
 from keelhaul.leader.job import LiveJob
 from keelhaul.leader.protocol import Profile
+from keelhaul.telemetry.counters import Counters, add
 
 # An executor with this many times its due of the jobs, and a queue, gives the excess back.
 _OVERLOADED = 1.15
@@ -24,20 +26,24 @@ _HOMES_TRIED = 8
 _NEAR_PARTITIONS, _LEAST_NEAR = 2, 4
 # With fewer than this many jobs and holders together, slots say little about where a job should go.
 _FEW_JOBS = 12
-_64_BITS = (1 << 64) - 1
+# The usual cost of rereading is a mean over about this many jobs.
+_RECENT_JOBS = 50
 # The bounds on how far an executor's load changes its part of the new jobs.
 _LEAST_PULL, _MOST_PULL = 0.25, 2.0
 
 
 class Placer:
-    def __init__(self, partition: int, partitions: int) -> None:
+    def __init__(self, partition: int, partitions: int, counters: Counters) -> None:
+        self._counts = counters.turns_placed
         self._partition, self.partitions = partition, partitions
         # The executors that take jobs.
         self.holders: dict[int, Attached] = {}
         # By connection. Empty if all are near.
         self._near: dict[int, Attached] = {}
-        # The holders at the last weighing, by name.
-        self._named: dict[int, Attached] = {}
+        # As of the last weighing.
+        self._homes = Homes()
+        # The mean of the latest jobs' `rereading_s`.
+        self.rereading_s = 0.0
         # The holders' totals at the last weighing. The jobs include those placed since.
         self._jobs = self._slots = self._strained = self._most_text_bytes = 0
 
@@ -51,17 +57,18 @@ class Placer:
         """This partition's even part of the unpacked text that the holders have memory for."""
         return self._most_text_bytes // self.partitions
 
-    def next_in_turn(self, affinity: int, watcher: Profile | None = None) -> Attached | None:
-        """Who should be offered a new job.
+    def next_in_turn(self, job: LiveJob) -> Attached | None:
+        """Who should be offered a new job, or one that its `executor` has not answered about.
 
         Each gets jobs in proportion to its slots, somewhat corrected for its load. The emptiest
         does not simply get all, since another's load may be patient jobs that give way to new ones.
         """
+        self.rereading_s += (job.rereading_s - self.rereading_s) / _RECENT_JOBS
         chosen = None
-        if len(self.holders) > 1 and affinity:
-            chosen = self._home(affinity)
-        elif len(self.holders) > 1 and watcher is not None:
-            chosen = self._beside(watcher)
+        if len(self.holders) > 1 and job.affinity:
+            chosen = self.home(job)
+        elif len(self.holders) > 1 and job.watcher is not None:
+            chosen = self._beside(job.watcher)
         if chosen is None and self._jobs < _FEW_JOBS and len(self.holders) > 1:
             chosen = self._while_idle()
         elif chosen is None and self._near:
@@ -69,6 +76,16 @@ class Placer:
         if chosen := chosen or _next_in_turn(self.holders.values()):
             chosen.turn += chosen.stride
         return chosen
+
+    def home(self, job: LiveJob) -> Attached | None:
+        """The first that suits it, of its home and those that stand in for that."""
+        for place, home in enumerate(self._homes.of(job.affinity, _HOMES_TRIED)):
+            obstacle = self._obstacle(home, job)
+            if not place:
+                add(self._counts, obstacle or "home")
+            if not obstacle:
+                return home
+        return None
 
     def overloaded(self) -> Attached | None:
         """A holder that has been refusing jobs, whose verdict is worth waiting for."""
@@ -110,7 +127,7 @@ class Placer:
         self._most_text_bytes = sum([executor.load.most_text_bytes for executor in holders])
         mean = self._jobs / max(self._slots, 1)
         least_late_s = min((executor.status.late_s for executor in holders), default=0.0)
-        self._named = {executor.name: executor for executor in holders}
+        self._homes = Homes(holders)
         self._near = self._find_near()
         usual = self._near.values() or holders
         first = min((e.turn for e in usual if e.is_available), default=0.0)
@@ -164,23 +181,23 @@ class Placer:
         first = self._partition * total // self.partitions
         return {each.connection: each for each in (ring * 2)[first : first + count]}
 
-    def _home(self, affinity: int) -> Attached | None:
-        """The same executor for each turn of a conversation, by rendezvous hashing."""
-        # Python's hash of the pair would give some executors several times others' share.
-        ranks = {affinity * name & _64_BITS: name for name in self._named}
-        for _ in range(min(_HOMES_TRIED, len(ranks))):
-            home = self._named[ranks.pop(max(ranks))]
-            if self.holders.get(home.connection) is home and self._suits(home, affinity):
-                return home
-        return None
-
-    def _suits(self, home: Attached, affinity: int) -> bool:
-        if not home.is_available or self._should_be_spared(home):
-            return False
+    def _obstacle(self, home: Attached, job: LiveJob) -> str:
+        """Why the job should not go there, if so."""
+        is_shared = job.affinity in home.affinities
+        # A prompt that many jobs share is soon cached wherever they go.
+        stays = not is_shared and is_worth_the_wait(home.status.late_s, job.rereading_s)
+        if self.holders.get(home.connection) is not home or home.connection == job.last_executor:
+            return "left"
+        if not home.has_memory:
+            return "memory"
+        if not stays and (home.is_suspect or self._should_be_spared(home)):
+            return "slow"
         # A lost cache costs more than an uneven load, so a conversation stays while its home has a
         # free slot. Only jobs that share one prompt and run at once are held to a fair share.
-        has_room = home.status.has_room and home.known_jobs < home.load.working_slots
-        return (has_room and affinity not in home.affinities) or self._is_within_due(home)
+        has_slot = home.known_jobs < home.load.working_slots and not is_shared
+        if (has_slot and (stays or home.status.has_room)) or self._is_within_due(home):
+            return ""
+        return "shared" if is_shared else "full"
 
     def _beside(self, watcher: Profile) -> Attached | None:
         """A live job's text costs least if the job runs in the process that received it."""

@@ -28,8 +28,9 @@ _SERVERS_A_WORKER = 50
 _MOST_DEFAULT_WORKERS = 16
 # A leader costs more for each job among hundreds of executors, so large pools go by the second.
 _SERVERS_A_PARTITION, _SERVERS_A_PARTITION_AT_SCALE = 750, 500
-# The count of executors falls only after a lull this long.
-_KEPT_S = 30.0
+# The count of executors falls only after a lull this long, and longer by the second for each second
+# that the usual job would take to read its prompt again.
+_KEPT_S, _KEPT_S_A_SECOND = 30.0, 60.0
 
 
 def default_partitions(models: Sequence[Model], workers: int | None, ports: int) -> int:
@@ -84,24 +85,27 @@ class Demand:
         self._lately = 1
         self._needed_at = now
 
-    def observe(self, now: float, utilization: float) -> None:
+    def observe(self, now: float, utilization: float, rereading_s: float = 0.0) -> None:
         """`utilization` is the sum over the executors that hold slots."""
         self._lately = max(self._lately, math.ceil(utilization / _SAFE_UTILIZATION))
         if self._lately >= self.executors:
             self.executors = max(self.executors, math.ceil(utilization / _MOST_UTILIZATION))
-        elif now - self._needed_at > _KEPT_S:
+        elif now - self._needed_at > _KEPT_S + _KEPT_S_A_SECOND * rereading_s:
             self.executors = self._lately
         else:
             return
         self._lately, self._needed_at = 1, now
 
 
-def reweighed(weights: Sequence[float], utilizations: Sequence[float]) -> list[float]:
+def reweighed(
+    weights: Sequence[float], utilizations: Sequence[float], bearable: float = 0.0
+) -> list[float]:
     """Executors' shares of the slots, evened out by their CPU once any is short of it.
 
     Machines differ, and so does what else a process has to do. The weights average about 1.
+    Nothing changes until some utilization is too high by more than what is `bearable`.
     """
-    if max(utilizations) <= _MOST_UTILIZATION:
+    if max(utilizations) <= _MOST_UTILIZATION + bearable:
         return list(weights)
     mean = fmean(utilizations)
     ratios = [min(max(each / mean, 1 / _LARGEST_STEP), _LARGEST_STEP) for each in utilizations]

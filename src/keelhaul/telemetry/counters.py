@@ -47,6 +47,9 @@ class Counters(msgspec.Struct):
     # Normal jobs that were cancelled when they were already past their deadline.
     jobs_cancelled_late: int = 0
     elections_won: int = 0
+    slots_moved: int = 0
+    # By `home`, or by why not. See `leader/placer.py`.
+    turns_placed: dict[str, int] = {}
     # By error code.
     jobs_failed: dict[str, int] = {}
     requests_refused: dict[str, int] = {}
