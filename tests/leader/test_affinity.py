@@ -96,7 +96,7 @@ def test_chats_that_all_arrive_in_one_process_are_still_spread():
 
 def homes_of(holders):
     homes, random = Homes(holders), Random(1)
-    return [homes.of(random.getrandbits(32) + 1, 1)[0] for _ in range(4000)]
+    return [next(homes.of(random.getrandbits(32) + 1)) for _ in range(4000)]
 
 
 def test_conversations_spread_by_weight_and_only_those_that_must_move():

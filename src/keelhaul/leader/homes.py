@@ -5,13 +5,15 @@ hash, which is weighted rendezvous hashing. So a holder that is lost, or whose w
 up only its own conversations, and each of those always goes to the same other holder.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
 from keelhaul.admission.load import MOST_LATE_S
 from keelhaul.leader.attached import Attached
 
+# A prompt that too many jobs share spreads over this many holders, and only then to any.
+_TRIED = 8
 # A turn is held up by about this many times the lateness of its executor's timers.
 _WAITS_A_TURN = 10
 # Lateness is capped, so a process that is near the cap may be any amount behind.
@@ -22,14 +24,18 @@ class Homes:
     def __init__(self, holders: Iterable[Attached] = ()) -> None:
         self._holders = list(holders)
         self._names = np.array([each.name for each in self._holders], np.uint64)
-        self._scales = np.array([1 / each.load.weight for each in self._holders])
+        weights = [each.load.weight for each in self._holders]
+        self._scales = 1 / np.array(weights) if len(set(weights)) > 1 else None
 
-    def of(self, affinity: int, count: int) -> list[Attached]:
+    def of(self, affinity: int) -> Iterator[Attached]:
         """The home first, and then those that stand in for it."""
         # Python's hash of the pair would give some holders several times others' share.
-        draws = self._names * np.uint64(affinity)
-        ranks = np.log(2.0**64 / draws) * self._scales
-        return [self._holders[place] for place in ranks.argsort()[:count].tolist()]
+        ranks = self._names * affinity
+        if self._scales is not None:
+            ranks = np.log(ranks / 2.0**64) * self._scales
+        if self._holders:
+            yield self._holders[ranks.argmax()]
+            yield from [self._holders[place] for place in ranks.argsort()[-2 : -_TRIED - 1 : -1]]
 
 
 def is_worth_the_wait(late_s: float, rereading_s: float) -> bool:

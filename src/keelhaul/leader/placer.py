@@ -20,8 +20,6 @@ from keelhaul.telemetry.counters import Counters, add
 # An executor with this many times its due of the jobs, and a queue, gives the excess back.
 _OVERLOADED = 1.15
 _MOST_SHED = 500
-# A prompt that too many jobs share spreads over this many executors, and only then to any.
-_HOMES_TRIED = 8
 # Each holder is near about this many partitions, and each partition near at least so many holders.
 _NEAR_PARTITIONS, _LEAST_NEAR = 2, 4
 # With fewer than this many jobs and holders together, slots say little about where a job should go.
@@ -79,7 +77,7 @@ class Placer:
 
     def home(self, job: LiveJob) -> Attached | None:
         """The first that suits it, of its home and those that stand in for that."""
-        for place, home in enumerate(self._homes.of(job.affinity, _HOMES_TRIED)):
+        for place, home in enumerate(self._homes.of(job.affinity)):
             obstacle = self._obstacle(home, job)
             if not place:
                 add(self._counts, obstacle or "home")
