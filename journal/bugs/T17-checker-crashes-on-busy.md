@@ -8,4 +8,4 @@
 
 **Fix.** Such a call is judged as a normal job's. No excuse was added, so `wrong_requests` still flags it.
 
-**Test.** `tests/chaos/test_busy_without_a_job.py`.
+**Test.** `tests/chaos/test_excuses.py`.

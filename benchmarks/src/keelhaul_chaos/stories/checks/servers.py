@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from urllib.parse import urlsplit
 
+from keelhaul_chaos.stories.checks.answers import PATIENCE_S
 from keelhaul_chaos.stories.checks.contents import allowed_models
 from keelhaul_chaos.stories.checks.history import History
 from keelhaul_chaos.stories.checks.registry import covers
@@ -54,16 +55,19 @@ def jobs_advance(h: History) -> Iterator[str]:
     """Beside idle servers, no job stands still for 10 s in a settled cluster."""
     patient = {j.mark for j in h.jobs if j.body.get("priority") == "background"}
     # Background jobs may have to take turns at one slot, so any one's request will do.
-    in_turn = [(r.start, r.end) for r in h.record.requests if r.mark in patient]
+    in_turn = [r for r in h.record.requests if r.mark in patient]
     for job in (job for job in h.jobs if not (h.plan.overload or h.plan.background_flood)):
         needs_money = h.plan.paid and [PAID] in map(allowed_models, job.steps)
         if job.body.get("open") or needs_money or len(h.jobs_of[job.mark]) > 1:
             continue
-        since, spans = job.known_at, [(r.start, r.end) for r in h.requests[job.mark]]
-        spans = in_turn if job.mark in patient else spans
-        for start, end in [*spans, (job.ended_after, job.ended_after)]:
+        since, requests = job.known_at, in_turn if job.mark in patient else h.requests[job.mark]
+        waits = [(r.start, r.end, h.full_seconds[r.model]) for r in requests]
+        for start, end, full in [*waits, (job.ended_after, job.ended_after, set())]:
             for at in range(int(since) + 1, int(min(start, job.ended_after)) - IDLE_S):
                 span = at, at + IDLE_S
+                # A step may queue for the model that it then gets, while that is mostly full.
+                if start - since < PATIENCE_S and len(full.intersection(range(*span))) > IDLE_S / 2:
+                    continue
                 settled = any(h.timeline.settled(n, *span) for n in h.timeline.memberships(at)[-1])
                 settled = settled and not any(at - IDLE_S < t < span[1] for t in h.timeline.turns)
                 if settled and h.timeline.servers_well(*span) and h.plan.name != "stale-models":
