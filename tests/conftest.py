@@ -17,6 +17,14 @@ sys.dont_write_bytecode = False
 pytest_plugins = ["support.kinds", "support.open_bugs", "support.quick_run"]
 
 
+def pytest_configure(config):
+    # Linux shares CPU equally among sessions, and each node has a session of its own. In one
+    # session, all the workers with their clients and model servers would get one node's share.
+    # A worker still ends with the run, since it reads its orders from a pipe.
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
 def pytest_collection_finish():
     # A node freezes what it has imported too. Otherwise one full collection, through all the
     # libraries that the tests import, can use up the CPU time that some check is allowed.
