@@ -104,6 +104,18 @@ The search ends when no server or no executor is left, or after 30 s. A new lead
 
 The simulator's workload `searches` lets one server in nine continue. In 80 seeds on three nodes, a moved step reached that server 43 times, and no promise was broken. 117 chats were whole, 3 were superseded and 5 jobs failed. We did not trace those eight.
 
+### When its server is only silent
+
+Such a step at first stayed where it was, and failed when its request was given up. A move ends the silent request, and nobody knows yet whether any other server can continue.
+
+| option | verdict |
+| --- | --- |
+| Move after the usual 3 s | In a pool that cannot continue, such as one of Ollama servers, a pause of 4 s would then break streams that outlast it now. Not built. |
+| First make the checks on a server that another executor holds | That would allow a move after 3 s at no risk, but sends that server more than its `slots`. Not built. |
+| **Move at the moment when the stream used to fail** | Built. No stream is worse off. The price is a pause of 8 s, or of 120 s if the server answers probes and only this request is stuck. |
+
+A holder of just one server also used to wait 10 s for another slot before it looked at the silence again. It no longer does.
+
 ## In the chaos checks
 
 The check `stems` once allowed a stem only in a live job. It then failed on a background step that had given way three times with over 2,000 characters, which was right of the product. It now allows each cause that the manual gives, and no other.
@@ -120,7 +132,6 @@ Two llama.cpp servers ran SmolLM2-135M at 16 bits behind three nodes. Two greedy
 
 - Steps with tools that have shown only text, reasoning, and formats.
 - Handing a flowing stream over in a planned stop. `Attempt.next_stem` is only set at a pause or a failure.
-- A step whose server is only silent stays with its executor, so only the servers that are held there are asked.
 - A count that meets a passing error rules its server out for that stem, and is not tried again.
 - A continuation with a wrong count costs the step an attempt, though another server at that address might do.
 - A keyed chat that runs in its client's own process has only one copy of its text.

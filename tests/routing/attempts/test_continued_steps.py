@@ -5,6 +5,7 @@ from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.attempts.continuing import SEARCH_S, SLOTS_WITHIN_S
+from keelhaul.routing.attempts.silence import ABANDON_LIVE_S, STREAM_GONE_S
 from keelhaul.routing.interface import Failure, Fault, Search, Stem, Task
 
 UNABLE = Failure(Fault.UNUSABLE, "no", is_blameless=True, cannot_continue=True)
@@ -82,6 +83,25 @@ def test_it_moves_at_once_if_only_servers_of_other_executors_are_left(held):
     pool.run(0.2)
     stem = pool.moved[task]
     assert (stem.text, stem.search.ruled_out) == ("So far", set(urls))
+    assert not pool.failures and pool.is_idle()
+
+
+@pytest.mark.parametrize("held", [1, 2])
+@pytest.mark.parametrize(
+    ("fault", "spared_s"), [("hung", STREAM_GONE_S), ("stuck", ABANDON_LIVE_S)]
+)
+def test_a_silent_one_moves_once_its_request_has_had_its_time_to_wake(held, fault, spared_s):
+    pool, task, first = begin(servers=5)
+    urls = sorted(first.config.servers, key=lambda url: url != first.server)[:held]
+    pool.router.hold(pool.now, pool.models, dict.fromkeys(urls, 4))
+    able_only_on(pool)
+    setattr(pool.servers[first.server], fault, True)
+    pool.run(spared_s - 0.5)
+    assert first not in pool.closed and not pool.moved
+    pool.run(1.5)
+    stem = pool.moved[task]
+    assert (stem.text, stem.search.ruled_out) == ("So far", set(urls))
+    assert "sent no text" in stem.search.problem[1] and stem.search.spent_s < 1
     assert not pool.failures and pool.is_idle()
 
 

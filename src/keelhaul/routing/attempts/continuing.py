@@ -5,7 +5,8 @@ is unpinned, every new attempt is given the stem, and the first to pass on more 
 may be the silent one, which stays open, so a server that has only paused loses nothing.
 
 If none of the servers that are held here can continue it, the step moves to each other executor in
-turn (`Search`).
+turn (`Search`). A move closes its request, and no server may prove able to continue. So a silent
+request is left for a move only once it has been given up.
 """
 
 import math
@@ -42,14 +43,22 @@ def after_silence(state: RouterState, now: float, run: Run) -> None:
     _unpin(state, now, run, ("attempts_exhausted", "Its server fell silent."))
 
 
+def after_hang(state: RouterState, now: float, run: Run, cause: str) -> None:
+    """Closes a request that has been silent for too long, and unpins its step if it can go on."""
+    requests.close(state, now, run)
+    run.step.history.avoided[run.host] = math.inf
+    _unpin(state, now, run, ("attempts_exhausted", cause))
+
+
 def _unpin(state: RouterState, now: float, run: Run, problem: tuple[str, str]) -> None:
     step, earlier = run.step, run.step.history.continuation
     if run.next_stem is None:
         return
-    is_repeat = earlier is not None and earlier.stem is run.next_stem
-    since, unable = (earlier.since, earlier.unable) if earlier and is_repeat else (now, set())
+    since, unable = now, set[Server]()
+    if earlier is not None and earlier.stem is run.next_stem:
+        # The time of a search counts from the request's end, however long it was silent.
+        since, unable = earlier.since if run.live else now, earlier.unable
     continuation = Continuation(run.next_stem, run.choice.model, since, unable, run.host, problem)
-    # A silent request may yet wake, so it is not given up for a move.
     if _has_hope(now, step, continuation) or (not run.live and _may_move(now, step, continuation)):
         # Their text would not begin with this stem.
         _close_others(state, now, step, run)
@@ -139,7 +148,8 @@ def _has_hope(now: float, step: Step, continuation: Continuation) -> bool:
         return True
     # A step that is moved gets its stem again from its watchers. One that has just come here may
     # be ahead of its slots.
-    is_expected = model.is_elsewhere or (model.servers_elsewhere > 0 and not continuation.unable)
+    may_get_one = not (continuation.unable or any(r.host is continuation.left for r in step.runs))
+    is_expected = model.is_elsewhere or (model.servers_elsewhere > 0 and may_get_one)
     return is_expected and now - continuation.since < SLOTS_WITHIN_S
 
 

@@ -184,8 +184,7 @@ class Watchdog:
             continuing.after_silence(self._state, now, run)
         if run is run.task.streaming:
             if silence.breaks_stream(now, run, silent_s):
-                cause = f"Its server sent no text for {silent_s:.0f} s."
-                self._dispatcher.end_live_step(now, step, "attempts_exhausted", cause)
+                self._leave_hung_stream(now, run, f"Its server sent no text for {silent_s:.0f} s.")
             return
         if is_down := server.down_at is not None and not run.is_kept_alive:
             patience_s = SILENCE_S if run.reason == CANARY else 0.0
@@ -202,6 +201,13 @@ class Watchdog:
             self._dispatcher.sides.close(now, run)
         else:
             self._inspect_overdue(now, run, silent_s)
+
+    def _leave_hung_stream(self, now: float, run: Run, cause: str) -> None:
+        continuing.after_hang(self._state, now, run, cause)
+        if run is run.task.streaming:
+            self._dispatcher.end_live_step(now, run.step, "attempts_exhausted", cause)
+        else:
+            self._dispatcher.route(now, run.step)
 
     def _inspect_overdue(self, now: float, run: Run, silent_s: float) -> None:
         step, server = run.step, run.host
