@@ -1,6 +1,8 @@
 """Whether real llama.cpp servers behind three nodes give the same greedy answer through each fault.
 
-python benchmarks/real_stream_survival.py LLAMA_SERVER MODEL.gguf [FIRST_PORT]
+python benchmarks/real_stream_survival.py LLAMA_SERVER MODEL.gguf [FIRST_PORT [reasoning]]
+
+With `reasoning`, the servers make a model that does not reason write 30 tokens of reasoning first.
 """
 
 import itertools
@@ -29,6 +31,13 @@ FAULTS = (
 )
 TOOL = {"type": "function", "function": {"name": "weather", "parameters": {"type": "object"}}}
 CALLS = ("Why is the sky blue? Explain at length.", []), ("Explain recursion at length.", [TOOL])
+THINKING_TEMPLATE = (
+    "{% for m in messages %}<|im_start|>{{ m.role + '\n' }}"
+    "{% if loop.last and m.reasoning_content %}<think>{{ m.reasoning_content }}</think>{% endif %}"
+    "{{ (m.content or '') + '<|im_end|>\n' }}{% endfor %}"
+    "{% if add_generation_prompt %}{{ '<|im_start|>assistant\n<think>' }}{% endif %}"
+)
+THINKING = "--chat-template", THINKING_TEMPLATE, "--reasoning-budget", "30", "--ignore-eos"
 keys = itertools.count()
 
 
@@ -36,6 +45,7 @@ def serve(port):
     # These make reading a text round as writing it does.
     exact = "-fa", "off", "-ctk", "f32", "-ctv", "f32"
     command = sys.argv[1], "-m", sys.argv[2], "--port", str(port), "-t", "1", "-np", "2", *exact
+    command += THINKING if "reasoning" in sys.argv else ()
     return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 

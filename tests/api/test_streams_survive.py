@@ -8,7 +8,7 @@ import openai
 import pytest
 from support.machines import machines_in
 from support.scripted_server import CLOSE, HANG
-from support.toy_model import ToyModel, is_whole, writers
+from support.toy_model import TAG_TOKENS, ToyModel, is_whole, writers
 from support.waiting import within
 
 pytestmark = pytest.mark.xdist_group("streams-survive")
@@ -68,11 +68,14 @@ def begin(cluster, then, *, continues=True, at="n1"):
     return Chat(m.url(at), f"chat-{next(_keys)}")
 
 
-def require_unbroken(m, chat, node):
+def require_unbroken(m, chat, node, reasoning_tokens=0):
     chat.join(60)
     assert chat.error is None and is_whole(chat.text, LENGTH), (chat.error, chat.text)
     assert len(writers(chat.text)) == 2
-    assert (chat.usage.prompt_tokens, chat.usage.completion_tokens) == (6, LENGTH)
+    assert (chat.usage.prompt_tokens, chat.usage.completion_tokens) == (
+        6,
+        LENGTH + reasoning_tokens,
+    )
     (step,) = m.call(node, f"/v1/jobs/{chat.id}?wait=10")[1]["steps"]
     assert step["output"] == chat.text
     (committed,) = (each for each in step["routing"] if each["outcome"] == "committed")
@@ -114,13 +117,16 @@ def test_a_chat_moves_to_an_executor_whose_servers_can_continue(tmp_path):
         assert len(unable.answered) == len(able.answered) == 1
 
 
-@pytest.mark.parametrize("fault", ["pause", "stop", "kill"])
-def test_a_chat_outlives_its_executor(cluster, fault):
+@pytest.mark.parametrize(
+    ("fault", "thinks"), [("pause", 0), ("stop", 0), ("kill", 0), ("kill", 40)]
+)
+def test_a_chat_outlives_its_executor(cluster, fault, thinks):
     """The lost executor's request is still open. One that was paused wakes to more of its text.
 
     One that is stopping has given up its slots by the time that its server breaks off.
     """
     m, model = cluster
+    model.thinks = thinks
 
     def busy():
         return [name for name, load in m.loads("n1").items() if load.get("jobs_in_flight")]
@@ -141,5 +147,5 @@ def test_a_chat_outlives_its_executor(cluster, fault):
     may_go_on.set()
     if fault == "pause":
         m.resume(executor)
-    require_unbroken(m, chat, sound)
+    require_unbroken(m, chat, sound, thinks and thinks + TAG_TOKENS)
     striking.join()

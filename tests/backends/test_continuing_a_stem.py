@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+from dataclasses import replace
 
 import pytest
 from support.scripted_server import (
@@ -18,14 +19,16 @@ from support.scripted_server import (
     reply,
     until,
 )
-from support.toy_model import ToyModel, is_whole, token, writers
+from support.toy_model import ToyModel, is_whole, token, tokens_of, writers
 
 from keelhaul.backends import stream, sweeps
 from keelhaul.config.schema import Cost, Model
 from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.transcript import MARK, TranscriptReader
 from keelhaul.routing.interface import Attempt, Fault, Stem, Task
 
+THINKS = 40
 TOOL = {"type": "function", "function": {"name": "add"}}
 
 
@@ -35,14 +38,21 @@ def serving(script):
     return server
 
 
-def stem_of(length):
-    return Stem("".join(token(place, 0) for place in range(length)), "small")
+def reasoning_of(writer, thinks=THINKS):
+    return "".join(token(place, writer) for place in range(-thinks, 0))
 
 
-def send(harness, url, stem=None, *, step=None, messages=None, **settings):
+def stem_of(length, thinks=0):
+    reasoning = reasoning_of(0, thinks)
+    return Stem("".join(token(place, 0) for place in range(length)), "small", reasoning=reasoning)
+
+
+def send(harness, url, stem=None, *, step=None, messages=None, shows=False, **settings):
     """Returns the attempt, and the list of the text that its watcher gets."""
     step = step or StepRequest()
-    task = Task("job_1", JobRequest("" if messages else "Why?", (step,), messages=messages), 0.0)
+    text = "" if messages else "Why?"
+    request = JobRequest(text, (step,), messages=messages, live=True, shows_reasoning=shows)
+    task = Task("job_1", request, 0.0)
     attempt, shown = Attempt(task, "small", url, step.max_tokens or 100, stem=stem), []
     harness.client.send(attempt, Model("small", (url,), **settings))
     harness.client.watch(attempt, lambda _, text: shown.append(text))
@@ -68,6 +78,49 @@ async def test_the_joined_answer_counts_as_one_requests(harness, cut, trims):
     assert (answer.prompt_tokens, answer.output_tokens) == (unbroken.prompt_tokens, 30)
     assert answer.quality_score == pytest.approx((cut + (30 - cut) / 2) / 30, abs=0.02)
     assert len(writers(shown)) == 2
+
+
+@pytest.mark.parametrize("shows", [False, True])
+@pytest.mark.parametrize("thinks_in", ["field", "text"])
+@pytest.mark.parametrize("cut", [1, 7, 10, 20])
+async def test_text_after_reasoning_is_continued_with_it(harness, cut, thinks_in, shows):
+    """Its watcher gets the reasoning even unasked, since another executor would need it."""
+    model = ToyModel(thinks=THINKS, thinks_in=thinks_in)
+    _, unbroken, _ = await run(harness, model)
+    broken, _, seen = await run(harness, replace(model, stops_at=cut), shows=shows)
+    stem = broken.next_stem
+    assert TranscriptReader().split(seen) == (stem.reasoning, stem.text)
+    assert stem.reasoning.split() == reasoning_of(*writers(stem.text)).split()
+    assert is_whole(stem.text, cut)
+    _, answer, shown = await run(harness, model, stem, shows=shows)
+    assert shown == MARK + stem.reasoning + MARK + answer.text and shown.startswith(seen)
+    assert is_whole(answer.text, 30) and len(writers(answer.text)) == 2
+    assert model.answered[-1]["messages"][-1]["reasoning_content"] == stem.reasoning.strip()
+    assert (answer.prompt_tokens, answer.output_tokens) == (6, unbroken.output_tokens)
+    assert answer.reasoning_tokens == len(tokens_of(stem.reasoning.strip()))
+    assert answer.reasoning == (stem.reasoning if shows else None)
+
+
+@pytest.mark.parametrize(
+    "flaw", [{"continues": False}, {"with_reasoning": "drops"}, {"with_reasoning": "misfiles"}]
+)
+async def test_a_server_that_mistakes_reasoning_is_not_sent_the_step(harness, flaw):
+    async with serving(ToyModel(**flaw)) as server:
+        attempt, shown = send(harness, server.url, stem_of(7, THINKS))
+        await harness.outcome(attempt)
+    assert harness.failures[0].cannot_continue and not shown and not server.requests
+
+
+async def test_reasoning_as_short_as_the_end_of_a_turn_is_not_continued(harness):
+    """A server that dropped it and started again might report the very same count."""
+    _, _, shown = await run(harness, ToyModel(cheats=True), stem_of(7, thinks=3))
+    assert harness.failures[0].cannot_continue and not shown
+
+
+async def test_the_steps_limit_covers_the_reasoning_too(harness):
+    step = StepRequest(max_tokens=THINKS + 2 + 12)
+    _, answer, _ = await run(harness, ToyModel(), stem_of(7, THINKS), step=step)
+    assert is_whole(answer.text, 12) and answer.output_tokens == step.max_tokens
 
 
 async def test_a_cut_after_the_last_token_needs_no_more_text(harness):
@@ -173,6 +226,31 @@ async def test_no_order_of_unlike_servers_behind_one_address_gives_wrong_text(ha
     assert shown or (trims and stem.text.endswith("\n"))
 
 
+@pytest.mark.parametrize("flaw", [{"continues": False}, {"with_reasoning": "drops"}])
+async def test_nor_does_any_order_after_reasoning(harness, flaw):
+    stem, sound, unable = stem_of(7, THINKS), ToyModel(), ToyModel(**flaw)
+    strays, asked = set(), []
+
+    def balance(request):
+        if request.method == "POST" and not is_probe(request.body):
+            asked.append(request)
+            return (unable if len(asked) - 1 in strays else sound)(request)
+        return sound(request)
+
+    places = range(8)
+    orders = [each for n in range(8, -1, -1) for each in itertools.combinations(places, n)]
+    async with serving(balance) as server:
+        for strays in orders:
+            asked.clear()
+            unable.answered.clear()
+            attempt, shown = send(harness, server.url, stem)
+            if text := getattr(await harness.outcome(attempt), "text", ""):
+                assert is_whole(text, 30) and text.startswith(stem.text), strays
+                assert not unable.answered, strays
+            assert "".join(shown) == (text and MARK + stem.reasoning + MARK + text), strays
+    assert shown and len(asked) == len(places)
+
+
 @pytest.mark.parametrize("counts_early", ["vllm", "llama.cpp"])
 async def test_text_flows_as_soon_as_its_own_request_has_been_counted(harness, counts_early):
     pause = (model := ToyModel(counts_early=counts_early)).pause_at(15)
@@ -242,8 +320,11 @@ async def test_only_plain_steps_leave_a_stem(harness, options, has_stem):
 @pytest.mark.parametrize(
     ("events", "stem"),
     [
-        ([delta(reasoning="Hm."), delta("So")], None),
-        ([delta("<think>Hm.</think>\n"), delta("So")], None),
+        ([delta(reasoning="Hm."), delta("So")], "So"),
+        ([delta(reasoning="Hm."), delta("So"), delta(reasoning="Or"), delta(" then")], None),
+        ([delta("<think>Hm.</think>\n"), delta("So")], "So"),
+        ([delta("<think>Hm."), delta(" So")], None),
+        ([delta("<think>\n</think>\n"), delta("So")], None),
         ([delta("So"), delta("\ud83d")], "So"),
         ([delta("So"), event({"choices": [{"delta": {"content": "Oops"}, "error": "No"}]})], "So"),
     ],

@@ -66,6 +66,13 @@ class ChatWorker(Worker):
         if text := self._outputs[attempt]:
             self.executor.drafted(attempt, 0, text)
 
+    def _show(self, attempt, offset, text):
+        if attempt in self._followed:
+            self.executor.drafted(attempt, offset, text)
+
+    def _stem_of(self, attempt):
+        return Stem(self._outputs[attempt], attempt.model)
+
     def _is_unable(self, attempt, luck):
         return luck < 0.1
 
@@ -75,7 +82,7 @@ class ChatWorker(Worker):
         now, executor, shown = self.process.now, self.executor, self._outputs[attempt]
         luck = self._random.random() if self._cluster.workload.active else 1.0
         text = shown or stem
-        attempt.next_stem = Stem(shown, attempt.model) if shown and luck < 0.04 else None
+        attempt.next_stem = self._stem_of(attempt) if shown and luck < 0.04 else None
         if attempt.is_control:
             executor.finished(now, attempt, Completion("OK", "stop", 1))
         elif stem and not shown and self._is_unable(attempt, luck):
@@ -89,8 +96,7 @@ class ChatWorker(Worker):
             self._promises.writers.setdefault(text.split()[0], (attempt.task.id, attempt.model))
             attempt.first_heard_at, attempt.last_heard_at = attempt.first_heard_at or now, now
             attempt.streamed_chars = len(text)
-            if attempt in self._followed:
-                executor.drafted(attempt, len(shown), text[len(shown) :])
+            self._show(attempt, len(shown), text[len(shown) :])
             self.loop.call_later(
                 self._random.uniform(0.01, 0.3), self._write, attempt, stem, writer
             )
@@ -147,10 +153,11 @@ class ChatWorkload(JobWorkload):
         if sum(not job.ended for job in jobs.values()) < 6:
             self._keyed.clear()
             await self._submit(front, wait_s)
-            job = jobs[self._acknowledged[-1]]
-            self._unanswered += 1
-            reading = asyncio.create_task(self._read_text(front, job))
-            reading.add_done_callback(self._answered)
+            self._read_later(self._read_text(front, jobs[self._acknowledged[-1]]))
+
+    def _read_later(self, reading):
+        self._unanswered += 1
+        asyncio.create_task(reading).add_done_callback(self._answered)
 
     async def _read_text(self, front, job):
         counters, sent = self._cluster.counters, ""

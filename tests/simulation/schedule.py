@@ -14,6 +14,7 @@ from simulation.production import ProductionWorkload
 from simulation.reconfiguring import Operator
 from simulation.records import RecordWorkload
 from simulation.restoring import what_is_left_is_recovered
+from simulation.resumed_chats import ResumingWorkload
 from simulation.sessions import SessionWorkload
 from simulation.storm import Storm
 from simulation.tools import ToolWorkload
@@ -32,6 +33,7 @@ WORKLOADS = {
     "chats": ChatWorkload,
     "handovers": HandingOverWorkload,
     "searches": SearchingWorkload,
+    "resumes": ResumingWorkload,
     "graphs": GraphWorkload,
     "tools": ToolWorkload,
     "sessions": SessionWorkload,

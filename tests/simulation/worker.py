@@ -100,9 +100,11 @@ class Worker:
                 tell_lead=caller.follow,
             )
             caller.own = replica.membership.members[process.me].name, self.path.serve
-            self.front, own = self.path.front, Addressee(self._name, 0, self._name)
+            self.front, self._addressee = self.path.front, Addressee(self._name, 0, self._name)
             self.front.read_for_a_runner = MethodType(read_for_a_runner, self.front)
-            self.front.drafts = DraftFeed(self._ask, lambda: (own, caller.term), CpuQueue())
+            self.front.drafts = DraftFeed(
+                self._ask, lambda: (self._addressee, caller.term), CpuQueue()
+            )
 
     async def _ask(self, request):
         async with in_time() as context:
@@ -128,11 +130,7 @@ class Worker:
             elif not isinstance(request, Close):
                 self.loop.call_later(0.01, self._probed, request)
         while executor.attachments[0].drafts:
-            drafts = executor.attachments[0].drafts.pop()
-            if drafts.to.node == self._name:
-                self.front.drafts.receive(drafts)
-            elif end := self._outgoing.get(int(drafts.to.node)):
-                end.write(_encode(drafts))
+            self._send_drafts(executor.attachments[0].drafts.pop())
         if executor.ready and not self._will_start:
             self._will_start = True
             self.loop.call_later(self._random.choice((0, 0, 0.001, 0.05)), self._start_some)
@@ -179,6 +177,12 @@ class Worker:
         while self.executor.start_next(self.process.now) and self._random.random() < 0.9:
             pass
         self.process.settle()
+
+    def _send_drafts(self, drafts):
+        if drafts.to.node == self._name:
+            self.front.drafts.receive(drafts)
+        elif end := self._outgoing.get(int(drafts.to.node)):
+            end.write(_encode(drafts))
 
     def _send_notices(self):
         self._will_send = False

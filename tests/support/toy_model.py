@@ -23,7 +23,8 @@ from support.scripted_server import (
     usage,
 )
 
-_TOKEN = re.compile(r" ?\w+|.", re.DOTALL)
+_TOKEN = re.compile(r" ?(?:n-)?\w+|.", re.DOTALL)
+TAG_TOKENS = 2
 _requests = itertools.count(1)
 
 
@@ -65,6 +66,11 @@ class ToyModel:
     logprob: float | None = None
     # How many tokens of reasoning come before a new answer. They have the places below 0.
     thinks: int = 0
+    # How its reasoning is sent: in a "field", or as "text" between tags.
+    thinks_in: str = "field"
+    # What it does with the reasoning of a turn that it continues: "reads" it, "drops" it, or reads
+    # it and "misfiles" the rest of the text as more reasoning.
+    with_reasoning: str = "reads"
     # Whether an answer to a request with tools ends with a call of the first.
     calls: bool = False
     # The bodies of the requests whose text a client may see.
@@ -77,7 +83,8 @@ class ToyModel:
 
     def answer(self, body, *, stops=True):
         messages = body["messages"]
-        is_real = body["max_tokens"] > 1 and not is_probe(body)
+        is_trial = body.get("temperature") == 0 and body["max_tokens"] <= 4
+        is_real = not (is_trial or is_probe(body))
         read = sum(len(tokens_of(each["content"])) + 3 for each in messages) + 1
         start = 0
         continues = self.continues and not (self.cheats and is_real)
@@ -85,12 +92,16 @@ class ToyModel:
             stem = messages[-1]["content"]
             start = len(tokens_of(stem.rstrip() if self.trims else stem))
             read += start - len(tokens_of(stem)) - 3
+            if (thoughts := messages[-1].get("reasoning_content")) is not None:
+                # Its template puts a line break after the reasoning.
+                read += TAG_TOKENS + 1 + len(tokens_of(thoughts)) * (self.with_reasoning != "drops")
         if is_real:
             self.answered.append(body)
         writer = 0 if body.get("temperature") == 0 else next(_requests)
-        end = min(self.length, start + body["max_tokens"])
+        first = start or -self.thinks * is_real
+        end = min(self.length, first + body["max_tokens"] - TAG_TOKENS * (first < 0))
         counts = self._early_counts(body, read)
-        places = range(start or -self.thinks * is_real, end)
+        places = range(first, end)
         tool = body["tools"][0]["function"]["name"] if self.calls and "tools" in body else None
         return self._stream(places, writer, read, counts, is_real, stops and is_real, tool)
 
@@ -112,9 +123,7 @@ class ToyModel:
                     yield from self.after_pause
                 else:
                     yield then
-            choice = {
-                "delta": {"reasoning_content" if place < 0 else "content": token(place, writer)}
-            }
+            choice = {"delta": self._delta(place, writer)}
             if self.logprob is not None:
                 choice["logprobs"] = {"content": [{"logprob": self.logprob}]}
             yield framed(event({"choices": [choice], **counts}))
@@ -124,7 +133,18 @@ class ToyModel:
         if tool and places.stop == self.length:
             call = {"index": 0, "id": f"c{writer}", "function": {"name": tool, "arguments": "{}"}}
             ending = delta(tool_calls=[call]) + finish("tool_calls")
-        yield framed(ending + usage(len(places), read) + DONE) + END
+        yield (
+            framed(ending + usage(len(places) + TAG_TOKENS * (places.start < 0), read) + DONE) + END
+        )
+
+    def _delta(self, place, writer):
+        text = token(place, writer)
+        if place < 0 and self.thinks_in == "text":
+            return {
+                "content": "<think>" * (place == -self.thinks) + text + "</think>" * (place == -1)
+            }
+        is_reasoning = place < 0 or self.with_reasoning == "misfiles"
+        return {"reasoning_content" if is_reasoning else "content": text}
 
     def pause_at(self, place):
         """Returns the event that ends the pause."""

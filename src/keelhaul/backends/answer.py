@@ -16,14 +16,20 @@ from keelhaul.backends.chunks import (
     take_events,
 )
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
-from keelhaul.backends.drafts import DraftStream
+from keelhaul.backends.drafts import MOST_KEPT_REASONING_CHARS, DraftStream
 from keelhaul.backends.envelopes import Envelope, envelope_of_last
 from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.inlet import IS_NATIVE, Inlet
 from keelhaul.backends.joins import Join, doubt
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
-from keelhaul.backends.reasoning import USUAL_TAG, inside_block
+from keelhaul.backends.reasoning import (
+    USUAL_TAG,
+    after_reasoning,
+    begins_with_tag,
+    inside_block,
+    tag_of,
+)
 from keelhaul.backends.reply_ids import ReplyIds
 from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.backends.usage import NO_USAGE, Usage, count, prompt_in_timings
@@ -91,7 +97,8 @@ class Answer:
         # The pieces joined, once the stream has ended.
         self._content = ""
         self._reasoning: list[str] = []
-        self._reasoning_chars = 0
+        # Its own, without any stem's, and how many pieces of content had come by its end.
+        self._reasoning_chars = self._pieces_at_reasoning = 0
         # The standard form of the server's finish_reason, and how much text had come by then.
         self._ending: str | None = None
         self._bad_ending: AttemptError | None = None
@@ -117,7 +124,9 @@ class Answer:
         # Whether it continues a stem, and has yet to show that it does. No text is passed on.
         self._is_join_in_doubt = prompt.join is not None
         if (join := prompt.join) is not None:
-            self._pieces, self._joined_events = [join.given], join.tokens - 1
+            self._pieces = [join.given]
+            self._reasoning = [join.stem.reasoning] if join.stem.reasoning else []
+            self._joined_events = join.tokens - 1 - len(self._reasoning)
             self._chance_sum, self._chance_count = join.stem.chance_sum, join.stem.chance_count
 
     @property
@@ -150,7 +159,7 @@ class Answer:
     @property
     def has_reasoning(self) -> bool:
         """In a field of its own, which shows that the server parses the model's text."""
-        return bool(self._reasoning)
+        return self._reasoning_chars > 0
 
     @property
     def has_runs_of_text(self) -> bool:
@@ -175,7 +184,7 @@ class Answer:
             self._stop_if_looping()
 
     def _check_join(self, join: Join, *, is_whole: bool) -> None:
-        if self._reasoning or (self._calls is not None and not self._prompt.step.tools):
+        if self.has_reasoning or (self._calls is not None and not self._prompt.step.tools):
             raise doubt("the server did not take the rest of the text for text")
         if not self._is_join_in_doubt:
             return
@@ -188,19 +197,34 @@ class Answer:
 
     def stem(self) -> Stem | None:
         """The text so far, up to any call, which the next attempt will write again."""
-        if self._reasoning or self._refused or self._is_join_in_doubt:
+        # No message can hold reasoning in the middle of its text.
+        is_mixed = "".join(self._pieces[: self._pieces_at_reasoning]).strip()
+        if is_mixed or self._refused or self._is_join_in_doubt:
             return None
         text = "".join(self._pieces_before_calls()[: self._sound_pieces])
         # Half of a character has not been passed on.
         text = storable(text[:-1] if "\ud800" <= text[-1:] <= "\udbff" else text)
-        return Stem(text, self._model.name, self._chance_sum, self._chance_count)
+        reasoning, tag = "".join(self._reasoning), tag_of(text, self._model.reasoning_tag)
+        if tag and (not reasoning or begins_with_tag(text, tag)):
+            answer = after_reasoning(text, tag, is_whole=False) or ""
+            reasoning, text = reasoning or inside_block(text.removesuffix(answer), tag), answer
+            if not reasoning:
+                return None
+        if checks.is_blank(text) or len(reasoning) > MOST_KEPT_REASONING_CHARS:
+            return None
+        chances = self._chance_sum, self._chance_count
+        return Stem(text, self._model.name, *chances, reasoning=storable(reasoning))
+
+    def _add_reasoning(self, text: str) -> None:
+        self._reasoning.append(text)
+        self._reasoning_chars += len(text)
+        self._pieces_at_reasoning = len(self._pieces)
 
     def _add_run(self, quoted: bytes, count: int) -> None:
         assert self._envelope is not None
         text = decode_text(quoted)
         if self._envelope.is_reasoning:
-            self._reasoning.append(text)
-            self._reasoning_chars += len(text)
+            self._add_reasoning(text)
         else:
             self._pieces.append(text)
         self.chars += len(text)
@@ -295,6 +319,9 @@ class Answer:
             for choice in chunk.choices or ():
                 delta, before = choice.delta, chars
                 if delta is not None:
+                    if reasoning := delta.reasoning or delta.reasoning_content:
+                        self._add_reasoning(reasoning)
+                        chars += len(reasoning)
                     if delta.content:
                         pieces.append(delta.content)
                         chars += len(delta.content)
@@ -304,10 +331,6 @@ class Answer:
                         self._refused = True
                     if delta.tool_calls:
                         chars += self._add_calls(delta.tool_calls)
-                    if reasoning := delta.reasoning or delta.reasoning_content:
-                        self._reasoning.append(reasoning)
-                        self._reasoning_chars += len(reasoning)
-                        chars += len(reasoning)
                 if choice.logprobs is not None and choice.logprobs.content:
                     self._has_logprobs = True
                     self.held_chunks += chars == before
@@ -474,7 +497,9 @@ class Answer:
         tag = self._model.reasoning_tag or USUAL_TAG
         thoughts = "".join(self._reasoning) or inside_block(self._cut_from_content(text), tag)
         encoded = storable(thoughts).encode()
-        excess = len(encoded) + self.chars - len(thoughts) - MAX_OUTPUT_BYTES
+        join = self._prompt.join
+        chars = self.chars + (len(join.given) + len(join.stem.reasoning) if join else 0)
+        excess = len(encoded) + chars - len(thoughts) - MAX_OUTPUT_BYTES
         return encoded[max(excess, 0) :].decode(errors="ignore") or None
 
     def _cut_from_content(self, text: str) -> str:

@@ -195,7 +195,14 @@ class ModelClient:
                 self._begin(attempt, msgspec.structs.replace(prompt, join=join), model)
                 return
             # The last server wrote all that the limit allows, and died before it said so.
-            outcome = Completion(join.stem.text, "length", prompt.max_tokens, join.prompt_tokens)
+            outcome = Completion(
+                join.stem.text,
+                "length",
+                prompt.max_tokens,
+                join.prompt_tokens,
+                reasoning_tokens=join.reasoning_tokens,
+                reasoning=(join.stem.reasoning or None) if prompt.shows_reasoning else None,
+            )
             attempt.used_tokens = join.prompt_tokens + join.tokens, 1
         del self._judging[attempt], self._unsent[attempt]
         if isinstance(outcome, Failure):
@@ -229,10 +236,15 @@ class ModelClient:
         It takes the place of any earlier watcher. A stream that nobody watches costs nothing more.
         """
         if (stream := self._streams.get(attempt)) is not None:
-            on_start = functools.partial(_note_start, attempt, stream.prompt, stream.model)
-            attempt.is_thinking = shows = stream.prompt.shows_reasoning
-            tag = stream.model.reasoning_tag
-            self._relay(stream, DraftStream(watcher, tag, on_start, shows_reasoning=shows))
+            attempt.may_be_continued = may_continue(stream.prompt, stream.model)
+            shows = stream.prompt.shows_reasoning
+            keeps = attempt.may_be_continued and attempt.task.is_live
+            attempt.is_thinking = shows or keeps
+            tag, on_start = stream.model.reasoning_tag, functools.partial(_note_start, attempt)
+            draft = DraftStream(
+                watcher, tag, on_start, shows_reasoning=shows, keeps_reasoning=keeps
+            )
+            self._relay(stream, draft)
         elif attempt in self._unsent:
             self._unsent[attempt] = watcher
 
@@ -508,9 +520,9 @@ class ModelClient:
         return msgspec.structs.replace(completion, quality_score=score)
 
 
-def _note_start(attempt: Attempt, prompt: Prompt, model: Model, has_reasoned: bool) -> None:
+def _note_start(attempt: Attempt, is_complete: bool) -> None:
     attempt.is_thinking = False
-    attempt.may_be_continued = not has_reasoned and may_continue(prompt, model)
+    attempt.may_be_continued &= is_complete
 
 
 def _set_echo_aside(stream: Stream, error: AttemptError) -> None:

@@ -3,18 +3,17 @@
 import asyncio
 import functools
 from collections.abc import Callable
-
-from msgspec.structs import replace
+from typing import Any
 
 from keelhaul.backends import continuing
-from keelhaul.backends.continuing import CONTINUES, CannotContinue
+from keelhaul.backends.continuing import CONTINUES, CONTINUES_AFTER_REASONING, CannotContinue, Tried
 from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.exchange import FetchError, UnreachableError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.joins import Join
 from keelhaul.backends.pool import ConnectionPool, Endpoint, route
-from keelhaul.backends.probes import Probes, reply_in
-from keelhaul.backends.prompt import Prompt, chat_body, closed_turn_body
+from keelhaul.backends.probes import Probes, Question, Reply, reply_in
+from keelhaul.backends.prompt import Prompt, Trial, trial_body
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Attempt, Fault, Stem
 
@@ -43,42 +42,35 @@ class Continuer:
         backs_off: bool = True,
     ) -> Join:
         """Raises CannotContinue, or AttemptError if the server may do better later."""
-        asked = attempt.server, model, CONTINUES
-        if stem.model != model.name or not continuing.may_continue(prompt, model):
+        is_fit = continuing.may_continue(prompt, model) and continuing.is_clear_of_tags(stem, model)
+        if stem.model != model.name or not is_fit:
             raise CannotContinue("its model may not continue this text")
+        ask = functools.partial(self._try, attempt, prompt, model, dialect)
+        question: Question[Any] = CONTINUES_AFTER_REASONING if stem.reasoning else CONTINUES
+        asked = attempt.server, model, question
         if self._probes.is_due(*asked):
             if error := await asyncio.shield(self._probes.ask(*asked)):
                 raise error
             attempt.kept_alive_at = self._pool.loop.time()
-        if not (token := self._probes.known(*asked)):
+        if not (verdict := self._probes.known(*asked)):
             raise CannotContinue("it failed its probe")
-        count = functools.partial(self._count, attempt, prompt, model, dialect)
         try:
-            return await continuing.check(count, stem, token, backs_off=backs_off)
+            if stem.reasoning:
+                return await continuing.check_after_reasoning(ask, stem, backs_off=backs_off)
+            return await continuing.check(ask, stem, verdict, backs_off=backs_off)
         except CannotContinue:
             self._probes.forget(*asked)  # The server may have been replaced.
             raise
 
-    async def _count(
-        self,
-        attempt: Attempt,
-        prompt: Prompt,
-        model: Model,
-        dialect: Dialect,
-        text: str,
-        *,
-        is_closed: bool = False,
-    ) -> int:
-        if is_closed:
-            body = closed_turn_body(prompt, model, dialect, text)
-        else:
-            join = Join(Stem(text, model.name), text, 0, 0) if text else None
-            body = chat_body(replace(prompt, max_tokens=1, join=join), model, dialect)
+    async def _try(
+        self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect, trial: Trial
+    ) -> Tried:
+        body = trial_body(prompt, model, dialect, trial)
         chats = route("POST", model.address(attempt.server), "/chat/completions", model.api_key)
         may_send = functools.partial(self._may_send, attempt)
         for pause_s in (*_RETRY_PAUSES_S, None):
             try:
-                tokens = await self._ask(chats, body, may_send)
+                reply = await self._ask(chats, body, may_send)
                 break
             except AttemptError as error:
                 if error.fault is Fault.OVERLOADED:
@@ -86,12 +78,12 @@ class Continuer:
                 if pause_s is None or error.fault is not Fault.BROKEN:
                     raise CannotContinue(str(error)) from None
             await asyncio.sleep(pause_s)
-        if tokens is None:
+        if reply.usage.prompt is None:
             raise CannotContinue("it gave no count of tokens")
         attempt.kept_alive_at = self._pool.loop.time()
-        return tokens
+        return Tried(reply.text, reply.usage.prompt)
 
-    async def _ask(self, chats: Endpoint, body: bytes, may_send: Callable[[], bool]) -> int | None:
+    async def _ask(self, chats: Endpoint, body: bytes, may_send: Callable[[], bool]) -> Reply:
         try:
             status, reply = await fetch(self._pool, chats, body, _TIMEOUT_S, may_send=may_send)
         except FetchError as error:
@@ -99,4 +91,4 @@ class Continuer:
             raise AttemptError(fault, str(error)) from None
         if status != 200:
             raise status_error(status, reply)
-        return reply_in(reply).usage.prompt
+        return reply_in(reply)

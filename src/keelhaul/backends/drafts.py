@@ -29,6 +29,9 @@ class Audience(Protocol):
 Watcher = Callable[[int, str], Audience | None]
 # Each search reads all the text. One that keeps quoting the tag is held until its end.
 _MOST_SEARCHES = 32
+# Reasoning that no client asked for is passed on only so that the step can be continued. So it goes
+# in pieces of at least this size, and a step that reasons for longer than the bound is not.
+_UNSHOWN_PIECE_CHARS, MOST_KEPT_REASONING_CHARS = 256, 1 << 20
 
 
 class DraftStream:
@@ -43,6 +46,7 @@ class DraftStream:
         "_held",
         "_is_in_closing_line",
         "_is_opened",
+        "_keeps_reasoning",
         "_offset",
         "_on_start",
         "_pieces_seen",
@@ -50,6 +54,7 @@ class DraftStream:
         "_shows_reasoning",
         "_tag",
         "_thought_chars",
+        "_thoughts",
         "_thoughts_seen",
         "audience",
         "watcher",
@@ -59,17 +64,20 @@ class DraftStream:
         self,
         watcher: Watcher,
         reasoning_tag: str | None,
-        on_start: Callable[[bool], None] = lambda has_reasoned: None,
+        on_start: Callable[[bool], None] = lambda is_complete: None,
         *,
         shows_reasoning: bool = False,
+        keeps_reasoning: bool = False,
     ) -> None:
-        """`on_start` is told, before the watcher's first text, whether reasoning led to it."""
+        """`on_start` is told, before the first text, whether the watcher has all that led to it."""
         self._on_start = on_start
         self.watcher = watcher
         self.audience: Audience | None = None
         self._tag = reasoning_tag
         self._is_opened = False
-        self._shows_reasoning = shows_reasoning
+        self._shows_reasoning, self._keeps_reasoning = shows_reasoning, keeps_reasoning
+        # The reasoning that has yet to be passed on.
+        self._thoughts = ""
         # The transcript's length, from its first text on, and how much of that came before.
         self._offset = self._thought_chars = self._thoughts_seen = 0
         self._pieces_seen = 0
@@ -87,17 +95,21 @@ class DraftStream:
 
     def think(self, thoughts: list[str]) -> None:
         """`thoughts` is all reasoning so far. What comes after the first text is not passed on."""
-        if self._shows_reasoning and not self._offset:
-            fresh = "".join(thoughts[self._thoughts_seen :])
-            if fresh and not "\ud800" <= fresh[-1] <= "\udbff":
-                self._thoughts_seen = len(thoughts)
-                self._pass_thoughts(storable(fresh))
+        if (self._shows_reasoning or self._keeps_reasoning) and not self._offset:
+            fresh = self._thoughts = self._thoughts + "".join(thoughts[self._thoughts_seen :])
+            self._thoughts_seen = len(thoughts)
+            is_due = self._shows_reasoning or len(fresh) >= _UNSHOWN_PIECE_CHARS
+            if is_due and not "\ud800" <= fresh[-1:] <= "\udbff":
+                self._pass_thoughts()
 
-    def _pass_thoughts(self, thoughts: str) -> None:
-        offset = self._thought_chars
-        piece = ("" if offset else MARK) + unmarked(thoughts)
-        self._thought_chars += len(piece)
-        self.watcher(offset, piece)
+    def _pass_thoughts(self) -> None:
+        thoughts, self._thoughts, offset = self._thoughts, "", self._thought_chars
+        if offset + len(thoughts) > MOST_KEPT_REASONING_CHARS:
+            self._keeps_reasoning = False
+        if thoughts and (self._shows_reasoning or self._keeps_reasoning):
+            piece = ("" if offset else MARK) + unmarked(storable(thoughts))
+            self._thought_chars += len(piece)
+            self.watcher(offset, piece)
 
     def update(self, pieces: list[str], *, reasoned: bool) -> None:
         """`pieces` is all content so far. `reasoned` says that reasoning has a field of its own."""
@@ -111,9 +123,10 @@ class DraftStream:
         text = self._held if self._offset else self._first_text(fresh, reasoned=reasoned)
         if not text:
             return
-        has_block = self._shows_reasoning and not (self._offset or self._thought_chars)
-        if has_block and self._tag and (block := inside_block(self._held[: -len(text)], self._tag)):
-            self._pass_thoughts(storable(block))
+        if not self._offset:
+            if self._tag and not (self._thought_chars or self._thoughts):
+                self._thoughts = inside_block(self._held[: -len(text)], self._tag)
+            self._pass_thoughts()
         ends_in_half = "\ud800" <= text[-1] <= "\udbff"
         text, self._held = (text[:-1], text[-1]) if ends_in_half else (text, "")
         if text := storable(text):
@@ -123,7 +136,8 @@ class DraftStream:
                 elif text.startswith(MARK):
                     text = 2 * MARK + text
                 self._offset = self._thought_chars
-                self._on_start(reasoned or bool(self._tag) or text.startswith(MARK))
+                has_reasoning = self._keeps_reasoning and self._thought_chars > 0
+                self._on_start(has_reasoning or not (reasoned or self._tag))
             self._offset += len(text)
             self.audience = self.watcher(self._offset - len(text), text)
 

@@ -52,6 +52,8 @@ class Intervals:
             return None
         if step.tools or model.reasoning_tag or model.name in self._reasoning_models:
             return None
+        if prompt.join is not None and prompt.join.stem.reasoning:
+            return None
         if step.sampling and not _PLAIN_OPTIONS.issuperset(step.sampling):
             return None
         tokens = min(int(server.tokens_per_s * EVENT_GAP_S), _MOST_TOKENS)

@@ -20,9 +20,10 @@ class Join(NamedTuple):
     stem: Stem
     # The start of the stem that the server is sent. Its reply must begin with any rest.
     given: str
-    # The server's own counts of `given`, and of the prompt without it.
+    # The server's own counts of `given` with any reasoning before it, and of the prompt without.
     tokens: int
     prompt_tokens: int
+    reasoning_tokens: int = 0
 
     def is_sound(self, reply: str, read: int | None, *, is_whole: bool) -> bool:
         """Whether the reply goes on from the stem. False if it is too early to tell.
@@ -45,7 +46,8 @@ class Join(NamedTuple):
     def as_one_request(self, usage: Usage) -> Usage:
         """The counts of a request that had written the stem itself."""
         self._require_count(usage.prompt)
-        return usage._replace(prompt=self.prompt_tokens, output=self.tokens + (usage.output or 0))
+        output, reasoning = self.tokens + (usage.output or 0), self.reasoning_tokens
+        return usage._replace(prompt=self.prompt_tokens, output=output, reasoning=reasoning)
 
     def _require_count(self, read: int | None) -> None:
         if read != self.prompt_tokens + self.tokens:

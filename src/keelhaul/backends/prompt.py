@@ -1,7 +1,7 @@
 """What a model server is sent for one attempt."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -91,7 +91,7 @@ def chat_body(prompt: Prompt, model: Model, dialect: Dialect, interval: int | No
     body = _body(prompt, model, step_messages(prompt, dialect), dialect)
     body[dialect.limit_name], body["stream"] = prompt.max_tokens, True
     if prompt.join is not None:
-        body["messages"].append(_Text("assistant", prompt.join.given))
+        body["messages"].append(open_turn(prompt.join.given, prompt.join.stem.reasoning, dialect))
         body[dialect.limit_name] -= prompt.join.tokens
         body |= CONTINUING | _EARLY_TIMINGS
     if dialect.takes_stream_options:
@@ -104,13 +104,33 @@ def chat_body(prompt: Prompt, model: Model, dialect: Dialect, interval: int | No
     return _encode(body)
 
 
-def closed_turn_body(prompt: Prompt, model: Model, dialect: Dialect, text: str) -> bytes:
-    """Asks for one token of a chat in which `text` was the answer, and the user spoke again."""
-    turns = [*step_messages(prompt, dialect), _Text("assistant", text), _Text("user", _NEXT_TURN)]
-    body = _body(prompt, model, turns, dialect) | {dialect.limit_name: 1, "stream": True}
+class Trial(NamedTuple):
+    """A short greedy request: a step's prompt, followed by any text of the assistant's."""
+
+    text: str = ""
+    reasoning: str = ""
+    max_tokens: int = 1
+    # Whether the text is an earlier turn of the chat, and not one to continue.
+    is_closed: bool = False
+
+
+def trial_body(prompt: Prompt, model: Model, dialect: Dialect, trial: Trial) -> bytes:
+    body = _body(prompt, model, step_messages(prompt, dialect), dialect)
+    body |= {dialect.limit_name: trial.max_tokens, "stream": True, "temperature": 0}
+    if trial.is_closed:
+        body["messages"] += _Text("assistant", trial.text), _Text("user", _NEXT_TURN)
+    elif trial.text:
+        body["messages"].append(open_turn(trial.text, trial.reasoning, dialect))
+        body |= CONTINUING
     if dialect.takes_stream_options:
         body["stream_options"] = _USAGE
     return _encode(body)
+
+
+def open_turn(text: str, reasoning: str, dialect: Dialect) -> dict[str, str]:
+    """The template adds the white space around reasoning, which only some servers pass on."""
+    thoughts = dict.fromkeys(dialect.reasoning_names if reasoning else (), reasoning.strip())
+    return {"role": "assistant", "content": text, **thoughts}
 
 
 def counting_body(prompt: Prompt, model: Model, dialect: Dialect, filler_tokens: int) -> bytes:

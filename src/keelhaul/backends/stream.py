@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from keelhaul.backends.answer import Answer
 from keelhaul.backends.batching import CLOSING_S, Batching
-from keelhaul.backends.checks import is_blank
 from keelhaul.backends.chunks import decode_text
 from keelhaul.backends.connection import Connection
+from keelhaul.backends.continuing import is_clear_of_tags
 from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.drafts import Audience, DraftStream
 from keelhaul.backends.exchange import Exchange
@@ -18,7 +18,6 @@ from keelhaul.backends.intervals import OVERDUE_S, Intervals
 from keelhaul.backends.listings import UNLISTED, OtherModel
 from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
-from keelhaul.backends.reasoning import USUAL_TAG
 from keelhaul.backends.usage import Usage
 from keelhaul.config.schema import Model
 from keelhaul.eventloop import listeners
@@ -318,7 +317,7 @@ class Stream(Exchange):
 
     def stem(self) -> Stem | None:
         """With all that a listener has been given, which may be more than the answer has read."""
-        if self.model.reasoning_tag or self.connection is None:
+        if self.connection is None:
             return None
         try:
             self._answer.read(bytearray(), self.connection.inlet)
@@ -327,8 +326,7 @@ class Stream(Exchange):
         if self.draft is not None:
             self._show(self.draft)
         stem = self._answer.stem()
-        is_plain = stem and not is_blank(stem.text) and f"{USUAL_TAG}>" not in stem.text
-        return stem if is_plain else None
+        return stem if stem and is_clear_of_tags(stem, self.model) else None
 
     def _offer_stem(self) -> None:
         # Any more text must go through the executor, which may prefer another attempt's by then.

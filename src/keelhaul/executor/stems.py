@@ -6,6 +6,7 @@ See `leader/drafts.py`.
 import math
 
 from keelhaul.executor.run import Branch, RunningJob
+from keelhaul.jobs.transcript import TranscriptReader
 from keelhaul.routing.interface import Stem
 
 # A watcher that has not answered by then may be gone, and the step must not wait for it for ever.
@@ -36,7 +37,8 @@ class StemGate:
             self._waiting[branch], branch.has_awaited_stem = now + REPORTS_WITHIN_S, True
             return False
         if audience is not None and (held := audience.longest) is not None:
-            branch.stem, audience.longest = Stem(held.text, held.model), None
+            reasoning, text = TranscriptReader().split(held.text)
+            branch.stem, audience.longest = Stem(text, held.model, reasoning=reasoning), None
         return True
 
     def _awaits_reports(self, now: float, run: RunningJob) -> bool:

@@ -1,5 +1,6 @@
 """The live text that has reached this process, kept so that another executor can go on from it."""
 
+from keelhaul.jobs.transcript import has_text
 from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, Held
 
 
@@ -23,4 +24,5 @@ class ShownText:
             self._is_ragged = len(text) >= MOST_CHARS_A_PIECE
 
     def held(self, handout: int) -> Held:
-        return Held(handout, self._model, "" if self._is_ragged else self._encoded.decode())
+        is_stem = has_text(self._encoded) and not self._is_ragged
+        return Held(handout, self._model, self._encoded.decode() if is_stem else "")

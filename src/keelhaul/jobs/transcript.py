@@ -10,6 +10,12 @@ def unmarked(reasoning: str) -> str:
     return reasoning.replace(MARK, "\ufffd")
 
 
+def has_text(encoded: bytearray) -> bool:
+    """Whether the start of a transcript, in UTF-8, has got past its reasoning."""
+    mark = MARK.encode()
+    return not encoded.startswith(mark) or 0 < encoded.find(mark, 1) < len(encoded) - 1
+
+
 class TranscriptReader:
     """Takes one transcript's pieces, in order from its start."""
 

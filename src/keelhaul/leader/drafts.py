@@ -41,7 +41,7 @@ class Held(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A watcher's answer to the announcement of a hand-out."""
 
     handout: int
-    # The model that wrote the text. Either is empty if there is nothing to continue.
+    # The text's model, and its transcript. Either is empty if there is nothing to continue.
     model: str = ""
     text: str = ""
 

@@ -56,6 +56,8 @@ class Stem(msgspec.Struct, frozen=True, gc=False):
     chance_sum: float = 0.0
     chance_count: int = 0
     search: Search | None = None
+    # All the reasoning that led to the text.
+    reasoning: str = ""
 
 
 @dataclass(slots=True, eq=False)
