@@ -117,6 +117,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Fewer events, fewer reads, and a small module in C](fewer-reads.md)
 - [A native reader for streams, and a direct relay](native-reader.md)
 - [Continuing a live step from its stem](continuing.md)
+- [Continuing a text that follows reasoning](continuing-after-reasoning.md)
 - [Showing reasoning, and resuming a stream](resuming-streams.md)
 - [Planned stops that throw nothing away](planned-stops.md)
 - [Lending slots between partitions and executors](lending-slots.md)

@@ -130,9 +130,7 @@ Two llama.cpp servers ran SmolLM2-135M at 16 bits behind three nodes. Two greedy
 
 ## Left for later
 
-- Steps with tools that have shown only text, reasoning, and formats.
-- Handing a flowing stream over in a planned stop. `Attempt.next_stem` is only set at a pause or a failure.
+- Formats. Text after reasoning has [its own entry](continuing-after-reasoning.md).
 - A count that meets a passing error rules its server out for that stem, and is not tried again.
 - A continuation with a wrong count costs the step an attempt, though another server at that address might do.
-- A keyed chat that runs in its client's own process has only one copy of its text.
 - A stem that a watcher has only in part, cut at a piece's limit of 16,384 characters, is not reported, since it may end inside a token.

@@ -82,17 +82,19 @@ def require_unbroken(m, chat, node, reasoning_tokens=0):
     assert is_whole(chat.text[: committed["stem_chars"]], CUT)
 
 
-@pytest.mark.parametrize("fault", [CLOSE, HANG])
+@pytest.mark.parametrize("fault", [CLOSE, pytest.param(HANG, marks=pytest.mark.slow)])
 def test_a_chat_outlives_its_server(cluster, fault):
     require_unbroken(cluster[0], begin(cluster, fault), "n1")
 
 
+@pytest.mark.slow
 def test_no_text_comes_from_a_server_that_would_start_again(cluster):
     (chat := begin(cluster, CLOSE, continues=False)).join(60)
     assert is_whole(chat.text, CUT) and "had begun to stream" in chat.error.message
     assert len(cluster[1].answered) == 1
 
 
+@pytest.mark.slow
 def test_a_chat_moves_to_an_executor_whose_servers_can_continue(tmp_path):
     """Each executor holds two servers. The first two that are asked to continue cannot."""
     able, unable = ToyModel(LENGTH), ToyModel(LENGTH, continues=False, after_pause=(CLOSE,))
@@ -120,6 +122,7 @@ def test_a_chat_moves_to_an_executor_whose_servers_can_continue(tmp_path):
 @pytest.mark.parametrize(
     ("fault", "thinks"), [("pause", 0), ("stop", 0), ("kill", 0), ("kill", 40)]
 )
+@pytest.mark.slow
 def test_a_chat_outlives_its_executor(cluster, fault, thinks):
     """The lost executor's request is still open. One that was paused wakes to more of its text.
 

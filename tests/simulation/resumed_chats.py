@@ -128,6 +128,16 @@ class ResumingWorkload(ChatWorkload):
         else:
             await super()._chat(front, wait_s)
 
+    def _kill_both_now_and_then(self, front, client):
+        """The storm seldom kills a machine just when it has both a client and its step."""
+        cluster = self._cluster
+        (process,) = (each for each in cluster.running() if each.application.front is front)
+        has_both = any(
+            run.id == client.job.id for run in process.application.executor.runs.values()
+        )
+        if has_both and client.sent and self._random.random() < 0.1:
+            cluster.timeline.after(0, cluster.storm.crash_alone, process)
+
     async def _read_text(self, front, job):
         await self._narrate(front, _Client(job))
 
@@ -145,6 +155,7 @@ class ResumingWorkload(ChatWorkload):
                         client.read(narrator.add(draft.text))
                         holds = client.sent in self.written
                         require(holds, "a client is sent no spliced text", job.id, client.sent)
+                        self._kill_both_now_and_then(front, client)
         except asyncio.CancelledError:
             self.cut_off[job.id] = client
             raise

@@ -72,7 +72,9 @@ def run_schedule(size, seed, workload="records", trace=None):
     if trace is not None:
         trace(setup)
     cluster = Cluster(setup, random, WORKLOADS[workload], trace)
-    storm = Storm(cluster, loses_any_disks=ending is endings.waits_rather_than_loses)
+    storm = cluster.storm = Storm(
+        cluster, loses_any_disks=ending is endings.waits_rather_than_loses
+    )
     operator = Operator(cluster) if workload == "changes" else None
     try:
         cluster.timeline.run(random.uniform(3, 16 if operator else 8) * setup.storm_unit_s)

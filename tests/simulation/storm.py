@@ -43,6 +43,12 @@ class Storm:
         while self._undos:
             self._undo(self._undos[0])
 
+    def crash_alone(self, process):
+        """For a workload that knows the worst moment."""
+        cluster = self._cluster
+        if self._raging and process.alive and len(cluster.running()) == len(cluster.nodes):
+            self._crash(process.node)
+
     def _strike(self):
         if not self._raging:
             return
