@@ -126,7 +126,8 @@ def main():
             with LocalCluster(path, Path(scratch, "data")) as cluster:
                 cluster.start()
                 cluster.wait_ready()
-                for call in CALLS:
+                # With a tool on offer, the forced reasoning does not end.
+                for call in CALLS[:1] if "reasoning" in sys.argv else CALLS:
                     unbroken, plain = answer(cluster, servers, call, None)
                     for fault in FAULTS:
                         text, step = answer(cluster, servers, call, fault)
