@@ -12,4 +12,6 @@
 
 **Limit.** An executor that is stopping or unfit still loses all its slots. So does one in a pool with fewer slots than partitions, where all leaders must choose the same process.
 
+A graph also moved with no need just after a runner joined, because a job counted for every model until its executor had said which it needs. The dealer now waits for that, which takes up to a second.
+
 **Still open.** No fix of these was built. An executor that stops would have to start steps which its drain may not outlast, and an unfit one cannot use the slots. Either needs a job that runs on two executors, or its long step redone. With a scarce model, the leaders would have to agree on when the old process may go. Both test files have an expected failure for this, but none for the unfit executor. Since J145, a graph also waits if new jobs need its executor's slots.

@@ -146,8 +146,7 @@ def test_an_executor_keeps_no_slots_for_a_graph_that_new_jobs_need(
         (12, 2, False),
         (16, 0, True),
         (16, 2, True),
-        # Until the executors have said which models their steps need, a job counts for every model.
-        pytest.param(12, 0, False, marks=open_bug("J82", "the graph moved")),
+        (12, 0, False),
     ],
 )
 def test_a_graph_leaves_idle_no_slots_of_a_model_that_it_does_not_use(

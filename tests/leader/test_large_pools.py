@@ -1,3 +1,4 @@
+from random import Random
 from unittest.mock import Mock
 
 import pytest
@@ -7,6 +8,7 @@ from keelhaul.config.schema import Model
 from keelhaul.jobs.records import Accepted
 from keelhaul.leader import dealer
 from keelhaul.leader.attached import Attached
+from keelhaul.leader.homes import Homes
 from keelhaul.leader.job import OFFERED, LiveJob
 from keelhaul.leader.placer import Placer
 from keelhaul.leader.protocol import Attach, Load, Pool, Profile, Status, digest_of, listing_of
@@ -76,6 +78,44 @@ def test_a_small_pool_is_spread_over_three_machines_unless_it_is_tiny(slots, mac
     assert all(holder.profile.worker for holder in holders)
 
 
+def placers_of(holders):
+    placers = [Placer(number, 16, Counters()) for number in range(16)]
+    for placer in placers:
+        for number, profile in enumerate(runners(holders)):
+            placer.holders[number] = executor = Attached(number, profile, number, Status(), 0.0)
+            executor.load = Load(working_slots=1000)
+        placer.review_holders()
+    return placers
+
+
+def new_job(tenant="t", affinity=0):
+    job = LiveJob.of(Accepted(b"", "", tenant, 0.0, b"x", 900.0, 60.0), 0, 0.0, OFFERED)
+    job.affinity = affinity
+    return job
+
+
+def test_only_a_tenant_that_hardly_repeats_its_prompts_gives_up_their_homes():
+    def place(tenant, affinity, rereading_s=0.0):
+        job = new_job(tenant, affinity)
+        job.rereading_s = rereading_s
+        return placer.next_in_turn(job)
+
+    def home(affinity):
+        return next(homes.of(affinity))
+
+    placer, random = placers_of(240)[3], Random(1)
+    homes, once, again = Homes(placer.holders.values()), [], []
+    for number in range(2000):
+        once.append((affinity := random.getrandbits(32), place("once", affinity)))
+        # Of 16 leaders, one sees so few of the repeats where every third prompt is one.
+        again.append(again[-1] if number % 50 == 49 else random.getrandbits(32))
+        assert place("again", again[-1]) is home(again[-1])
+    assert all(executor is home(affinity) for affinity, executor in once[:900])
+    assert len({executor for _, executor in once[1000:]}) == 30
+    assert all(place("once", n << 20, rereading_s=1.0) is home(n << 20) for n in range(1, 20))
+    assert all(place("once", affinity) is home(affinity) for affinity, _ in once[-3:])
+
+
 @pytest.mark.parametrize(("holders", "busiest_partition"), [(240, 1), (50, 1), (240, 8)])
 def test_each_partition_keeps_to_a_few_holders_and_all_are_evenly_used(holders, busiest_partition):
     def place(number):
@@ -83,11 +123,7 @@ def test_each_partition_keeps_to_a_few_holders_and_all_are_evenly_used(holders, 
         executor.jobs[len(executor.jobs)] = job
         placers[number].note_placed(executor, job)
 
-    job = LiveJob.of(Accepted(b"", "", "t", 0.0, b"x", 900.0, 60.0), 0, 0.0, OFFERED)
-    placers = [Placer(number, 16, Counters()) for number in range(16)]
-    for placer in placers:
-        for number, profile in enumerate(runners(holders)):
-            placer.holders[number] = Attached(number, profile, number, Status(), 0.0)
+    job, placers = new_job(), placers_of(holders)
     totals = [0] * holders
     for _ in range(40):
         for number, placer in enumerate(placers):

@@ -5,6 +5,7 @@ import sys
 import unicodedata
 
 import msgspec
+import numpy as np
 
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.faults import AttemptError
@@ -41,8 +42,9 @@ def most_prompt_tokens(inputs: Inputs, model: Model) -> int:
     tokens = len(body := chat_body(prompt, model, USUAL))
     if not body.isascii():
         # Some tokenizers first spell out ligatures and the like.
-        others = body.translate(None, _ASCII).decode()
-        tokens += sum(others.translate(_growth_by_character()).encode())
+        others = body.translate(None, _ASCII).decode().encode("utf-32-le")
+        growth = np.frombuffer(_growth_by_character(), np.uint8)
+        tokens += int(growth.take(np.frombuffer(others, "<u4")).sum())
     if step.tools or step.response_format:
         # Servers write schemas out again, with spaces and indents.
         tokens += _TOOLS_TOKENS + len(msgspec.json.encode([step.tools, step.response_format]))

@@ -2,7 +2,9 @@
 
 import heapq
 import math
+from bisect import bisect
 from collections.abc import Collection
+from itertools import accumulate
 
 from keelhaul.executor.run import RunningJob
 from keelhaul.executor.slot_assignment import SlotAssignment
@@ -13,6 +15,9 @@ _JOBS_A_REQUEST = 1.5
 _SPARE_JOBS = 32
 _STUCK_S = 3.0
 _MOST_GIVEN_BACK = 1000
+# Each job that is given back is replaced by one that must be unpacked and priced, and this goes on
+# for as long as they all wait for a busy model.
+_MOST_ROTATED_BYTES = 16 << 20
 _MOST_KEPT = 5000
 
 
@@ -56,7 +61,9 @@ class SurplusJobs:
         if now - self._flowing_at >= _STUCK_S:
             self._flowing_at = now
             # A move would give one that keeps failing a new time of grace.
-            return [run for run in waiting if not (is_stopped and run.failed_on)][:_MOST_GIVEN_BACK]
+            stuck = [run for run in waiting if not (is_stopped and run.failed_on)]
+            sizes = list(accumulate([run.held_bytes for run in stuck[:_MOST_GIVEN_BACK]]))
+            return stuck[: max(bisect(sizes, _MOST_ROTATED_BYTES), 1)]
         excess = min(count - 2 * window(room), _MOST_GIVEN_BACK)
         return heapq.nlargest(
             excess, waiting, key=lambda run: (-len(run.progress.outputs), run.accepted_at)

@@ -384,6 +384,9 @@ class Dealer:
         """Whether the graphs must move, since only one router can weigh them against new jobs."""
         if any(e.slots and not (e.status.has_room or e.status.strained) for e in holders):
             return True
+        if any(e.known_jobs and e.status.steps is None for e in holders + leaving):
+            # They are asked at the next ping, and a graph that moves starts its steps again.
+            return False
         new, old = self._steps(holders).normal, self._steps(leaving)
         return any(
             slots < 2 * (steps := new.get(model, 0))

@@ -5,6 +5,7 @@ hash, which is weighted rendezvous hashing. So a holder that is lost, or whose w
 up only its own conversations, and each of those always goes to the same other holder.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -18,6 +19,11 @@ _TRIED = 8
 _WAITS_A_TURN = 10
 # Lateness is capped, so a process that is near the cap may be any amount behind.
 _MOST_BEARABLE_S = 0.75 * MOST_LATE_S
+# A busy leader's prompts of a few minutes, in about 4 MB.
+_REMEMBERED = 1 << 16
+# A tenant gives up its homes if under this part of its prompts would find a cache there. A few
+# repeats more are assumed than were seen, so that this takes hundreds of jobs.
+_FEW_REPEATS, _DOUBT = 0.05, 3
 
 
 class Homes:
@@ -36,6 +42,31 @@ class Homes:
         if self._holders:
             yield self._holders[ranks.argmax()]
             yield from [self._holders[place] for place in ranks.argsort()[-2 : -_TRIED - 1 : -1]]
+
+
+class Repeats:
+    """Finds the jobs that need no home, because their tenant hardly ever repeats a prompt."""
+
+    def __init__(self) -> None:
+        self._latest, self._earlier = set[int](), set[int]()
+        # By tenant: its recent jobs, and how many of them were repeats.
+        self._jobs, self._repeats = Counter[str](), Counter[str]()
+
+    def is_one_off(self, tenant: str, affinity: int, partitions: int) -> bool:
+        """Counts the job. Of a prompt's earlier uses, each leader has seen only its own part."""
+        is_repeat = affinity in self._latest or affinity in self._earlier
+        self._latest.add(affinity)
+        self._jobs[tenant] += 1
+        self._repeats[tenant] += is_repeat
+        if len(self._latest) >= _REMEMBERED // 2:
+            self._latest, self._earlier = set(), self._latest
+            self._jobs, self._repeats = _halved(self._jobs), _halved(self._repeats)
+        repeats = (self._repeats[tenant] + _DOUBT) * partitions
+        return not is_repeat and repeats < _FEW_REPEATS * self._jobs[tenant]
+
+
+def _halved(counts: Counter[str]) -> Counter[str]:
+    return Counter({tenant: count // 2 for tenant, count in counts.items() if count > 1})
 
 
 def is_worth_the_wait(late_s: float, rereading_s: float) -> bool:

@@ -3,8 +3,9 @@
 A conversation's turns go to its home (`homes.py`). Leaders do not talk to each other, and avoid a
 full executor because it reports the jobs of all partitions.
 
-Other jobs go to a few holders that are near the partition. Were they spread over hundreds, each
-message between an executor and a leader would carry a single output.
+Other jobs, and prompts that are unlikely to come again, go to a few holders that are near the
+partition. Were they spread over hundreds, each message between an executor and a leader would carry
+a single output.
 """
 
 import math
@@ -12,7 +13,7 @@ import statistics
 from collections.abc import Container, Iterable
 
 from keelhaul.leader.attached import Attached
-from keelhaul.leader.homes import Homes, is_worth_the_wait
+from keelhaul.leader.homes import Homes, Repeats, is_worth_the_wait
 from keelhaul.leader.job import LiveJob
 from keelhaul.leader.protocol import Profile
 from keelhaul.telemetry.counters import Counters, add
@@ -38,17 +39,14 @@ class Placer:
         self.holders: dict[int, Attached] = {}
         # By connection. Empty if all are near.
         self._near: dict[int, Attached] = {}
-        # As of the last weighing.
         self._homes = Homes()
+        self._repeats = Repeats()
         # The mean of the latest jobs' `rereading_s`.
         self.rereading_s = 0.0
+        # The median of the holders' load signals. A few slow ones just get fewer of the jobs.
+        self.late_s = 0.0
         # The holders' totals at the last weighing. The jobs include those placed since.
         self._jobs = self._slots = self._strained = self._most_text_bytes = 0
-
-    @property
-    def late_s(self) -> float:
-        """The median of the holders' load signals. A few slow ones just get fewer of the jobs."""
-        return statistics.median([each.status.late_s for each in self.holders.values()] or [0.0])
 
     @property
     def most_text_bytes(self) -> int:
@@ -62,6 +60,9 @@ class Placer:
         does not simply get all, since another's load may be patient jobs that give way to new ones.
         """
         self.rereading_s += (job.rereading_s - self.rereading_s) / _RECENT_JOBS
+        if self._near and job.affinity and self._is_one_off(job):
+            job.affinity = 0
+            add(self._counts, "one_off")
         chosen = None
         if len(self.holders) > 1 and job.affinity:
             chosen = self.home(job)
@@ -116,17 +117,21 @@ class Placer:
             executor.unreported_jobs += leaders - 1
             self._jobs += self.partitions
 
+    def review_holders(self) -> None:
+        """Call when the holders, their slots or the number of partitions have changed."""
+        self._homes, self._near = Homes(self.holders.values()), self._find_near()
+        self.weigh_loads()
+
     def weigh_loads(self) -> None:
-        """Call a few times a second, and when the holders or their slots change."""
+        """Call a few times a second."""
         holders = self.holders.values()
         self._jobs = sum([executor.likely_jobs + 1 for executor in holders])
         self._slots = sum([executor.load.working_slots for executor in holders])
         self._strained = sum([executor.status.strained for executor in holders])
         self._most_text_bytes = sum([executor.load.most_text_bytes for executor in holders])
         mean = self._jobs / max(self._slots, 1)
-        least_late_s = min((executor.status.late_s for executor in holders), default=0.0)
-        self._homes = Homes(holders)
-        self._near = self._find_near()
+        lateness = [executor.status.late_s for executor in holders] or [0.0]
+        self.late_s, least_late_s = statistics.median(lateness), min(lateness)
         usual = self._near.values() or holders
         first = min((e.turn for e in usual if e.is_available), default=0.0)
         for executor in holders:
@@ -150,6 +155,12 @@ class Placer:
             if jobs > _OVERLOADED * max(mean, 1) * slots + 1:
                 excesses[connection] = min(math.floor(jobs - mean * slots), _MOST_SHED)
         return excesses
+
+    def _is_one_off(self, job: LiveJob) -> bool:
+        if job.last_executor is not None:
+            return False
+        is_one_off = self._repeats.is_one_off(job.record.tenant, job.affinity, self.partitions)
+        return is_one_off and not job.rereading_s
 
     def _while_idle(self) -> Attached | None:
         """The emptiest, but the oldest is a job ahead. So lone jobs all teach the same router."""

@@ -7,7 +7,6 @@ from random import Random
 
 import pytest
 from support.machines import machines_in
-from support.open_bugs import open_bug
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster, Cost
@@ -42,8 +41,6 @@ def cores_while_waiting(folder, fields):
         return (cpu_s(m.children["n1"].pid) - before_s) / 8
 
 
-# Not strict, since a fast machine may need less.
-@open_bug("C196", "only waiting", always=False)
 def test_large_jobs_wait_for_a_paid_model_at_little_cost(tmp_path):
     cores = cores_while_waiting(tmp_path, PAID)
     assert cores < 0.4, f"{cores:.2f} cores are used for jobs that are only waiting"
