@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import msgspec
 import pytest
+import uvloop
 from support.certificates import self_signed
 
 from keelhaul.jobs.problem import Problem, busy
@@ -88,6 +89,33 @@ async def test_calls_of_any_size_get_their_own_replies_and_refusals():
         with pytest.raises(Problem) as refusal:
             await first.ask("refuse")
         assert (refusal.value.status, refusal.value.retry_after_s) == (429, 2.0)
+
+
+@pytest.mark.parametrize("turns", range(-6, 6))
+def test_a_listener_that_stops_hangs_up_on_whoever_calls_just_then(turns):
+    """Another listener takes the port after a growth, and the caller must dial that one at once."""
+
+    def has_ended(caller):
+        try:
+            return not caller.recv(1024)
+        except OSError as error:
+            return not isinstance(error, BlockingIOError)
+
+    async def call_and_stop(caller):
+        end = End(0, ports := free_ports(2), SECRET)
+        await until(lambda: end.mesh._wanted)
+        steps = [end.task.cancel, lambda: caller.connect_ex(("127.0.0.1", ports[0]))]
+        first, second = steps if turns < 0 else steps[::-1]
+        first()
+        for _ in range(abs(turns)):
+            await asyncio.sleep(0)
+        second()
+        await asyncio.wait([end.task])
+        caller.setblocking(False)
+        await until(lambda: has_ended(caller))
+
+    with socket.socket() as caller:
+        uvloop.run(call_and_stop(caller))
 
 
 async def test_a_caller_that_gives_up_frees_the_peer():

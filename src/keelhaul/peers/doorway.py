@@ -44,10 +44,7 @@ class Doorway:
                 accepted.close()
             else:
                 self._make_room()
-                link = self._new_link()
-                opening = tasks.create_task(self._open(accepted, link))
-                self._strangers[link] = _Stranger(host, opening.cancel)
-            # The task must start before it can be cancelled, or nothing would close the socket.
+                self._let_in(accepted, host, tasks)
             await asyncio.sleep(0)
 
     @property
@@ -72,8 +69,17 @@ class Doorway:
             link = min(self._strangers, key=lambda s: self._strangers[s].host in self._proven_hosts)
             self._strangers.pop(link).end()
 
-    async def _open(self, accepted: socket.socket, link: Link) -> None:
-        tls = self._tls
+    def _let_in(self, accepted: socket.socket, host: str, tasks: asyncio.TaskGroup) -> None:
+        link = self._new_link()
+        opening = tasks.create_task(self._open(accepted, link))
+        # A task that is cancelled before its first step never runs. Its caller would then wait on
+        # an open socket, in place of dialling the port's next listener.
+        opening.add_done_callback(lambda _: accepted.close())
+        self._strangers[link] = _Stranger(host, opening.cancel)
+
+    async def _open(self, untaken: socket.socket, link: Link) -> None:
+        # From here on, only this task or the transport may close it.
+        accepted, tls = socket.socket(fileno=untaken.detach()), self._tls
         try:
             accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             await asyncio.get_running_loop().connect_accepted_socket(
