@@ -981,6 +981,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B180](B180-a-stop-lost-outputs-that-queued-for-a-grade.md): a planned stop lost outputs that queued for a grade
 - [B179](B179-a-node-that-missed-the-spending-admits-jobs.md): a node that was off while a quota was spent admits jobs as all nodes start (open)
 - [B181](B181-a-stop-broke-chats-with-sound-drafts.md): a planned stop broke chats whose drafts were sound
+- [B182](B182-a-stopped-listener-left-a-caller-hanging.md): a listener that stopped left a caller hanging for 4 s
 
 ## Tests
 
