@@ -88,7 +88,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Usage that can be billed](usage.md)
 - [Finding late and wrong jobs](late-and-wrong-jobs.md)
 - [Comparing models on prose](scores-of-trials.md)
-- [OpenAI's Batch and Files, which are not built](batches.md)
+- [OpenAI's Batch and Files](batches.md)
 - [One ledger for money, quotas and usage](one-ledger.md)
 - [Embeddings are passed on, and are not jobs](embeddings.md)
 - [A tool call in the middle of a job](tools-in-the-middle.md)

@@ -1,12 +1,38 @@
-# OpenAI's Batch and Files, which are not built
+# OpenAI's Batch and Files
 
-The aim was a thin layer on background jobs, in which a batch of 50,000 lines or 200 MB survives a node's death. Reading the code showed three parts that are not thin:
+## The problem
 
-| part | what stands in the way |
+Teams keep nightly scripts for OpenAI's Batch API, and in 0.7.0 those got 404. The aim was a thin layer on background jobs, with no replication of its own, in which a batch of 50,000 lines or 200 MB survives any node's death.
+Three things stood in the way: a body has at most 8 MiB, submitting the lines outlasts a request, and the default retention is no longer than a batch's window.
+
+## What was chosen
+
+Everything is a job, so tenants, tags, retention, backups, the bucket and recovery need no new code. No record, message or file format changed.
+
+| part | how it is kept |
 | --- | --- |
-| A file of 200 MB | A body has at most 8 MiB, and is read whole. An upload would have to stream its multipart body into a chain of stored pieces, under the limits on memory and time that `api/call.py` keeps. |
-| Submitting the lines | That outlasts one request. A key for each line makes a repeat safe, but nothing takes the work up again after its process has died, unless a client polls. It needs a task of some leader's, driven by a committed record. |
-| Retention | It is a day by default, as is a batch's window. The file and the first answers could expire before the last line has run, so something must hold them, as shared text is held. |
+| A file | A job for each 512 KiB, with the bytes as its input, and a last job that lists them. Each has one step with a fixed `output`, so no model is called. |
+| A batch | An open job, its record. Each note of progress is an append, which is a compare-and-swap, so two feeders cannot both end it. |
+| Cancelling and expiry | A second open job, the switch, whose time-out is the window. |
+| A line | A background job under the key of its batch and number. |
+| The feeder | A task in the process that leads the record's log. It finds records in its own memory once a second, so an idle cluster sends nothing for it. |
 
-Each line's job could carry the batch's tag, which gives cancelling and erasing. Its counts need a sum by tag, or each poll lists 50,000 jobs.
-Until then, `keelhaul submit` and the feed of ended jobs run a batch in Keelhaul's own format.
+A new feeder starts from the first line. The keys give it the jobs that exist, so it needs no saved position, and there is one path for the first run and for every recovery.
+
+## What was ruled out
+
+These were ruled out by reading the code, and not built.
+
+| option | why not |
+| --- | --- |
+| Cancelling by an append to the record | An append is refused while the tenant is over its quota, which is when a cancel is most wanted. |
+| Feeding a window of lines at a time | One line that waits for a model would hold up the rest. Background jobs already queue cheaply, under a limit on memory. |
+| Counting by tag at each poll | Each poll would list 50,000 jobs. |
+| Writing output as lines end | Its first pieces would expire up to a day before the batch's. |
+| Holding the input and the answers in open jobs, past the retention | Every node would keep them in memory, in the room that the lines need. So the window ends just before the input expires. |
+| A hidden tenant for the layer's own jobs | Lists would be cleaner, but erasure by tag and the tenant's shares would need code of their own. |
+| Embeddings as lines | They make no job, so nothing would keep a vector between its request and the batch's end. |
+
+## Erasure
+
+A call on a tag spares jobs that come after its bound, and a feeder goes on making them. So the call treats a record specially: it erases the switch, erases whatever has the batch's own tag, and reports `done` only once the feeder has noted the end.

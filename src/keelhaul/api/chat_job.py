@@ -17,7 +17,7 @@ from keelhaul.api.forwarded import usable_models
 from keelhaul.api.jobs import check_image_models, check_models
 from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.protocols import ClientProtocol, Fields, Responses
-from keelhaul.api.service import DrawnKey
+from keelhaul.api.service import DrawnKey, Service
 from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
 from keelhaul.api.stored_responses import Restated, restate, without_references
 from keelhaul.api.submitting import find, submit_job
@@ -155,32 +155,40 @@ async def let_go(call: Call, job_id: str, *, waits: bool = True) -> bool:
     return asking.done() and asking.result()
 
 
-def allowed_job(
-    call: Call, fields: Fields, digest: bytes | None, inherited_tags: Sequence[str] = ()
+def job_of_chat(
+    service: Service, own: str | None, fields: Fields
 ) -> tuple[ChatRequest, JobRequest]:
-    config = call.service.config
+    """What the body alone asks for, if the settings allow it. `own` is the key's tenant."""
+    config = service.config
     extra_sampling = catalogue_of(config.models).extra_sampling
     chat, sampling = decode_chat(fields, extra_sampling)
     check_tenant(chat.tenant)
-    tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
+    tenant = acting_for(own, chat.tenant) or DEFAULT_TENANT
     if (workflow := chat_workflow(config, chat.model)) is None:
-        for model in usable_models(call, tenant):
+        for model in usable_models(service, tenant):
             if model.name == chat.model:
                 detail = f"`model` names a model that serves only /v1/{model.serves}."
                 raise Problem(404, "model_not_found", detail)
         raise no_such_model(config)
     request = to_job(chat, sampling, workflow, tenant)
-    request = replace(request, body_digest=digest, traceparent=call.traceparent())
     check_steps(request)
-    if early_callers(request.steps):
-        request = replace(request, options_digest=digest_options(call, fields, inherited_tags))
     check_models(request.steps, config, tenant)
     check_image_models(request, config, tenant)
+    return chat, request
+
+
+def allowed_job(
+    call: Call, fields: Fields, digest: bytes | None, inherited_tags: Sequence[str] = ()
+) -> tuple[ChatRequest, JobRequest]:
+    chat, request = job_of_chat(call.service, call.tenant, fields)
+    request = replace(request, body_digest=digest, traceparent=call.traceparent())
+    if early_callers(request.steps):
+        request = replace(request, options_digest=digest_options(call, fields, inherited_tags))
     if (headers := SessionHeaders.of(call.http)) is not None:
         request = headers.apply(
             request,
             has_deadline=chat.deadline_s is not None,
-            has_workflow=workflow.name != "auto",
+            has_workflow=request.workflow != "auto",
             unnamed=unnamed_in_workflow(request),
         )
     return chat, request

@@ -3,17 +3,22 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain, repeat
-from typing import Any, Literal, Protocol
+from typing import Any, Literal, Protocol, cast
 
 import msgspec
 
 from keelhaul.api.chat_turns import asked_in
 from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.messages import ToolCall
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Code, Problem
 from keelhaul.jobs.prompt_size import PromptSize, estimate_tokens
 from keelhaul.jobs.request import StepRequest
-from keelhaul.jobs.view import CompletedStep, Job, SkippedStep, parts_of
+from keelhaul.jobs.view import CompletedStep, Job, JobError, SkippedStep, parts_of
+
+# Sending the same request again cannot help with these, which a 400 tells OpenAI's clients.
+CALLERS_FAULTS = ("context_exceeded", "rejected")
+# Agents shorten their history when an error has the words of Anthropic's, vLLM's or OpenAI's.
+_OVERFLOW = "The prompt is too long for the maximum context length (context_length_exceeded). "
 
 
 class ModelCard(msgspec.Struct):
@@ -119,6 +124,12 @@ class Outcome:
 
     def reasoning_to_show(self, *, is_asked_for: bool) -> str | None:
         return self.reasoning if is_asked_for or self.tool_calls else None
+
+
+def failure_of(job_id: str, error: JobError) -> Problem:
+    status = 400 if error.code in CALLERS_FAULTS else 502
+    cause = _OVERFLOW if error.code == "context_exceeded" else ""
+    return Problem(status, cast(Code, error.code), f"Job {job_id} failed. {cause}{error.message}")
 
 
 def may_answer_with_earlier_calls(job: Job) -> bool:

@@ -11,6 +11,7 @@ from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call
 from keelhaul.api.parsing import check_tenant, decode_body
 from keelhaul.api.privacy import without_quotation
+from keelhaul.api.service import Service
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.forwarding import QUEUE_S, Answered, Forwarded, NoSlotError
 from keelhaul.config.schema import Model
@@ -118,13 +119,14 @@ def _chars(item: str | int | list[int]) -> int:
     return CHARS_PER_TOKEN * (1 if isinstance(item, int) else len(item))
 
 
-def usable_models(call: Call, tenant: str | None) -> list[Model]:
-    listed = call.service.config.models_of(tenant)
-    return [model for model in call.service.forwarded if listed is None or model.name in listed]
+def usable_models(service: Service, tenant: str | None) -> list[Model]:
+    listed = service.config.models_of(tenant)
+    return [model for model in service.forwarded if listed is None or model.name in listed]
 
 
 def _model(call: Call, name: str, kind: str, tenant: str) -> Model:
-    models = {model.name: model for model in usable_models(call, tenant) if model.serves == kind}
+    usable = usable_models(call.service, tenant)
+    models = {model.name: model for model in usable if model.serves == kind}
     if name not in models:
         known = f"Those are: {', '.join(models)}." if models else "This key may use none."
         detail = f'`model` must name a model with serves = "{kind}". {known}'

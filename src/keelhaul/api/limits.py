@@ -16,6 +16,8 @@ HEAD_BYTES = HEADER_BYTES + 10 * 2**10
 ECHOED_FORMAT_BYTES = 16 * 2**10
 BODY_SILENCE_S = 9.0
 BODY_TOTAL_S = 60.0
+# Of a batch's input file. Each of its lines has the limits of a body.
+FILE_BYTES, BATCH_LINES, FILE_TOTAL_S = 200 * 2**20, 50_000, 1800.0
 
 # This and `CONNECTIONS` are limits for one process, which its tenants share. This one is for bodies
 # that are arriving or being acted on, and for replies and events that clients have yet to take.

@@ -99,7 +99,7 @@ def _operation(route: Route, schemas: dict[Any, _Json]) -> _Json:
         "responses": _responses(route, schemas),
     }
     if route.body is not None:
-        content = {"application/json": {"schema": schemas[route.body]}}
+        content = {route.body_media: {"schema": schemas[route.body]}}
         operation["requestBody"] = {"required": True, "content": content}
     return operation
 

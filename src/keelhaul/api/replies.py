@@ -74,6 +74,12 @@ def forbid_keyless_retry(request: web.BaseRequest, response: web.Response) -> No
         response.headers["X-Should-Retry"] = "false"
 
 
+def download(size: int) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": "application/octet-stream", **_UNSHARED})
+    response.content_length = size
+    return response
+
+
 def event_stream(request: web.BaseRequest) -> web.StreamResponse:
     response = web.StreamResponse(headers=_EVENTS)
     if request.version < HttpVersion11:

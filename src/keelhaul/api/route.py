@@ -21,6 +21,7 @@ class Route:
     query: type | None = None
     headers: tuple[str, ...] = ()
     body: Any = None
+    body_media: str = "application/json"
     # The JSON reply, and any other type of content that a success may have.
     reply: type | None = None
     media: str | None = None

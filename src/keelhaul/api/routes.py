@@ -25,6 +25,8 @@ from keelhaul.api import (
     stored_responses,
     tags,
 )
+from keelhaul.api.batch import batches, files
+from keelhaul.api.batch.store import Page
 from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import ChatCompletion, ModelCard, ModelList
 from keelhaul.api.chat_request import ChatRequest
@@ -150,6 +152,24 @@ ROUTES = (
           body=forwarded.EmbeddingsRequest, reply=forwarded.Embeddings, refusals=(404, 429)),
     Route("POST", "/v1/rerank", forwarded.rerank, "tenant", "Score documents for a query",
           body=forwarded.RerankRequest, reply=forwarded.Ranking, refusals=(404, 429)),
+    Route("POST", "/v1/files", files.upload, "tenant", "Upload a batch's input",
+          headers=(session_headers.TAGS,), query=files.UploadQuery, body=files.Upload,
+          body_media="multipart/form-data", reply=files.File, refusals=(429, 504)),
+    Route("GET", "/v1/files", files.list_recent, "tenant", "List files, newest first",
+          query=files.FilesQuery, reply=Page[files.File]),
+    Route("GET", "/v1/files/{id}", files.read, "tenant", "Describe a file", reply=files.File),
+    Route("GET", "/v1/files/{id}/content", files.content, "tenant", "Download a file",
+          media="application/octet-stream"),
+    Route("DELETE", "/v1/files/{id}", files.delete, "tenant", "Erase a file",
+          reply=files.FileDeletion, refusals=(409, 504)),
+    Route("POST", "/v1/batches", batches.create, "tenant", "Run a file's lines in the background",
+          headers=("Idempotency-Key", "Keelhaul-Follows", session_headers.TAGS),
+          body=batches.BatchRequest, reply=batches.Batch, refusals=(404, 412, 429, 504)),
+    Route("GET", "/v1/batches", batches.list_recent, "tenant", "List batches, newest first",
+          query=files.PageQuery, reply=Page[batches.Batch]),
+    Route("GET", "/v1/batches/{id}", batches.read, "tenant", "Read a batch", reply=batches.Batch),
+    Route("POST", "/v1/batches/{id}/cancel", batches.cancel, "tenant", "Cancel a batch",
+          reply=batches.Batch, refusals=(504,)),
     Route("GET", "/v1/models", chat.models, "tenant", "List the models", reply=ModelList),
     Route("GET", "/v1/models/{id}", chat.model, "tenant", "Name one of those", reply=ModelCard),
 

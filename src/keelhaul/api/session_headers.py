@@ -42,8 +42,7 @@ class SessionHeaders(NamedTuple):
         if not any(name in headers for name in NAMES):
             return None
         session, workflow, step = (_label(headers, name) for name in (SESSION, WORKFLOW, STEP))
-        tags = _tags(headers.getall(TAGS, []))
-        return cls(session, _seconds(headers.get(DEADLINE)), workflow, step, tags)
+        return cls(session, _seconds(headers.get(DEADLINE)), workflow, step, tags_of(http))
 
     def apply(
         self,
@@ -57,10 +56,7 @@ class SessionHeaders(NamedTuple):
         kinds = {index: request.steps[index].kind for index in unnamed if self.step is not None}
         own = {index: None if kind == DEFAULT_KIND else kind for index, kind in kinds.items()}
         before = BeforeHeaders(request.workflow, request.deadline_s, own, len(request.tags))
-        tags = *request.tags, *[tag for tag in self.tags if tag not in request.tags]
-        if len(tags) > MAX_TAGS:
-            detail = f"A job may have {MAX_TAGS} tags, counting those of {TAGS} and of its body."
-            raise Problem(400, "invalid_request", detail)
+        tags = _few((*request.tags, *[tag for tag in self.tags if tag not in request.tags]))
         request = replace(request, before_headers=before, tags=tags)
         if self.workflow is not None and not has_workflow:
             request = replace(request, workflow=self.workflow)
@@ -96,13 +92,20 @@ def _label(headers: Mapping[str, str], name: str) -> str | None:
     return text
 
 
-def _tags(lines: list[str]) -> tuple[str, ...]:
+def tags_of(http: web.BaseRequest) -> tuple[str, ...]:
     """A tag that was dropped would make an erasure miss its job, so every line counts."""
-    tags = [tag.strip(" \t") for line in lines for tag in line.split(",")]
+    tags = [tag.strip(" \t") for line in http.headers.getall(TAGS, []) for tag in line.split(",")]
     if not all(_is_text(tag, MAX_TAG_CHARS) for tag in tags):
         detail = f"{TAGS} must be tags of 1 to {MAX_TAG_CHARS} characters of UTF-8, between commas."
         raise Problem(400, "invalid_request", detail)
-    return tuple(dict.fromkeys(tags))
+    return _few(tuple(dict.fromkeys(tags)))
+
+
+def _few(tags: tuple[str, ...]) -> tuple[str, ...]:
+    if len(tags) > MAX_TAGS:
+        detail = f"A job may have {MAX_TAGS} tags, counting those of {TAGS} and of its body."
+        raise Problem(400, "invalid_request", detail)
+    return tags
 
 
 def _is_text(text: str, most_chars: int) -> bool:

@@ -16,6 +16,7 @@ from typing import TypeVar
 import uvloop
 from msgspec.structs import replace
 
+from keelhaul.api.batch.feeder import run_batches
 from keelhaul.api.server import ApiServer
 from keelhaul.config.discovery import Discovery
 from keelhaul.config.error import ConfigError
@@ -31,6 +32,7 @@ from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.eventloop.sockets import bind
 from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.gateway.service import NodeService
+from keelhaul.jobs.ledger import acceptance
 from keelhaul.leader.protocol import Profile
 from keelhaul.membership.generations import Generations
 from keelhaul.membership.identity import CannotStart, ClusterLayout
@@ -201,6 +203,7 @@ class Process(ABC):
                 loops = [self._start_working(tasks), self._reload_on_signal(), self._discover()]
                 loops += [self._watch_file(watch)] if watch else []
                 loops.append(self._end_the_start(api, listen if is_late else None))
+                loops.append(run_batches(api.shared, self._led_jobs))
                 collecting = collect_garbage(
                     partial(self._items_in_hand, api), partial(self._bytes_in_hand, api)
                 )
@@ -221,6 +224,13 @@ class Process(ABC):
         api.shared.is_starting = False
         if listen is not None and not self._stop.is_set():
             await listen()
+
+    def _led_jobs(self, tag: str) -> dict[str, str]:
+        worker = self.service.worker
+        replicas = [each.replica for each in worker.partitions.values()] if worker else []
+        led = [shard for each in replicas for shard in each.shards if each.serves(shard.number)]
+        jobs = [acceptance(job) for shard in led for job in shard.ledger.live_candidates(tag)]
+        return {job.job_id: job.tenant for job in jobs}
 
     def _items_in_hand(self, api: ApiServer) -> int:
         core = self.service.worker.executor.core if self.service.worker else None
