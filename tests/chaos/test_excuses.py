@@ -63,6 +63,19 @@ def test_only_a_hurried_job_may_be_refused_for_a_full_model(job, running, draine
     assert (not checks.violations(record, "busy_has_cause")) == is_excused
 
 
+@pytest.mark.parametrize("in_doubt", [True, False])
+@pytest.mark.parametrize("priority", ["background", "normal"])
+@pytest.mark.parametrize("crowded", [[50.0], []])
+def test_a_call_in_doubt_may_get_504_in_place_of_busy(in_doubt, priority, crowded):
+    record = Record("reloads", 1, lives=[Life("n1", 0, 0)], crowded=crowded)
+    record.submissions["J0"] = Submission("J0", "acme", None, {"priority": priority})
+    reply = {"status": 504, "code": "outcome_unknown", "sent": {"mark": "J0", "in_doubt": in_doubt}}
+    reply["reply"] = {"detail": "This request may or may not have been saved."}
+    record.calls.append(Call(0, "submit", "n1", "acme", 50, 50.5, "answered", **reply))
+    is_excused = in_doubt and priority == "background" and bool(crowded)
+    assert (not checks.violations(record, "majority_serves")) == is_excused
+
+
 @pytest.mark.parametrize(
     ("wait_s", "model", "running", "is_excused"),
     [

@@ -331,7 +331,7 @@ def test_an_unwatched_file_is_not_reloaded_but_is_named_and_a_start_does_not_rep
 
 def test_a_cluster_without_keys_serves_nobody_at_an_address_beyond_loopback(site):
     site.form(["n1"], keys=())
-    host, (port,) = site.host("r1"), free_ports(1)
+    host, (port,) = site.host("r1"), free_ports(1, "0.0.0.0")
     words = "--config", site.write("r1"), "--api", f"0.0.0.0:{port}", "--peer", site.peer("r1")
     site.api = lambda machine, api=site.api: f"{host}:{port}" if machine == "r1" else api(machine)
     site.spawn("r1", ["runner", *words])
