@@ -8,7 +8,14 @@ from msgspec.structs import replace
 
 from keelhaul.executor.parsed_turns import ParsedTurns
 from keelhaul.jobs.messages import Message
-from keelhaul.jobs.packing import join_request, pack_with_turns, unpack_frames, unpack_request
+from keelhaul.jobs.packing import (
+    expanded_bytes,
+    join_request,
+    pack_request,
+    pack_with_turns,
+    unpack_frames,
+    unpack_request,
+)
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.shared_text import MOST_DEPTH, path_to
@@ -38,6 +45,7 @@ class Way:
         elif not turns[0].frames:
             body, turns = pack_with_turns(request)
             job, sent = replace(job, body=body), sent + len(body)
+        assert expanded_bytes(job.body) == expanded_bytes(pack_request(request))
         self.parsed = self.executor.unpack(clock_s, job)
         part, stored = self.leader.split(clock_s, job, turns)
         self.parts[part.place] = unpack_frames(part.body)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -15,16 +15,16 @@ from keelhaul.api.chat_request import ChatRequest, decode_chat, to_earlier_job, 
 from keelhaul.api.continuing import continued, digest_options, named_job
 from keelhaul.api.forwarded import usable_models
 from keelhaul.api.jobs import check_image_models, check_models
-from keelhaul.api.parsing import check_steps, check_tenant
+from keelhaul.api.parsing import check_steps, check_tenant, decode_body
 from keelhaul.api.protocols import ClientProtocol, Fields, Responses
 from keelhaul.api.service import DrawnKey, Service
 from keelhaul.api.session_headers import SessionHeaders, unnamed_in_workflow
 from keelhaul.api.stored_responses import Restated, restate, without_references
-from keelhaul.api.submitting import find, submit_job
+from keelhaul.api.submitting import find, job_body, submit_job
 from keelhaul.api.workflows import chat_workflow, no_such_model, placeholder
 from keelhaul.config.catalogue import catalogue_of
 from keelhaul.jobs.problem import Problem, key_ended
-from keelhaul.jobs.repeated_requests import digest_body
+from keelhaul.jobs.repeated_requests import digest_body, digest_bytes
 from keelhaul.jobs.request import DEFAULT_TENANT, MAX_LABEL_CHARS, JobRequest
 from keelhaul.jobs.steps import early_callers
 from keelhaul.jobs.view import Job, Rendered
@@ -47,10 +47,26 @@ class Submitted(NamedTuple):
     turn: int = 0
 
 
+async def read_chat(call: Call, protocol: str, key: str | None) -> tuple[Fields, bytes | None]:
+    """The body's members, and the digest by which a repeat is known if there can be one."""
+    body = await job_body(call)
+    members = decode_body(body, dict[str, Any], call.body_marks)
+    # Clients write null for what they leave out.
+    given = {name: value for name, value in members.items() if value is not None}
+    if key is not None:
+        return given, digest_body(protocol, given)
+    return given, digest_bytes(protocol, body) if call.proxy_key() else None
+
+
 async def submit_chat(
-    call: Call, protocol: ClientProtocol, given: Fields, key: str | None, *, may_continue: bool
+    call: Call,
+    protocol: ClientProtocol,
+    given: Fields,
+    key: str | None,
+    digest: bytes | None,
+    *,
+    may_continue: bool,
 ) -> Submitted:
-    digest = digest_body(protocol.name, given) if key or call.proxy_key() else None
     if not isinstance(protocol, Responses):
         restated = Restated(protocol.as_chat(given))
     else:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from itertools import groupby
+from operator import attrgetter
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -187,13 +188,13 @@ _BILLING_BLOCK = "x-anthropic-billing-header:"
 def _images(request: TokenCountRequest) -> Iterator[tuple[str, str]]:
     for index, turn in enumerate(request.messages):
         for place, block in enumerate(turn.blocks):
-            path = f"messages[{index}].content[{place}]"
-            if isinstance(block, _ImageBlock):
-                yield f"{path}.source.data", block.url
-            elif isinstance(block, _ToolResultBlock) and isinstance(block.content, list):
+            if type(block) is _ImageBlock:
+                yield f"messages[{index}].content[{place}].source.data", block.url
+            elif type(block) is _ToolResultBlock and type(block.content) is list:
                 for inner, part in enumerate(block.content):
-                    if isinstance(part, _ImageBlock):
-                        yield f"{path}.content[{inner}].source.data", part.url
+                    if type(part) is _ImageBlock:
+                        path = f"messages[{index}].content[{place}].content[{inner}]"
+                        yield f"{path}.source.data", part.url
 
 
 def _messages(request: TokenCountRequest) -> Iterator[_Fields]:
@@ -206,15 +207,17 @@ def _messages(request: TokenCountRequest) -> Iterator[_Fields]:
         for place, block in enumerate(turn.blocks):
             if (role := _ROLE_OF.get(type(block), turn.role)) != turn.role:
                 raise invalid(f"`messages[{index}].content[{place}]` needs the role {role}.")
-    for role, turns in groupby(request.messages, lambda turn: turn.role):
+    for role, turns in groupby(request.messages, attrgetter("role")):
         for blocks in _joined(list(turns)):
             yield from _split(role, blocks)
 
 
 def _joined(turns: list[_Turn]) -> list[list[_Content]]:
     """Consecutive messages of one role are one turn, which matters to calls and their results."""
+    if len(turns) == 1:
+        return [turns[0].blocks]
     blocks = [block for turn in turns for block in turn.blocks]
-    if len(turns) == 1 or not any(isinstance(b, _ToolUseBlock | _ToolResultBlock) for b in blocks):
+    if not any(isinstance(b, _ToolUseBlock | _ToolResultBlock) for b in blocks):
         # Thinking goes back to a model only beside calls, so a message of that alone says nothing.
         said = [t.blocks for t in turns if {type(b) for b in t.blocks} != {_ThinkingBlock}]
         return said or [blocks]
@@ -231,19 +234,26 @@ def _joined(turns: list[_Turn]) -> list[list[_Content]]:
 
 def _split(role: str, blocks: list[_Content]) -> Iterator[_Fields]:
     """In a chat, each result is a message of its own, and they follow their calls at once."""
-    results = [block for block in blocks if isinstance(block, _ToolResultBlock)]
-    for result in results:
-        content = _content(result.content)
-        if result.is_error:
-            # A chat has no field for this, and the text may not show it.
-            content = f"Error: {content}" if isinstance(content, str) else [_ERROR, *content]
-        yield {"role": "tool", "tool_call_id": result.tool_use_id, "content": content}
-    parts = [block for block in blocks if isinstance(block, _Part)]
-    if calls := [_call(block) for block in blocks if isinstance(block, _ToolUseBlock)]:
-        thoughts = "\n".join(b.thinking for b in blocks if isinstance(b, _ThinkingBlock))
-        said = {"content": _content(parts) or None, "reasoning_content": thoughts or None}
-        yield {"role": role, "tool_calls": calls, **said}
-    elif parts or not results:
+    parts: list[_Part] = []
+    calls, thoughts, has_results = [], [], False
+    # `isinstance` is slow for structs, and an agent's request has hundreds of blocks.
+    for block in blocks:
+        if type(block) is _TextBlock or type(block) is _ImageBlock:
+            parts.append(block)
+        elif type(block) is _ToolUseBlock:
+            calls.append(_call(block))
+        elif type(block) is _ThinkingBlock:
+            thoughts.append(block.thinking)
+        elif type(block) is _ToolResultBlock:
+            has_results, content = True, _content(block.content)
+            if block.is_error:
+                # A chat has no field for this, and the text may not show it.
+                content = f"Error: {content}" if isinstance(content, str) else [_ERROR, *content]
+            yield {"role": "tool", "tool_call_id": block.tool_use_id, "content": content}
+    if calls:
+        said, thought = _content(parts) or None, "\n".join(thoughts) or None
+        yield {"role": role, "tool_calls": calls, "content": said, "reasoning_content": thought}
+    elif parts or not has_results:
         yield {"role": role, "content": _content(parts)}
 
 

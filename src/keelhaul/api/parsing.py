@@ -2,6 +2,7 @@
 
 import codecs
 import difflib
+import gc
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, TypeVar
@@ -25,7 +26,7 @@ T = TypeVar("T")
 _EMPTY_JOB = JobProgress(JobRequest())
 _MARKS = b"[{]},"
 _NOT_MARKS = bytes(set(range(256)) - set(_MARKS))
-_BLOCK_BYTES = 256 << 10
+_BLOCK_BYTES = 128 << 10
 _BYTES_A_MARK = 128
 _DIGITS_TO_ZERO = bytes.maketrans(b"123456789", b"0" * 9)
 _TOO_MANY_DIGITS = b"0" * (limits.NUMBER_DIGITS + 1)
@@ -44,9 +45,14 @@ def count_marks(body: bytes) -> int:
     """Its commas and brackets, with those inside strings."""
     if len(body) <= _BLOCK_BYTES:
         return len(body.translate(None, _NOT_MARKS))
-    # Looking is several times faster than counting, and an image has none.
-    blocks = (body[at : at + _BLOCK_BYTES] for at in range(0, len(body), _BLOCK_BYTES))
-    return sum(count_marks(block) for block in blocks if any(mark in block for mark in _MARKS))
+    # It counts five times as fast, but would slow the start of each command that reads a job.
+    import numpy as np
+
+    codes, count = np.frombuffer(body, np.uint8), 0
+    for at in range(0, len(body), _BLOCK_BYTES):
+        block = codes[at : at + _BLOCK_BYTES]
+        count += sum([int(np.count_nonzero(block == mark)) for mark in _MARKS])
+    return count
 
 
 def decoding_work(body: bytes, marks: int) -> int:
@@ -181,15 +187,10 @@ def _type_at(shape: type, path: str) -> object:
 def _is_too_deep(value: Any) -> bool:
     level = [value if type(value) is dict else msgspec.to_builtins(value)]
     for _ in range(limits.BODY_DEPTH):
-        level = [
-            inner
-            for outer in level
-            for inner in (outer.values() if type(outer) is dict else outer)
-            if type(inner) in (dict, list, tuple)
-        ]
-        if not level:
+        # These are the members of the level's objects and arrays, gathered in C.
+        if not (level := gc.get_referents(*level)):
             return False
-    return True
+    return any(type(inner) in (dict, list, tuple) for inner in level)
 
 
 def _check_values(body: bytes) -> None:

@@ -223,7 +223,7 @@ def _shows_reasoning(given: _Fields) -> bool:
 
 def _with_type(item: Any) -> Any:
     """A message may leave its type out, and clients write null for what an item lacks."""
-    if not isinstance(item, dict):
+    if not isinstance(item, dict) or ("type" in item and None not in item.values()):
         return item
     kind = "item_reference" if is_reference(item) else "message"
     return {"type": kind} | {name: value for name, value in item.items() if value is not None}

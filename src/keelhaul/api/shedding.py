@@ -26,18 +26,23 @@ def may_shed(headers: Mapping[str, str]) -> bool:
     return SESSION not in headers and "Keelhaul-In-Doubt" not in headers
 
 
+def likely_sender_of(tenant: str | None, body: bytes) -> Hashable:
+    # A slow link to the leader holds up only large jobs.
+    return tenant, len(body) > limits.PIECE_BYTES
+
+
 def sender_of(tenant: str | None, body: bytes) -> Hashable:
     """What a request's chance of being refused goes by, or None if it must be decoded."""
     # Only an operator's request can name its tenant.
     if (tenant is None and body.rfind(b'"tenant"') >= 0) or may_name_a_job(body):
         return None
-    # A slow link to the leader holds up only large jobs.
-    return tenant, len(body) > limits.PIECE_BYTES
+    return likely_sender_of(tenant, body)
 
 
 class Shedding:
     def __init__(self) -> None:
         self._door = Door(is_sparing=True)
+        self.has_refused = self._door.has_refused
 
     def refusal(self, sender: Hashable) -> Problem | None:
         if sender is None or (refusal := self._door.refusal(time.monotonic(), sender)) is None:

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from keelhaul.api.call import Call
-from keelhaul.api.shedding import may_shed, sender_of
+from keelhaul.api.shedding import likely_sender_of, may_shed, sender_of
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.jobs.problem import FIND_ONLY, Problem, outcome_unknown
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
@@ -32,7 +32,10 @@ async def all_rounds(taken_s: float = 0.0) -> AsyncIterator[None]:
 async def job_body(call: Call) -> bytes:
     """The body of a request that starts a job, once it may be decoded. A flood gets `busy`."""
     body, shedding = await call.whole_body(), call.shared.shedding
-    call.sender = sender_of(call.tenant, body) if may_shed(call.http.headers) else None
+    call.sender = likely_sender_of(call.tenant, body) if may_shed(call.http.headers) else None
+    # Making sure takes two searches of the whole body, which matter only in a flood.
+    if shedding.has_refused(call.sender):
+        call.sender = sender_of(call.tenant, body)
     if not call.connection.was_let_through and (refusal := shedding.refusal(call.sender)):
         tenant, key = call.tenant or DEFAULT_TENANT, call.idempotency_key()
         # A repeat must get its job.
@@ -43,7 +46,7 @@ async def job_body(call: Call) -> bytes:
     try:
         return await call.in_its_turn(body)
     except Problem as problem:
-        shedding.note(call.sender, problem)
+        shedding.note(call.sender and sender_of(call.tenant, body), problem)
         raise
 
 
@@ -55,6 +58,8 @@ async def submit_job(
     call: Call, request: JobRequest, key: str | None, follows: int = 0
 ) -> tuple[Rendered, bool]:
     """The job, and whether this call created it."""
+    if request.tenant != (call.tenant or DEFAULT_TENANT):
+        call.sender = None
     try:
         submitted = await call.service.submit(request, key, follows, _context(call))
     except Problem as problem:

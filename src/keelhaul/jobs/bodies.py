@@ -4,6 +4,7 @@ Each type here narrows one that is stored. Those have no rules and pass over unk
 stored job still opens after a rule is tightened or a field is added.
 """
 
+from operator import attrgetter
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -78,7 +79,8 @@ class FunctionCallBody(FunctionCall, frozen=True, forbid_unknown_fields=True):
     parsed_arguments: Ignored = None
 
     def __post_init__(self) -> None:
-        _drop(self, "parsed_arguments")
+        if self.parsed_arguments is not None:
+            _drop(self, "parsed_arguments")
 
 
 class ToolCallBody(ToolCall, frozen=True, forbid_unknown_fields=True):
@@ -86,7 +88,12 @@ class ToolCallBody(ToolCall, frozen=True, forbid_unknown_fields=True):
     index: Ignored = None
 
     def __post_init__(self) -> None:
-        _drop(self, "index")
+        if self.index is not None:
+            _drop(self, "index")
+
+
+_ECHOED = "annotations", "cache_control", "id", "parsed", "status"
+_echoed, _NOTHING_ECHOED = attrgetter(*_ECHOED), (None,) * len(_ECHOED)
 
 
 class MessageBody(Message, frozen=True, forbid_unknown_fields=True):
@@ -105,15 +112,18 @@ class MessageBody(Message, frozen=True, forbid_unknown_fields=True):
     status: Ignored = None
 
     def __post_init__(self) -> None:
+        # An agent's request has hundreds of messages, and nearly all have nothing to drop.
         if self.reasoning is not None:
             force_setattr(self, "reasoning_content", self.reasoning_content or self.reasoning)
-        _drop(self, "reasoning", "annotations", "cache_control", "id", "parsed", "status")
-        if not self.tool_calls:
+            _drop(self, "reasoning")
+        if _echoed(self) != _NOTHING_ECHOED:
+            _drop(self, *_ECHOED)
+        if self.tool_calls == ():
             # Servers refuse an empty list of calls.
             _drop(self, "tool_calls")
         if self.content is None and self.role != "assistant":
             raise ValueError(f"A {self.role} message needs `content`")
-        if self.role not in ("user", "tool") and self.has_images:
+        if type(self.content) is tuple and self.role not in ("user", "tool") and self.has_images:
             raise ValueError("Only a user's or a tool's message may have an image in its `content`")
 
 

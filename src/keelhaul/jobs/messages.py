@@ -113,8 +113,9 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def chars(self) -> int:
-        chars = self.content_chars + len(self.reasoning_content or "")
-        # An agent's call has hundreds of messages, and a generator for each would triple the time.
+        # An agent's call has hundreds of messages, so the usual one costs no further call.
+        chars = len(self.content) if type(self.content) is str else self.content_chars
+        chars += len(self.reasoning_content or "")
         for call in self.tool_calls or ():
             chars += len(call.function.name) + len(call.function.arguments)
         return chars

@@ -10,6 +10,7 @@ earlier turns ended, so that a leader can leave out those that it has already. S
 """
 
 import hashlib
+import math
 import struct
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
@@ -120,45 +121,64 @@ def pack_with_turns(request: JobRequest, *, may_omit: bool = False) -> tuple[byt
     """
     if request.body_digest is not None:
         request = replace(request, overrides_digest=None)
-    steps, texts = request.steps, _texts_of_turns(request)
-    if (size := sum(map(len, texts))) < _LEAST_FRAMED_BYTES:
+    whole = Input([step.tools for step in request.steps], request.input, request.messages)
+    if not (added := _messages_by_turn(request)):
+        if len(text := _to_json(whole)) < _LEAST_FRAMED_BYTES:
+            return compress(_to_json(request)), []
+        return _pack_head(request, len(text)) + _to_msgpack(_frames(text)), []
+    # Digests are of MessagePack, which escapes nothing and so is written seven times as fast.
+    digested = [b"".join(map(_to_msgpack, messages)) for messages in added]
+    opening = _to_json(replace(whole, messages=())).removesuffix(_CLOSING)
+    sizes = [len(opening) + len(digested[0]), *map(len, digested[1:])]
+    if sum(sizes) < _LEAST_FRAMED_BYTES:
         return compress(_to_json(request)), []
-    # A client's step is of a stricter type, which refuses a `tool_choice` with no `tools`.
-    steps = tuple([replace(StepRequest(*astuple(step)), tools=None) for step in steps])
-    rest = _to_json(replace(request, input="", messages=None, steps=steps))
-    head = compress(rest)
-    head = _HEAD.pack(_HEAD_MARK, len(head), len(rest) + size) + head
-    if len(texts) == 1:
-        return head + _to_msgpack(_frames(texts[0])), []
-    frames, turns, hasher = list[bytes](), [], hashlib.sha256()
-    omitted = _count_earlier(texts) if may_omit else 0
-    for count, text in enumerate(texts, 1):
-        hasher.update(text)
+    omitted = _count_earlier(sizes) if may_omit else 0
+    frames, turns, hasher, size = list[bytes](), [], hashlib.sha256(opening), 0
+    for count, messages in enumerate(added, 1):
+        hasher.update(digested[count - 1])
         if count > omitted:
+            text = (opening if count == 1 else b",") + _to_json(messages)[1:-1]
             frames += _frames(text)
+            size += len(text)
         if count >= omitted:
             turns.append(Turn(hasher.digest()[:_DIGEST_BYTES], len(frames)))
-    return join_request(head, frames), turns
+    return join_request(_pack_head(request, size), frames), turns
 
 
-def _count_earlier(texts: list[bytes]) -> int:
-    """How many of the first are worth leaving out."""
-    ends = list(accumulate(map(len, texts)))
-    count = min(bisect_left(ends, ends[-1] - _LATEST_BYTES) + 1, len(texts) - 1)
+def _pack_head(request: JobRequest, framed_bytes: int) -> bytes:
+    # A client's step is of a stricter type, which refuses a `tool_choice` with no `tools`.
+    steps = tuple([replace(StepRequest(*astuple(step)), tools=None) for step in request.steps])
+    rest = _to_json(replace(request, input="", messages=None, steps=steps))
+    head = compress(rest)
+    return _HEAD.pack(_HEAD_MARK, len(head), len(rest) + framed_bytes) + head
+
+
+def _count_earlier(sizes: list[int]) -> int:
+    """How many of the first turns are worth leaving out."""
+    ends = list(accumulate(sizes))
+    count = min(bisect_left(ends, ends[-1] - _LATEST_BYTES) + 1, len(sizes) - 1)
     return count if ends[count - 1] >= _LATEST_BYTES else 0
 
 
-def _texts_of_turns(request: JobRequest) -> list[bytes]:
-    """What each adds. A request that may not share has one text, which includes the closing."""
-    tools, messages = [step.tools for step in request.steps], request.messages or ()
+def _messages_by_turn(request: JobRequest) -> list[tuple[Message, ...]]:
+    """What each turn adds. It is empty for a request that may not share its text."""
+    if (messages := request.messages) is None:
+        return []
     # A turn ended wherever a model answered.
     answers = (at for at in range(len(messages) - 1, 0, -1) if messages[at].role == "assistant")
     ends = sorted(islice(answers, MOST_TURNS))
     if not ends or request.is_background or request.is_read_with_input:
-        return [_to_json(Input(tools, request.input, request.messages))]
-    first = _to_json(Input(tools, request.input, messages[: ends[0]])).removesuffix(_CLOSING)
-    later = [messages[start:end] for start, end in pairwise([*ends, len(messages)])]
-    return [first, *[b"," + _to_json(each)[1:-1] for each in later]]
+        return []
+    return [messages[start:end] for start, end in pairwise([0, *ends, len(messages)])]
+
+
+def with_earlier_turns(body: bytes, earlier: list[bytes], replaced: int) -> bytes:
+    """A request that left turns out, with `earlier` in place of its first `replaced` frames."""
+    head, frames = split_request(body)
+    mark, head_bytes, size = _HEAD.unpack_from(head)
+    size += sum(map(_text_bytes, earlier)) - sum(map(_text_bytes, frames[:replaced]))
+    head = _HEAD.pack(mark, head_bytes, size) + head[_HEAD.size :]
+    return join_request(head, earlier + frames[replaced:])
 
 
 def has_turns(body: bytes) -> bool:
@@ -206,6 +226,12 @@ def _text_of_frame(frame: bytes) -> bytes:
     if frame.startswith(_DECODED_MARK):
         return pybase64.b64encode(memoryview(frame)[1:])
     return decompress(frame)
+
+
+def _text_bytes(frame: bytes) -> int:
+    if frame.startswith(_DECODED_MARK):
+        return 4 * math.ceil((len(frame) - len(_DECODED_MARK)) / 3)
+    return zstandard.frame_content_size(frame)
 
 
 def unpack_head(body: bytes) -> JobRequest:

@@ -31,7 +31,7 @@ class PromptSize(msgspec.Struct, frozen=True, gc=False):
     def of(cls, request: JobFields, step: StepRequest) -> "PromptSize":
         chars = request.input_chars + len(step.system) + len(step.instruction)
         if step.tools:
-            chars += len(msgspec.json.encode(step.tools))
+            chars += step.tools_chars
         if step.prompt is None:
             return cls(chars)
         scanned = request.template(step.prompt)

@@ -74,7 +74,7 @@ class ForEach(msgspec.Struct, frozen=True, omit_defaults=True):
     field: str | None = None
 
 
-class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
+class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     instruction: str = ""
     kind: str = DEFAULT_KIND
     max_tokens: int | None = None
@@ -117,6 +117,11 @@ class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     def needs_tools(self) -> bool:
         """Whether its model must see its tools."""
         return bool(self.tools) and self.tool_choice != "none"
+
+    @cached_property
+    def tools_chars(self) -> int:
+        """Their size in a prompt, for a step that has any."""
+        return len(msgspec.json.encode(self.tools))
 
     @property
     def is_bounded(self) -> bool:
@@ -256,13 +261,13 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     def _has_images(self) -> tuple[bool, bool]:
         """In any message, and in one that a step's `prompt` does not replace."""
         messages = self.messages or ()
-        holders = sum([message.has_images for message in messages])
+        holders = sum([each.has_images for each in messages if type(each.content) is tuple])
         return holders > 0, holders > last_user_message(messages).has_images
 
     @cached_property
     def _messages_chars(self) -> int:
         """It is asked for again for each step, and there may be thousands of messages."""
-        return sum(message.chars for message in self.messages or ())
+        return sum([message.chars for message in self.messages or ()])
 
 
 class Append(msgspec.Struct, frozen=True):

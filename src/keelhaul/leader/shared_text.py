@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from keelhaul.jobs.kept import Kept
-from keelhaul.jobs.packing import Turn, join_request, pack_frames, split_request
+from keelhaul.jobs.packing import Turn, pack_frames, split_request, with_earlier_turns
 from keelhaul.jobs.records import Accepted, Part, Place
 from keelhaul.jobs.shared_text import MOST_CHILDREN, MOST_DEPTH, child_of, key_hash_of, span_s
 
@@ -73,8 +73,7 @@ class KnownParts:
         """The job with the frames that its sender left out, and its turns. None if it cannot be."""
         for at, parent in self._known(job, turns):
             if earlier := self._held_frames(parent):
-                head, frames = split_request(job.body)
-                body = join_request(head, earlier + frames[turns[at].frames :])
+                body = with_earlier_turns(job.body, earlier, turns[at].frames)
                 more = len(earlier) - turns[at].frames
                 return replace(job, body=body), [
                     Turn(t.digest, t.frames + more) for t in turns[at:]
