@@ -2,8 +2,8 @@
  * Turns that share text, while jobs are deleted and expire and leaders change.
  *
  * Job j adds part j, whose parent is any earlier part that its leader still knows, or none. The log
- * is taken as correct: a new leader finds some prefix of what the last one proposed, and has none of
- * its memory. Each switch removes one rule, and must give a counterexample.
+ * is taken as correct: a new leader finds some prefix of what the last one proposed, and knows only
+ * the latest parts in that. Each switch removes one rule, and must give a counterexample.
  */
 #define JOBS 3
 #define NONE 9
@@ -20,7 +20,9 @@ mtype = { Part, Accepted, Ended, Deleted, Unshared, Freed, Checked, Expired };
 bit has_part[JOBS], holds[JOBS], is_live[JOBS], has_expired[JOBS], to_check[JOBS];
 byte parent[JOBS] = NONE, began[JOBS], ended[JOBS];
 /* Rows from before this time may have left the disks. */
-byte removable_before;
+byte removable_before, expired_before;
+/* The part has had neither a child nor a check. */
+bit is_latest[JOBS];
 
 /* The leader's proposals, and its memory. */
 chan tail = [TAIL] of { mtype, byte, byte };
@@ -56,7 +58,8 @@ inline commit() {
     tail ? kind, j, time;
     if
     :: kind == Part ->
-        has_part[j] = 1; is_proposed[j] = 0;
+        has_part[j] = 1; is_proposed[j] = 0; is_latest[j] = 1;
+        if :: parent[j] != NONE -> is_latest[parent[j]] = 0 :: else fi;
 #ifndef NO_NOTE_OF_NEW_PARTS
         note(j)
 #endif
@@ -64,8 +67,13 @@ inline commit() {
     :: kind == Ended -> is_live[j] = 0; ended[j] = time; is_busy[j] = 0
     :: kind == Deleted || kind == Unshared -> holds[j] = 0; is_busy[j] = 0; note(j)
     :: kind == Freed -> has_part[j] = 0; is_gone[j] = 0
-    :: kind == Checked -> to_check[j] = 0; noted = NONE
+    :: kind == Checked ->
+#ifndef INHERITS_CHECKED
+        is_latest[j] = 0;
+#endif
+        to_check[j] = 0; noted = NONE
     :: kind == Expired ->
+        expired_before = time;
         for (j : 0 .. JOBS - 1) {
             if :: holds[j] && !is_live[j] && ended[j] < time -> holds[j] = 0; has_expired[j] = 1
                :: else
@@ -156,8 +164,18 @@ active proctype leader() {
         term < LEADERS - 1 ->
         do :: tail ? _, _, _ :: empty(tail) -> break od;
         for (j : 0 .. JOBS - 1) {
-            is_known[j] = 0; is_awaited[j] = 0; is_proposed[j] = 0; is_busy[j] = 0; is_gone[j] = 0
+#ifdef INHERITS_NOTED
+            is_known[j] = is_latest[j];
+#else
+            is_known[j] = is_latest[j] && !to_check[j];
+#endif
+            is_awaited[j] = 0; is_proposed[j] = 0; is_busy[j] = 0; is_gone[j] = 0
         }
+#ifdef INHERITS_EXPIRED
+        closed_before = 0;
+#else
+        closed_before = expired_before;
+#endif
         noted = NONE; at = NONE; has_looked = 0; has_found_child = 0; j = 0; term++
        }
     /* Once the leader has nothing left to do, no text stays but what a job holds or held to its expiry. */

@@ -18,7 +18,7 @@ from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.messages import Message
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Accepted, Checked, Deleted, Expired, Part, Unshared
-from keelhaul.jobs.shared_text import key_hash_of, path_to
+from keelhaul.jobs.shared_text import OWN_CHILDREN, key_hash_of, path_to
 from keelhaul.peers.requests import Read
 from simulation.checks import require
 from simulation.clients import JobWorkload
@@ -54,7 +54,9 @@ class TurnPromises(Promises):
             body = packing.pack_request(request)
             super().committed(shard, replace(entry, record=replace(record, body=body)))
             counters["turns that share"] += len(needs) > 1
-            counters["turns that fork"] += any(record.place.path)
+            last = record.place.path[-1] if record.place.path else 0
+            counters["turns that fork"] += any(0 < n < OWN_CHILDREN for n in record.place.path)
+            counters["turns that share with an earlier leader's"] += last >= OWN_CHILDREN
         elif isinstance(record, Unshared):
             if (job := self.holder(record.key_hash)) and not job.ended:
                 counters["jobs unshared"] += self._needs.pop(job.id, None) is not None

@@ -17,7 +17,8 @@ _WITH_TEXT = Accepted, StepDone, Appended, Answered, Part, Unshared
 def blanked(entry: Entry) -> Entry:
     if not isinstance(entry.record, _WITH_TEXT):
         return entry
-    return replace(entry, record=replace(entry.record, body=BLANK))
+    record = replace(entry.record, body=BLANK)
+    return replace(entry, record=replace(record, digest=b"") if type(record) is Part else record)
 
 
 def is_blank(entry: Entry) -> bool:

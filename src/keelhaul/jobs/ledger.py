@@ -14,6 +14,7 @@ from keelhaul.jobs.earlier_releases import EarlierReleases, SavedSessions
 from keelhaul.jobs.facts import facts_of, timed, with_facts, workflow_of
 from keelhaul.jobs.growth_order import GrowthOrder
 from keelhaul.jobs.lateness import due_from_s
+from keelhaul.jobs.latest_parts import PartName
 from keelhaul.jobs.packing import (
     expanded_bytes,
     pack_history,
@@ -35,6 +36,7 @@ from keelhaul.jobs.records import (
     Failed,
     Labelled,
     Part,
+    Place,
     Record,
     RetrySpent,
     SessionSaved,
@@ -288,7 +290,7 @@ class Ledger:
             if record.place is not None:
                 self.shared_text.to_check[record.place] = None
         elif isinstance(record, Part | Unshared | Checked):
-            self._apply_to_shared_text(index, entry.time_s, record)
+            self._apply_to_shared_text(index, entry, record)
         elif isinstance(record, Labelled):
             tenant, verdict = record.tenant, record.verdict
             self._add_row(Row(index, record.key_hash, entry.time_s, tenant=tenant, facts=verdict))
@@ -304,6 +306,7 @@ class Ledger:
             self.unstored.expire(record.through_s)
             self._drop_sessions(entry.time_s)
         elif record is None:
+            self.shared_text.latest.note_term(entry.term)
             self._drop_sessions(entry.time_s)
         elif isinstance(record, SessionSaved):
             self.earlier_releases.save(record, entry.time_s)
@@ -351,6 +354,13 @@ class Ledger:
             return list(self._live_calls.get(tag, {}).values())
         return list(self.live.values())
 
+    def inherit_part(self, name: PartName, term: int) -> tuple[Place, int] | None:
+        """As `LatestParts.take`, unless the part may have been deleted or have expired."""
+        if (found := self.shared_text.latest.take(name, term)) is None:
+            return None
+        is_doubtful = found[0] in self.shared_text.to_check
+        return None if is_doubtful or found[0].began_s <= self.expired_through_s else found
+
     def rows_since(self, index: int) -> list[Row]:
         return self._rows[bisect_right(self._rows, index, key=_INDEX) :]
 
@@ -394,16 +404,15 @@ class Ledger:
         )
 
     def _apply_to_shared_text(
-        self, index: int, time_s: float, record: Part | Unshared | Checked
+        self, index: int, entry: Entry, record: Part | Unshared | Checked
     ) -> None:
         if isinstance(record, Checked):
             for place in record.places:
-                self.shared_text.to_check.pop(place, None)
+                self.shared_text.note_checked(place)
         elif isinstance(record, Part):
-            # Its leader may be lost before the job's acceptance is committed.
-            self.shared_text.to_check[record.place] = None
+            self.shared_text.note_part(record, entry.term, entry.time_s)
             if record.body != BLANK:
-                self._add_row(row_of(index, time_s, record))
+                self._add_row(row_of(index, entry.time_s, record))
         elif (old := self.live.get(record.key_hash)) and old.nonce == record.nonce:
             self._unshare(old, record.body)
 

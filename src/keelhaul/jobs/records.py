@@ -111,6 +111,9 @@ class Part(_Record, frozen=True, tag=50):
     job_id: str
     created_at: float
     is_unstored: bool
+    tenant: str = ""
+    # Of all the text through it, by which a later leader finds it. No row has this.
+    digest: bytes = b""
 
 
 class Unshared(_Record, frozen=True, tag=51):

@@ -13,11 +13,15 @@ from itertools import groupby
 
 import msgspec
 
+from keelhaul.jobs.latest_parts import HEIRS, LatestParts
 from keelhaul.jobs.records import Accepted, Part, Place
 from keelhaul.jobs.row import PART_ID, UNSTORED_PART_ID, Row
 
 # A reader looks up all the parts on a path, and a check all the children that a part may have.
-MOST_DEPTH, MOST_CHILDREN = 256, 8
+# The first numbers are for the leader that proposed the part, and each later leader has its own.
+# So no place is proposed twice, and `recover` cannot join one leader's job to another's text.
+MOST_DEPTH, OWN_CHILDREN = 256, 8
+MOST_CHILDREN = OWN_CHILDREN + HEIRS
 _LONGEST_SPAN_S = 3600.0
 _KEY_HASH_BYTES = 16
 _PLACE_BYTES = 64 + MOST_DEPTH
@@ -83,6 +87,7 @@ class SharedText:
         self.to_check = dict.fromkeys(image.to_check)
         # Pairs of times, both rising: a job that ended by the first needs rows from the second on.
         self._holds = deque(image.holds)
+        self.latest = LatestParts()
         # Live jobs, by when their trees began.
         self._live = Counter([job.place.began_s for job in live if job.place is not None])
 
@@ -98,6 +103,19 @@ class SharedText:
 
     def image(self) -> SharedTextImage:
         return SharedTextImage(list(self.to_check), list(self._holds))
+
+    def note_part(self, part: Part, term: int, time_s: float) -> None:
+        # Its leader may be lost before the job's acceptance is committed.
+        self.to_check[place := part.place] = None
+        if place.path:
+            self.latest.forget(Place(place.tree, place.path[:-1], place.began_s))
+        if part.digest:
+            name = part.tenant, part.is_unstored, part.digest
+            self.latest.add(name, place, term, time_s - _LONGEST_SPAN_S)
+
+    def note_checked(self, place: Place) -> None:
+        self.to_check.pop(place, None)
+        self.latest.forget(place)
 
     def note_accepted(self, place: Place) -> None:
         self.to_check.pop(place, None)

@@ -3,15 +3,16 @@
 import hashlib
 import math
 from collections import OrderedDict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from keelhaul.jobs.kept import Kept
+from keelhaul.jobs.latest_parts import PartName
 from keelhaul.jobs.packing import Turn, pack_frames, split_request, with_earlier_turns
 from keelhaul.jobs.records import Accepted, Part, Place
-from keelhaul.jobs.shared_text import MOST_CHILDREN, MOST_DEPTH, child_of, key_hash_of, span_s
+from keelhaul.jobs.shared_text import MOST_DEPTH, OWN_CHILDREN, child_of, key_hash_of, span_s
 
 _MOST_PARTS = 100_000
 _TREE_BYTES = 16
@@ -22,25 +23,25 @@ _TIMES_A_SPAN = 8
 # With less, turns would only be stored twice: as parts, and then whole.
 _LEAST_SPAN_S = 0.5
 
-# A tenant, whether the text is unstored, and the digest of all the text through a part.
-_Name = tuple[str, bool, bytes]
-
 
 @dataclass(slots=True)
 class _Known:
     place: Place
     # When its tree's root was proposed.
     root_s: float
-    children: int = 0
+    # The numbers that this leader may still give to its children.
+    free: range = range(OWN_CHILDREN)
 
 
 class KnownParts:
-    """Those that one shard's leader has proposed in its term, and may give children to."""
+    """Those that one shard's leader has proposed or inherited, and may give children to."""
 
     def __init__(self) -> None:
+        # It is `Ledger.inherit_part` for the leader's term, once that has begun.
+        self.inherit: Callable[[PartName], tuple[Place, int] | None] = lambda name: None
         # Oldest first.
-        self._parts = OrderedDict[_Name, _Known]()
-        self._names: dict[Place, _Name] = {}
+        self._parts = OrderedDict[PartName, _Known]()
+        self._names: dict[Place, PartName] = {}
         # By tree: for its latest parts, all the frames from the root on.
         self._frames = Kept[dict[Place, list[bytes]]]()
         # Infinite until it is known.
@@ -83,12 +84,12 @@ class KnownParts:
     def split(self, clock_s: float, job: Accepted, turns: Sequence[Turn]) -> tuple[Part, Accepted]:
         """The job's new text, and the job without any. Propose both next, in that order."""
         head, frames = split_request(job.body)
-        with_room = (each for each in self._known(job, turns) if each[1].children < MOST_CHILDREN)
+        with_room = (each for each in self._known(job, turns) if each[1].free)
         at, parent = next(with_room, (0, None))
         if parent is not None and len(parent.place.path) + 1 < MOST_DEPTH:
             new = frames[turns[at].frames :]
-            known = _Known(child_of(parent.place, parent.children), parent.root_s)
-            parent.children += 1
+            known = _Known(child_of(parent.place, parent.free[0]), parent.root_s)
+            parent.free = parent.free[1:]
             if earlier := self._held_frames(parent):
                 frames = earlier + new
         else:
@@ -97,14 +98,18 @@ class KnownParts:
             known, new = _Known(Place(tree, b"", began_s), clock_s), frames
         self._remember((job.tenant, job.is_unstored, turns[-1].digest), known)
         self._hold(clock_s, place := known.place, frames)
-        owner = job.job_id, job.created_at, job.is_unstored
-        part = Part(key_hash_of(place), place, pack_frames(new), *owner)
+        owner = job.job_id, job.created_at, job.is_unstored, job.tenant
+        part = Part(key_hash_of(place), place, pack_frames(new), *owner, turns[-1].digest)
         return part, replace(job, body=head, place=place)
 
     def _known(self, job: Accepted, turns: Sequence[Turn]) -> Iterator[tuple[int, _Known]]:
         """The turns whose trees are open, each with its position, the latest first."""
         for at in reversed(range(len(turns))):
-            known = self._parts.get((job.tenant, job.is_unstored, turns[at].digest))
+            name = job.tenant, job.is_unstored, turns[at].digest
+            if (known := self._parts.get(name)) is None and (found := self.inherit(name)):
+                place, number = found[0], OWN_CHILDREN + found[1]
+                known = _Known(place, place.began_s, range(number, number + 1))
+                self._remember(name, known)
             if known is not None and known.root_s > self._closed_through_s:
                 yield at, known
 
@@ -118,7 +123,7 @@ class KnownParts:
         size = sum(map(len, set().union(*held.values())))
         self._frames.put(clock_s, place.tree, held, size)
 
-    def _remember(self, name: _Name, known: _Known) -> None:
+    def _remember(self, name: PartName, known: _Known) -> None:
         if name in self._parts:
             self.forget(self._parts[name].place)
         elif len(self._parts) == _MOST_PARTS:
