@@ -19,6 +19,14 @@ At first every lapse cancelled the job. That broke the promise that a pause cost
 A dead process closes its links, and a paused one does not. So if any process has fallen silent since the last renewal, the job is taken from its executor, which stops the tokens, and is cancelled only 60 s later. A machine that loses power is treated like a paused one.
 Starting a new job when the process wakes was the other option. It would keep each chat's request in memory, and run committed steps again.
 
+**The aim of cancelling such a job within 10 s is not met, on purpose.** At 10 s a leader cannot tell a lost machine from a 12 s pause, and a cancellation is final.
+A new job could not stand in for it: a stream has already sent the job's id, which a stored response and a tool call's id also name. Suspending costs no tokens, only the job's place in its tenant's share for a minute.
+
+Tokens did leak in another way. A live chat with no key runs in the process that took it, and a cut-off process keeps its steps for 20 s in case it is the leader that is missing.
+With four chats at a follower, a leader or a runner that was then cut off from the other machines, the server wrote its last token 24.0, 21.4 and 23.8 s later.
+A process that gives up on a chat now stops the step too, if it runs that step and has no leader. The last token then came after 8.2, 9.0 and 9.0 s, in one run of each.
+A paused process's own request stays open, and its server writes on until the socket is full. So does one that another worker of a cut-off machine made, for those 20 s.
+
 A node that was killed, restarted and given the lead back kept its orphans alive for 12 s, because each new leader granted a whole lease. After a planned hand-over the lease is now 4 s.
 
 Replies such as `stream_superseded`, and the 504 of a planned stop, promise that the job goes on. That promise must outlast the leader, so it is a record (`Unattended`). A node that lags does not wait for that commit, since waiting 3 s made its chats end over 10 s after their jobs. Its 504 says that the job may be cancelled.

@@ -115,3 +115,18 @@ def test_a_job_that_waits_for_its_client_needs_no_attendant(partition):
     chat.is_open, chat.total_steps = True, 1
     partition.run(20, answering=True)
     assert chat.is_waiting and not is_cancelled(partition, chat)
+
+
+@pytest.mark.parametrize(("leaderless_s", "stops"), [(0, False), (1, False), (3, True)])
+def test_a_cut_off_process_stops_the_step_of_a_chat_that_it_has_given_up(
+    partition, leaderless_s, stops
+):
+    chat, other = partition.submit(attended=True), partition.submit(attended=True)
+    (executor,) = partition.executors.values()
+    partition.run(3)
+    if leaderless_s:
+        partition.resign()
+        partition.run(leaderless_s)
+    executor.give_up(partition.now, chat.record.key_hash)
+    partition.pump()
+    assert len(executor.attempts) == 2 - stops and other.record.key_hash in executor.runs

@@ -35,6 +35,9 @@ class Host(Partitions, Protocol):
     async def wait_for_balances(self, within_s: float) -> None:
         """Returns once `funds` has any, or after this long."""
 
+    def give_up(self, key_hash: bytes) -> None:
+        """Stops the job here, if this process runs it and has lost touch with its leader."""
+
     def quota_refusal(self, tenant: str) -> Problem | None:
         """For a request that makes no job, and so meets no leader."""
 

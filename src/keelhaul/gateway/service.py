@@ -324,6 +324,7 @@ class NodeService(Generic[_Worker]):
 
     async def let_go(self, job_id: str, tenant: str | None) -> bool:
         partition, job = self._locate(job_id, None)
+        self._started().give_up(job.key_hash)
         request = requests.LetGo(job.key_hash, job_id, tenant)
         return await self._started().ask_any_node(partition, request, bool)
 

@@ -153,6 +153,10 @@ class ExecutorHost:
         self.core.disconnected(self._now(), node, partition)
         self._pump()
 
+    def give_up(self, key_hash: bytes) -> None:
+        self.core.give_up(self._now(), key_hash)
+        self._pump()
+
     def hear_roster(self, roster: Roster) -> None:
         self.core.hear_roster(self._now(), roster)
         self._pump()

@@ -398,6 +398,9 @@ class Worker:
             self.uplinks[number] = self._uplink(number)
             self._added.put_nowait(number)
 
+    def give_up(self, key_hash: bytes) -> None:
+        self.executor.give_up(key_hash)
+
     def quota_refusal(self, tenant: str) -> Problem | None:
         return self._metering.refusal(tenant)
 
