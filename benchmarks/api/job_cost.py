@@ -1,4 +1,4 @@
-"""A node's CPU for a one-step job through each interface, on small and large inputs.
+"""A node's CPU for a job through each interface, and for reading one, on small and large inputs.
 
 python benchmarks/api/job_cost.py
 The node is real, and its model server answers at once.
@@ -9,6 +9,7 @@ import json
 import multiprocessing
 import statistics
 import tempfile
+from collections import defaultdict
 from pathlib import Path
 
 import aiohttp
@@ -24,10 +25,15 @@ CHUNK = {"choices": [{"delta": {"content": ANSWER}, "finish_reason": "stop"}]}
 CODE = 'if (a[%d] == "x") { return f(b, c); }\n'
 # The number of messages, their characters in all, and how many jobs a round has.
 INPUTS = {
-    "2 KB": (1, 2_000, 400),
-    "100 KB": (1, 100_000, 160),
-    "100 KB in 201 messages": (201, 100_000, 160),
+    "2 KB": (1, 2_000, 200),
+    "100 KB": (1, 100_000, 80),
+    "100 KB in 201 messages": (201, 100_000, 80),
     "2 MB": (1, 2_000_000, 16),
+}
+READS = {
+    "read": "/v1/jobs/{id}",
+    "read with its input": "/v1/jobs/{id}?include=request",
+    "list of 100": "/v1/jobs?limit=100",
 }
 ROUNDS, CALLERS = 3, 8
 
@@ -47,14 +53,20 @@ def calls(count, characters):
     text = "".join(CODE % line for line in range(characters // count // len(CODE)))
     messages = [{"role": ("user", "assistant")[n % 2], "content": text} for n in range(count)]
     job, chat = {"messages": messages, "steps": [{}]}, {"model": "auto", "messages": messages}
-    response = {"model": "auto", "input": messages}
+    response, message = {"model": "auto", "input": messages}, chat | {"max_tokens": 1000}
+    forks = [{"name": name, "needs": []} for name in "abc"]
+    graph = job | {"steps": [*forks, {"needs": list("abc")}]}
     return {
         "job, wait": ("/v1/jobs", job, "?wait=60"),
         "job, events": ("/v1/jobs", job, "/events"),
+        "chain of 4": ("/v1/jobs", job | {"steps": [{}] * 4}, "?wait=60"),
+        "graph of 4": ("/v1/jobs", graph, "?wait=60"),
         "chat": ("/v1/chat/completions", chat, None),
         "live chat": ("/v1/chat/completions", chat | {"stream": True}, None),
         "response": ("/v1/responses", response, None),
         "live response": ("/v1/responses", response | {"stream": True}, None),
+        "message": ("/v1/messages", message, None),
+        "live message": ("/v1/messages", message | {"stream": True}, None),
     }
 
 
@@ -74,10 +86,20 @@ async def run_jobs(url, call, jobs):
         await asyncio.gather(*(caller(http) for _ in range(CALLERS)))
 
 
-def cost_ms(node, url, call, jobs):
+async def run_reads(url, path, count):
+    """`path` may name the newest job as {id}."""
+    async with aiohttp.ClientSession(url, raise_for_status=True) as http:
+        async with http.get("/v1/jobs?limit=1") as reply:
+            path = path.format(id=(await reply.json())["jobs"][0]["id"])
+        for _ in range(count):
+            async with http.get(path) as reply:
+                await reply.read()
+
+
+def cost_ms(node, run, url, what, count):
     before_s = sum(node.cpu_times()[:2])
-    uvloop.run(run_jobs(url, call, jobs))
-    return (sum(node.cpu_times()[:2]) - before_s) / jobs * 1e3
+    uvloop.run(run(url, what, count))
+    return (sum(node.cpu_times()[:2]) - before_s) / count * 1e3
 
 
 def main(folder):
@@ -92,14 +114,17 @@ def main(folder):
         cluster.start()
         cluster.wait_ready()
         node, url = psutil.Process(cluster.children["a"].pid), cluster.urls[0]
-        print(f"{'ms of CPU, median (worst)':26}", *(name.rjust(14) for name in calls(1, 0)))
-        for name, (count, characters, jobs) in INPUTS.items():
-            each = calls(count, characters).values()
-            rounds = [[cost_ms(node, url, call, jobs) for call in each] for _ in range(ROUNDS)]
-            costs = (
-                f"{statistics.median(c):.2f} ({max(c):.2f})" for c in zip(*rounds, strict=True)
-            )
-            print(f"{name:26}", *(cost.rjust(14) for cost in costs))
+        costs = defaultdict(lambda: defaultdict(list))
+        for size, (count, characters, jobs) in INPUTS.items():
+            for _ in range(ROUNDS):
+                for name, call in calls(count, characters).items():
+                    costs[name][size].append(cost_ms(node, run_jobs, url, call, jobs))
+                for name, path in READS.items():
+                    costs[name][size].append(cost_ms(node, run_reads, url, path, jobs))
+    print(f"{'ms of CPU, median (worst)':26}", *(size.rjust(22) for size in INPUTS))
+    for name, by_size in costs.items():
+        cells = (f"{statistics.median(c):.2f} ({max(c):.2f})" for c in by_size.values())
+        print(f"{name:26}", *(cell.rjust(22) for cell in cells))
 
 
 if __name__ == "__main__":
