@@ -17,7 +17,7 @@ from support.waiting import within
 
 from keelhaul.api.call_ids import job_named_by, own_call_id
 from keelhaul.client import ApiError, Client, Step
-from keelhaul.config.schema import Workflow
+from keelhaul.config.schema import Tenant, Workflow
 
 TOOL = {"type": "function", "function": {"name": "run_tests", "parameters": {"type": "object"}}}
 PLAN, VERDICT = {"instruction": "PLAN"}, {"instruction": "VERDICT"}
@@ -333,6 +333,26 @@ def test_a_key_of_a_request_that_goes_on_keeps_its_promises(site, session):
         chat.ask(extra_headers=second)
     follows = {"Keelhaul-Follows": refusal.value.response.json()["follows"]}
     assert chat.ask(extra_headers=second | follows).reply.id != job_id
+
+
+def test_results_that_a_quota_refuses_leave_their_key_unused(tmp_path):
+    with Site(tmp_path, answer=reviewer, workflows=workflows(["brief_lived"])) as site:
+        site.form(["n1"], tenants=(Tenant("acme", tokens_per_minute=1),))
+
+        def ask(messages, key=None):
+            body = {"model": "brief_lived", "messages": messages}
+            return site.call("n1", "/v1/chat/completions", body, key=key, headers=bearer(ACME))
+
+        question = {"role": "user", "content": "Review this."}
+        reply = ask([question])[1]
+        said = reply["choices"][0]["message"]
+        result = {"role": "tool", "tool_call_id": said["tool_calls"][0]["id"]}
+        assert within(30, lambda: ask([question])[0] == 429)
+        status, refusal = ask([question, said, result | {"content": "Passed."}], "key")
+        assert (status, refusal["code"]) == (429, "quota_exceeded")
+        site.apply(tenants=())
+        assert within(30, lambda: ask([question])[0] == 200)
+        assert ask([question, said, result | {"content": FAILED}], "key")[1]["id"] == reply["id"]
 
 
 def test_of_rival_results_under_one_key_only_one_is_taken(site):

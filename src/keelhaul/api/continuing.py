@@ -20,7 +20,7 @@ from keelhaul.config.permitted import may_see_images
 from keelhaul.jobs.images import no_model_for_images
 from keelhaul.jobs.messages import Message, ToolCall
 from keelhaul.jobs.open_calls import ToolResult
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, in_doubt
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.repeated_requests import digest_body
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
@@ -69,7 +69,7 @@ async def continued(
 ) -> Continued | None:
     """Posts the chat's results to the job that they name. None if a new job must start."""
     chat, _ = decode_chat(fields, extra_sampling=fields)
-    tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
+    tenant, has_claim = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT, False
     try:
         async with all_rounds(call.taken_s):
             found = await call.service.read(job_id, tenant, with_request=True)
@@ -88,7 +88,7 @@ async def continued(
                     if job.session is not None:
                         asked = replace(asked, session=SessionCall(job.session))
                     # This comes first, so that of two bodies under one key only one is posted.
-                    if not await claim_key(call, asked, key, job_id):
+                    if not (has_claim := await claim_key(call, asked, key, job_id)):
                         return None
                     # The job must outlast a hang-up, even if the chat that started it had no key.
                     await call.service.let_go(job_id, tenant)
@@ -96,7 +96,8 @@ async def continued(
     except Problem as problem:
         if problem.status in _NOT_THIS_JOB:
             return None
-        raise
+        # The key now belongs to this body, which any other refusal would deny.
+        raise in_doubt(problem) if has_claim else problem from None
     if refusal is not None:
         raise refusal
     is_live = bool(chat.stream) and chat.live is not False
