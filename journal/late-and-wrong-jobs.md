@@ -14,6 +14,7 @@
 | Marks in the table of tags | Chosen. The format stays, and the directory already leads a tag to the segments and uploads that have it. |
 
 A late job's row gets a mark, and so does a verdict's, which now names its job and that job's time. A mark is a number, so no tag can equal it.
+A background job is left out of reports, but its facts say how late it was, so it gets the mark too.
 Marks only propose jobs. Each is then read, which applies the other filters and drops a job that has been erased or has expired before its verdict.
 A search stops after half a second and returns a cursor, so a list that no mark narrows is slow, but never fails for that.
 

@@ -11,6 +11,8 @@ from support.waiting import within
 from keelhaul.client import Client
 from keelhaul.config.schema import Cluster
 
+PRIORITIES = "normal", "background"
+
 
 def run(site, key=ACME, *, late=False, correct=None, **fields):
     text, deadline_s = ("Think 0.3 s.", 0.1) if late else ("Why?", 600)
@@ -36,9 +38,10 @@ def listed(site, key=ACME, **filters):
 def test_late_and_wrong_jobs_are_listed_from_memory_and_from_the_archive(tmp_path):
     with Site(tmp_path, cluster=Cluster("s" * 16, workers=1, partitions=2)) as site:
         site.form(["n1"])
-        late, both = run(site, late=True), run(site, late=True, correct=False, tags=["t"])
+        late = run(site, late=True, priority="background")
+        both = run(site, late=True, correct=False, tags=["t"])
         wrong = [run(site, correct=False, workflow=name) for name in "abab"]
-        right, plain = run(site, correct=True, tags=["t"]), run(site)
+        right, plain = run(site, correct=True, tags=["t"]), run(site, priority="background")
         others = run(site, ZETA, late=True, correct=False)
         assert site.call("n1", f"/v1/jobs/{wrong.pop()}", method="DELETE")[0] == 204
 
@@ -83,9 +86,10 @@ def test_the_jobs_of_an_earlier_release_are_found_too(tmp_path, version):
         site.nodes = ["n1"]
         site.start("n1", file=site.write("n1"), command=release(version))
         site.wait_ready("n1")
-        old = [run(site, late=True, correct=False), run(site)][0]
+        old = [run(site, late=True, correct=False, priority=each) for each in PRIORITIES]
+        run(site, priority="background")
         site.stop("n1")
         site.start("n1")
         site.wait_ready("n1")
-        both = [old, run(site, late=True, correct=False)]
+        both = [*old, run(site, late=True, correct=False)]
         assert within(10, lambda: listed(site, late=True) == listed(site, correct=False) == both)

@@ -17,6 +17,7 @@ from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import key_hash_of_id, shard_of
 from keelhaul.gateway.read_barrier import all_of
+from keelhaul.jobs.facts import was_late
 from keelhaul.jobs.records import Verdict
 from keelhaul.jobs.row import Mark
 from keelhaul.jobs.view import JobSummary
@@ -95,7 +96,9 @@ class Outcomes:
         key_hash, wanted = key_hash_of_id(listed.id), query.among
         assert key_hash is not None
         row = await self._jobs.row(shard := shard_of(key_hash, len(self._replica.shards)), key_hash)
-        if row is None or row.job_id != listed.id or query.late not in (None, row.is_late):
+        if row is None or row.job_id != listed.id:
+            return None
+        if query.late is not None and query.late != was_late(row):
             return None
         job = row.summary()
         if wanted.workflow not in (None, job.workflow) or wanted.status not in (None, job.status):

@@ -1,5 +1,6 @@
 """Works out what reports count of a job, once, as it ends."""
 
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 from statistics import fmean
@@ -76,10 +77,27 @@ def untimed_facts(request: JobRequest, outputs: Sequence[tuple[str, int, float |
     return Facts(request.workflow or "", 0, False, tokens, trial, score=score)
 
 
+def late_background_s(history: list[Entry]) -> float:
+    """How long after its deadline a background job completed, or 0 for any other job."""
+    first, last = history[0].record, history[-1].record
+    if not (isinstance(first, Accepted) and first.is_background) or isinstance(last, Failed):
+        return 0.0
+    return late_s(history, first.deadline_s)
+
+
+def was_late(row: Row) -> bool:
+    """As `Row.is_late`, but also for a background job that a release up to 0.7.0 stored."""
+    if row.is_late or not isinstance(row.facts, Facts) or row.facts.is_reported:
+        return row.is_late
+    return bool((history := readable_history(row)) and late_background_s(history))
+
+
 def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts:
     """Add the part that depends on the shard's clock."""
     if accepted.is_background:
-        return Facts(facts.workflow, 0, False, {}, is_reported=False)
+        # Reports leave it out, and lists need to know only whether it was late.
+        milliseconds = math.ceil(1000 * late_background_s(history))
+        return Facts(facts.workflow, milliseconds, False, {}, is_reported=False)
     deadline_s = accepted.deadline_s or unpack_head(accepted.body).time_limits_s[1]
     on_time = not late_s(history, deadline_s) and not isinstance(history[-1].record, Failed)
     ended_s = history[-1].time_s

@@ -266,7 +266,8 @@ class Facts(_Record, frozen=True, tag=1):
     on_time: bool
     tokens: dict[str, int]
     trial: str = ""
-    # False for a background job, of which lists still need the workflow.
+    # False for a background job, of which lists still need the workflow. Its `milliseconds` say how
+    # late it was.
     is_reported: bool = True
     # The mean of its steps' scores, if it `is_sampled` and has any.
     score: float | None = None

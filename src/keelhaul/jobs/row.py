@@ -65,8 +65,9 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     @property
     def is_late(self) -> bool:
         """Whether it completed after its deadline."""
-        facts = self.facts
-        return isinstance(facts, Facts) and facts.is_reported and not (facts.on_time or self.failed)
+        if self.failed or not isinstance(facts := self.facts, Facts):
+            return False
+        return not facts.on_time if facts.is_reported else facts.milliseconds > 0
 
     @property
     def mark(self) -> Mark | None:
