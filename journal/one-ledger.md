@@ -42,4 +42,4 @@ Each commit still writes the whole page, which is 13 kB with 530 processes.
 - While tenants with quotas use tokens, the first partition commits up to four more entries a second. Each node used to write a file once a second instead.
 - The minute's page is written whole. With 1,000 busy tenants that have quotas it is 129 kB and takes 9 ms, and with 5,000 it is 646 kB and is written every 2.5 s. By that arithmetic, refusals come later than the promised 5 s at about 7,000.
 - After a long outage of every node, a tenant that was at its quota is refused until the first report, for about a second.
-- B176 and B178 are about pricing a job that has timed out, and K42 is about a provider's late bill. Those mechanisms stay, and so do the bugs.
+- B176 is about pricing a job that has timed out, and K42 is about a provider's late bill. Those mechanisms stay, and so do the bugs.

@@ -977,7 +977,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B175](B175-follower-with-a-wrong-prefix.md): the status did not name a follower with a mistyped prefix in `archive.url`
 - [B176](B176-more-time-outs-name-no-budget.md): a batch's and a graph's time-outs named no budget (partly open)
 - [B177](B177-a-spent-quota-was-open-after-a-restart.md): a spent quota admitted jobs just after a restart
-- [B178](B178-a-time-out-in-a-restart-names-no-budget.md): a job that times out during a restart names no budget (open)
+- [B178](B178-a-time-out-in-a-restart-names-no-budget.md): a job that times out during a restart named no budget
 - [B180](B180-a-stop-lost-outputs-that-queued-for-a-grade.md): a planned stop lost outputs that queued for a grade
 - [B179](B179-a-node-that-missed-the-spending-admits-jobs.md): a node that was off while a quota was spent admits jobs as all nodes start (open)
 - [B181](B181-a-stop-broke-chats-with-sound-drafts.md): a planned stop broke chats whose drafts were sound

@@ -19,6 +19,10 @@ from keelhaul.money.funds import LEAST_OUTPUT_TOKENS, Funds, lack_of_money
 from keelhaul.routing.pool.permits import Permits
 
 _RETRY_S = 30.0
+_BUDGET_UNHEARD = (
+    "Its next step needed a paid model, and this node had yet to hear what was left of the budget "
+    "(`budget_per_day`)."
+)
 # A process prices timed-out jobs for only this much CPU time in each period, or time-outs and
 # heartbeats would be late. Sizes are no guide, since a prompt may quote its input many times.
 _PRICING_S, _PERIOD_S = 0.1, 0.5
@@ -48,10 +52,13 @@ class BudgetObstacles:
 
 def budget_obstacle(history: list[Entry], config: Config, funds: Funds) -> str:
     """Names the budget if too little is left for a step of an accepted job that could start."""
-    if not funds.balances:
+    if all(model.cost is None for model in config.models):
         return ""
     job = JobState.from_history(history, with_input=True)
     ready = {index_of(step) for step in job.progress.ready()}
+    if not funds.balances and _dearest_paid_steps(job.request, config, ready):
+        # A process that has just started fails the jobs that fell due meanwhile.
+        return _BUDGET_UNHEARD
     refusal = budget_refusal(job.request, config, funds, only_steps=ready)
     return "" if refusal is None else refusal.cause
 

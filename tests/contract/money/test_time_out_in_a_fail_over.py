@@ -4,7 +4,6 @@ import time
 
 import pytest
 from support.machines import Machines
-from support.open_bugs import open_bug
 
 from keelhaul.config.schema import Cost
 
@@ -43,7 +42,6 @@ def test_a_time_out_in_a_fail_over_names_the_budget(tmp_path, fault):
     assert unnamed(tmp_path, fault) == [], "some time-outs name no budget"
 
 
-@open_bug("B178", "names no budget", always=False)
 def test_a_time_out_during_a_restart_names_the_budget(tmp_path):
     with Machines(tmp_path, models={"free": {}, "paid": PAID}) as m:
         m.start("n1", file=m.file(["n1"]))
