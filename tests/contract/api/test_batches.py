@@ -11,7 +11,7 @@ from support.scripted_server import DONE, delta, finish, reply, streamed, usage
 from support.site import ACME, OPERATOR, ZETA, Site, bearer
 from support.waiting import within
 
-from keelhaul.config.schema import Cluster
+from keelhaul.config.schema import Cluster, Tenant
 
 CHAT = "/v1/chat/completions"
 ENDED = "completed", "failed", "cancelled", "expired"
@@ -232,6 +232,34 @@ def test_each_line_is_given_once_though_every_node_dies_in_turn(tmp_path):
         assert answers(client, batch) == [(name, f"Graded {name:60}") for name in names]
         assert (batch.status, batch.error_file_id) == ("completed", None)
         assert len(jobs(site, f"tag={batch.id}&workflow=auto")) == len(names)
+
+
+def test_a_batch_that_waits_for_its_turn_can_be_cancelled(site):
+    client = at(site)
+    file = upload(client, line("slow", "Hang."))
+    # At most eight run on each of the two leaders.
+    batches = [begin(client, file) for _ in range(17)]
+
+    def unstarted():
+        return [each for each in batches if not jobs(site, f"tag={each.id}")]
+
+    assert within(60, lambda: len(unstarted()) <= 9)
+    for some in unstarted()[:1], batches:
+        assert some and [client.batches.cancel(each.id) for each in some]
+        assert {ended(client, each).status for each in some} == {"cancelled"}
+
+
+def test_a_tenant_that_is_over_its_quota_can_still_cancel(tmp_path):
+    with Site(tmp_path, answer=grader, models=MODELS) as site:
+        site.form(["n1"], tenants=(Tenant("acme", tokens_per_minute=90),))
+        client = at(site).with_options(max_retries=0)
+        file = upload(at(site), line("slow", "Hang."))
+        batch = begin(at(site), file)
+        assert within(30, lambda: site.send("Why?", ACME)[1].get("code") == "quota_exceeded")
+        assert refusal(upload, client, line("a"))[0] == refusal(begin, client, file)[0] == 429
+        assert client.batches.cancel(batch.id).status == "cancelling"
+        site.apply(tenants=())
+        assert codes(client, ended(client, batch)) == [("slow", "batch_cancelled")]
 
 
 @pytest.mark.heavy

@@ -30,7 +30,7 @@ from keelhaul.jobs.sessions import is_session_tag
 from keelhaul.jobs.view import JobError
 
 _log = logging.getLogger(__name__)
-_TICK_S = 1.0
+_TICK_S, _TURN_POLL_S = 1.0, 3.0
 # Each batch under way keeps some hundred bytes for every line. A tenant's others wait their turn.
 _BATCHES_OF_A_TENANT = 8
 _LINES_AT_ONCE, _BYTES_AT_ONCE = 48, 1 << 20
@@ -45,13 +45,20 @@ _STOPPED = {
 _ERASED = 404, "not_found", "This line's job was erased before its answer was copied."
 
 
+class _Turns:
+    """One tenant's. A batch that is cancelled or erased must not wait for others to finish."""
+
+    def __init__(self) -> None:
+        self.running, self.stopped = (asyncio.Semaphore(_BATCHES_OF_A_TENANT) for _ in range(2))
+
+
 async def run_batches(shared: Shared, led: Callable[[str], Mapping[str, str]]) -> None:
     """`led` gives the tenants, by id, of the unfinished jobs with a tag that this process leads."""
     tasks: dict[str, asyncio.Task[None]] = {}
-    turns = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_BATCHES_OF_A_TENANT))
+    turns = defaultdict[str, _Turns](_Turns)
     async with asyncio.TaskGroup() as group:
         while True:
-            records = led(TAG)
+            records = {} if shared.stopping else led(TAG)
             for job_id in tasks.keys() - records.keys():
                 tasks.pop(job_id).cancel()
             for job_id, tenant in records.items():
@@ -62,12 +69,14 @@ async def run_batches(shared: Shared, led: Callable[[str], Mapping[str, str]]) -
             await next_tick(_TICK_S)
 
 
-async def _run(shared: Shared, job_id: str, tenant: str, turn: asyncio.Semaphore) -> None:
+async def _run(shared: Shared, job_id: str, tenant: str, turns: _Turns) -> None:
     store = Store(shared.service, tenant, math.inf)
     try:
-        async with turn:
-            if (record := await unless_missing(Record.read(store, job_id))) is not None:
-                await _Feeder(shared, store, record).run()
+        record = await Record.read(store, job_id)
+        while turns.running.locked() and await record.stop(store) is None:
+            await asyncio.sleep(_TURN_POLL_S)
+        async with turns.stopped if turns.running.locked() else turns.running:
+            await _Feeder(shared, store, record).run()
     except Exception as error:
         # The record is gone, or there is a bug. Neither may stop the process's other work.
         if not (isinstance(error, Problem) and error.code == "not_found"):

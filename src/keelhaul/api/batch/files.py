@@ -126,7 +126,10 @@ async def upload(call: Call) -> web.Response:
         if problem.code == "outcome_unknown":
             raise unavailable("The file could not be saved.") from None
         raise
-    return replies.json(_shown(call, await writer.close(filename, "batch", lines)))
+    try:
+        return replies.json(_shown(call, await writer.close(filename, "batch", lines)))
+    except Problem as problem:
+        raise in_doubt(problem) from None
 
 
 async def _receive(

@@ -60,6 +60,7 @@ class FileWriter:
         tags, listed = (TAG, *self._tags), " ".join(self._pieces)
         head = note(workflow_of(purpose), tags, listed, metadata=msgspec.to_builtins(heading))
         job_id = await self._store.put(self._key, head)
+        await each(map(self._store.cancel, [*self._pieces[-1:], job_id]))
         return await self._store.get(job_id, Heading, with_request=False)
 
     async def discard(self) -> None:
@@ -69,7 +70,12 @@ class FileWriter:
         text = self._buffer[:PIECE_BYTES].decode(_BYTES_AS_TEXT)
         del self._buffer[:PIECE_BYTES]
         piece = note(workflow_of("piece"), self._tags, text)
-        self._pieces.append(await self._store.put(f"{self._key} {len(self._pieces)}", piece))
+
+        async def put() -> None:
+            self._pieces.append(await self._store.put(f"{self._key} {len(self._pieces)}", piece))
+
+        # A piece that waited for an executor would stay in memory behind every background job.
+        await each([*map(self._store.cancel, self._pieces[-1:]), put()])
 
 
 async def find_file(store: Store, name: str, *, with_pieces: bool = False) -> Head:
