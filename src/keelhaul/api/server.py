@@ -36,14 +36,6 @@ _POLLS_S = 22.0
 _FLOW_S, _ASKED_AT_ONCE = 2.0, 64
 
 
-async def start_api(
-    service: Service, address: str, *, reuse_port: bool, tls: ssl.SSLContext | None
-) -> "ApiServer":
-    server = ApiServer(service)
-    await server.listen(address, reuse_port=reuse_port, tls=tls)
-    return server
-
-
 def _connection_limit() -> int:
     """Clients may take two thirds of the descriptors. Peers, servers and disks need the rest."""
     allowed, _ = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -40,12 +40,15 @@ async def command(
         writer.writerow(UsageRow.__struct_fields__)
         writer.writerows(map(_cell, msgspec.structs.astuple(row)) for row in usage.rows)
     else:
-        columns = ">prompt, >cached, >output, >cost, >discarded cost, >worst case"
+        columns = (
+            ">prompt, >cached, >output, >discarded output, >cost, >discarded cost, >worst case"
+        )
         print_table(f"day, tenant, model, {columns}", map(_line, usage.rows))
 
 
 def _line(row: UsageRow) -> list[str]:
-    tokens = [f"{count:,}" for count in (row.prompt_tokens, row.cached_tokens, row.output_tokens)]
+    counts = row.prompt_tokens, row.cached_tokens, row.output_tokens, row.discarded_output_tokens
+    tokens = [f"{count:,}" for count in counts]
     money = [f"{amount:,.4f}" for amount in (row.cost, row.discarded_cost, row.worst_case_cost)]
     return [row.day, row.tenant, row.model, *tokens, *money]
 

@@ -191,7 +191,10 @@ def _check_access(config: Config) -> None:
     _require_distinct(tokens, secret=True)
     for node in config.nodes:
         _check_exposure(config, f"node {node.name}", node.api, node.peer)
-    cause = "is required with keys, or any user of the machine could get past them at a peer port"
+    cause = (
+        "is required with keys, or any user of the machine could get past them at a peer port. "
+        "Each node takes it from its own file, and not from `keelhaul apply`"
+    )
     _require(config.cluster.secret is not None or not config.keys, "cluster.secret", cause)
 
 
