@@ -9,6 +9,7 @@ from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.sessions import SessionCall
 from keelhaul.routing.interface import Gauges, ReadGauges
+from keelhaul.routing.pool.memory import CERTAIN
 
 KV_TOKENS, TOKENS_READ_PER_S = 100_000, 20_000
 ROOMY = (2_000_000,) * 3
@@ -114,6 +115,8 @@ def check_accounts(model):
         memory = server.memory
         assert memory.running_chars == sum(each.chars for each in held if each.running)
         assert memory._idle_chars == sum(each.kept_chars for each in held if not each.running)
+        claimed = [each for each in held if not each.running]
+        assert memory._claimed_kept == sum(min(h.claims, CERTAIN) * h.kept_chars for h in claimed)
         assert set(memory._idle) == {each for each in held if not each.running}
     children = Counter(segment.parent for segment in segments)
     for segment in segments:

@@ -19,6 +19,8 @@ from keelhaul.routing.state import RouterState
 LARGE_TOKENS, LARGE_FOR_S = 3000, 600.0
 # Further ones wait this long at most for the first answer.
 FIRST_READING_S = 0.5
+# A turn that waits for room looks again this often, and for at most this part of its job's time.
+ROOM_CHECK_S, MOST_TIME_WAITED = 1.0, 0.5
 # No real server has less, so a gauge that says so is wrong.
 LEAST_TOKENS = 2048
 TICKS_PER_ROUND = 5
@@ -81,6 +83,15 @@ def awaits_size(state: RouterState, now: float, step: Step, choice: Choice) -> b
     if now >= state.unmeasured.get(choice.model, math.inf):
         del state.unmeasured[choice.model]
     return choice.model in state.unmeasured and _is_large(step, choice)
+
+
+def awaits_room(now: float, step: Step, choice: Choice) -> bool:
+    """Whether a turn goes on waiting, rather than evict other conversations' prompts."""
+    job = step.job
+    if step.attempts or job.task.stem is not None:
+        return False
+    left_s = (job.due_at if job.has_deadline else job.last_chance_at) - step.ready_at
+    return now < step.ready_at + min(choice.patience_s, MOST_TIME_WAITED * left_s)
 
 
 def _is_large(step: Step, choice: Choice) -> bool:
@@ -202,6 +213,8 @@ def measure(state: RouterState, model: ModelState) -> None:
     model.roomiest = heapq.nsmallest(ROOMIEST, servers, key=fills.__getitem__)
     model.memory_tokens = sum([server.memory.tokens for server in servers])
     model.wanted_tokens = sum([server.memory.tokens * fill for server, fill in fills.items()])
+    chars = sum([step.prompt_chars for step, wanted in state.newcomers.items() if wanted is model])
+    model.wanted_tokens += chars / model.speed.prompt_chars_per_token
 
 
 def _published(server: Server) -> int | None:

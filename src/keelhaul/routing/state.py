@@ -65,6 +65,8 @@ class RouterState:
         self.background_steps = BackgroundSteps()
         # Steps that no healthy server may run.
         self.stranded: dict[Step, None] = {}
+        # The first turns that wait for room beside other conversations, each with its model.
+        self.newcomers: dict[Step, ModelState] = {}
         # By a job's id and time of acceptance, for as long as any of its steps is known here.
         self.footprints = WeakValueDictionary[tuple[str, float], Footprint]()
         self.copy_budget = CopyBudget()

@@ -350,6 +350,7 @@ class Dispatcher:
                 self._state.shared_queue.leave(step)
             else:
                 self._state.stranded.pop(step, None)
+                self._state.newcomers.pop(step, None)
                 self._state.slow_checks.leave(step)
                 self._state.backlog_of(step.job.task).unpark(step.job)
                 self._state.background_steps.leave(step)
@@ -637,6 +638,11 @@ class Dispatcher:
             return
         if step.job.task.is_background:
             self._place_background(now, step, choice)
+            return
+        if choice.patience_s and kv_memory.awaits_room(now, step, choice):
+            self.postpone(step, now + kv_memory.ROOM_CHECK_S)
+            if step.job.prefix is not None and step.job.prefix.conversation.claim is None:
+                self._state.newcomers[step] = model
             return
         if model.held_back and step.priority is None:
             step.priority = self._policy.priority(now, step)

@@ -37,7 +37,7 @@ REDONE_LENGTH = 0.6
 MARKUP_POWER, BLIND_MARKUP_POWER, MOST_MARKUP = 0.4, 0.8, 3.0
 # The price of crowding a whole server's worth of others' prompts out of its memory for one turn,
 # and of each second that a conversation's move to another model takes, spread over its turns.
-RENT, MOVING_PRICE = 10.0, 0.02
+RENT, MOVING_PRICE = 10.0, 0.04
 
 
 class Planner(Pacing):
@@ -66,7 +66,7 @@ class Planner(Pacing):
         if is_normal:
             step.companions = self._opinions.companions(step, best, partner, choices)
         if is_normal and not step.options:
-            haste = utility.haste(best.confidence, seconds) / step.job.turns
+            haste = utility.haste(best.confidence, seconds) / _calls_valued_as_whole(step.job)
             self.prices.note_haste(best.model, haste, best.seconds)
         return best
 
@@ -157,9 +157,12 @@ class Planner(Pacing):
         if step.comparison is not None:
             time_cost += self._opinions.time_cost(step, self._step_tokens)
         utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
-        # A whole conversation is worth one job, so each turn may bid only its part of that.
-        turns = step.job.turns
-        markup, rent = turns if turns > 1 else self._markup(step.job), RENT * math.sqrt(turns)
+        # A conversation counts as the root of its turns in jobs, which is between one and all.
+        # journal/turns-stand-aside.md has what that costs the other jobs.
+        turns, calls = step.job.turns, _calls_valued_as_whole(step.job)
+        per_worth = calls / math.sqrt(turns)
+        markup = per_worth if turns > 1 else self._markup(step.job)
+        rent, moving = RENT * per_worth, MOVING_PRICE * calls / turns
         for choice in choices:
             price, seconds = markup * choice.price, choice.seconds
             if choice.judge is not None:
@@ -170,8 +173,16 @@ class Planner(Pacing):
             if choice.model.roomiest:
                 held_s *= slots_worth(step, choice.model, seconds)
             choice.cost = price * (held_s + choice.stall_s) + time_cost * (seconds + choice.wait_s)
-            choice.cost += choice.fee + rent * choice.crowding + MOVING_PRICE * choice.moving_s
+            choice.cost += choice.fee + rent * choice.crowding + moving * choice.moving_s
         return utility
+
+
+def _calls_valued_as_whole(job: RoutedJob) -> float:
+    """How many of its conversation's calls `ExpectedUtility` takes each for a whole job.
+
+    A session's forecast has its later calls in it, so each of those is already valued as a part.
+    """
+    return 1.0 if job.forecast.later else job.turns
 
 
 def _pick(

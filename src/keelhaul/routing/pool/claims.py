@@ -53,6 +53,11 @@ class Habit:
     def claim_s(self) -> float:
         return min(max(PAUSES_CLAIMED * self.pause_s, LEAST_CLAIM_S), MOST_CLAIM_S)
 
+    @property
+    def has_been_seen(self) -> bool:
+        """Whether any such turn has really been followed by another."""
+        return self.returns > 1
+
     def note_turn(self, *, has_returned: bool) -> None:
         self.turns += self.turns < MEMORY
         self.chance += (has_returned - self.chance) / self.turns

@@ -22,6 +22,8 @@ if TYPE_CHECKING:
 # A claim is the chance that its conversation returns, in whole parts of this, so sums are exact.
 CERTAIN = 100
 # How many idle segments are remembered: for all of a model's servers, and at least for each.
+# A server whose size is only guessed is taken to keep this much more, so the guess can still rise.
+GUESS_MARGIN = 1.02
 MOST_IDLE, LEAST_IDLE = 10_000, 32
 
 
@@ -45,7 +47,7 @@ class Memory:
         self._server = server
         # Its size, and the part of that which goes with this router's slots.
         self.whole_tokens = self.tokens = math.inf
-        # The same as the first, but infinite if that is only a guess. Only this makes steps wait.
+        # The same as the first, but infinite if that is only a guess. Only this gives it a `line`.
         self.stated_tokens = math.inf
         # Those of the running requests that are in no segment: outputs, and the ends of prompts.
         self.own_tokens = 0.0
@@ -66,7 +68,7 @@ class Memory:
         self.line: dict[Step, tuple[float, float, float]] = {}
         # The uncached text that the server has been sent, which pushes older text out.
         self.chars_read = 0.0
-        self.running_chars = self._idle_chars = self._claimed = 0
+        self.running_chars = self._idle_chars = self._claimed = self._claimed_kept = 0
         # Those that no request is using, in the order in which the server would evict them.
         self._idle: OrderedDict[Holding, None] = OrderedDict()
 
@@ -81,6 +83,12 @@ class Memory:
         chars = self.running_chars + self._claimed / CERTAIN
         tokens = self.own_tokens + chars / self._chars_per_token - self.background_tokens
         return tokens + sum([need for _, _, need in self.line.values()]) if self.line else tokens
+
+    @property
+    def resident_tokens(self) -> float:
+        """What the running requests hold, and what is left of the prompts that are claimed."""
+        chars = self.running_chars + self._claimed_kept / CERTAIN
+        return self.own_tokens + chars / self._chars_per_token - self.background_tokens
 
     @property
     def growth_tokens(self) -> float:
@@ -170,7 +178,8 @@ class Memory:
     def evict(self) -> None:
         """Does as the server must have done, to make room for the running requests."""
         idle, model = self._idle, self._server.model
-        room = (self.stated_tokens - self.own_tokens) * self._chars_per_token - self.running_chars
+        size = min(self.stated_tokens, GUESS_MARGIN * self.whole_tokens)
+        room = (size - self.own_tokens) * self._chars_per_token - self.running_chars
         most = max(MOST_IDLE // (len(model.servers) or 1), LEAST_IDLE)
         if self._idle_chars <= room and len(idle) <= most:
             return
@@ -182,8 +191,9 @@ class Memory:
             chars = holding.kept_chars
             if not is_one_too_many:
                 chars = min(chars, math.ceil(self._idle_chars - room))
+            self._count(holding, -1)
             holding.kept_chars -= chars
-            self._idle_chars -= chars
+            self._count(holding, 1)
             # A claim stands even so, since its conversation will have the prompt read again.
             if not (holding.kept_chars or holding.claims):
                 gone.append(holding)
@@ -193,7 +203,7 @@ class Memory:
         """Forgets all but what the server is running."""
         for holding in self._idle:
             holding.kept_chars = 0
-        self._idle_chars = 0
+        self._idle_chars = self._claimed_kept = 0
         self._drop([holding for holding in self._idle if not holding.claims])
 
     def _drop(self, holdings: list[Holding]) -> None:
@@ -207,4 +217,6 @@ class Memory:
             return
         self._idle_chars += sign * holding.kept_chars
         if claims := holding.claims:
-            self._claimed += sign * holding.chars * (claims if claims < CERTAIN else CERTAIN)
+            chance = sign * (claims if claims < CERTAIN else CERTAIN)
+            self._claimed += chance * holding.chars
+            self._claimed_kept += chance * holding.kept_chars

@@ -1,6 +1,7 @@
 """Whether the servers' KV memory has room for a new job."""
 
 import math
+from statistics import fmean
 
 from keelhaul.admission.refusal import Refusal
 from keelhaul.jobs.step_ids import NO_STEP
@@ -14,10 +15,16 @@ from keelhaul.routing.state import RouterState
 
 # A prompt begins a conversation if it is this likely to be followed by another.
 LIKELY = 0.4
-# A new conversation is refused once this much of its models' memory is wanted. A larger one is
-# refused sooner, by this many times its share of a server.
-FULL, SIZE_BIAS = 1.3, 0.5
-# None is refused while a model's servers spend less than this part of their time on prompts.
+# A new conversation is refused once this much of its models' memory is wanted.
+FULL = 1.6
+# A large one takes the room of several, so its limit is this much, less this many times its share
+# of a server. journal/turns-stand-aside.md has the misses at other values.
+FULL_FOR_LARGE, SIZE_BIAS = 1.8, 2.5
+# Where load makes outputs take more than this many times as long, the begun conversations have less
+# time to spare. That limit then falls by this much for each further time.
+USUAL_SLOWDOWN, SLOWDOWN_BIAS = 1.4, 0.7
+# None is refused while no step waits for a model, and it spends less than this part of its time on
+# prompts.
 BUSY_READING = 0.2
 NO_ROOM = "The model servers' memory is taken by conversations that have already begun."
 RETRY_S = 10.0
@@ -36,9 +43,12 @@ def refusal(job: RoutedJob, state: RouterState) -> Refusal | None:
     size, wanted = sum([m.memory_tokens for m in models]), sum([m.wanted_tokens for m in models])
     if 2 * need < min([model.slot_tokens for model in models]):
         return None
-    largest = max([model.roomiest[0].memory.whole_tokens for model in models])
-    has_room = wanted < need or wanted / size + SIZE_BIAS * need / largest <= FULL
-    is_coping = any(m.reading_share < BUSY_READING and not m.held_back for m in models)
+    has_room = wanted < need or wanted <= size * _most_wanted(models, need)
+    awaited = set(state.newcomers.values())
+    is_coping = any(
+        model.reading_share < BUSY_READING and not (model.held_back or model in awaited)
+        for model in models
+    )
     if has_room or is_coping or any(map(_has_untried_room, models)) or _is_known(job, state):
         # The next count is a moment away, and many may come before it.
         models[0].wanted_tokens += need
@@ -60,6 +70,17 @@ def wait_s(job: RoutedJob, state: RouterState, turn: float) -> float:
             ahead = sorted([each for each in server.memory.line.values() if each[0] <= turn])
             least_s = min(least_s, memory_fit.wait_s(server, need, [each[2] for each in ahead]))
     return 0.0 if least_s and _is_known(job, state) else least_s
+
+
+def _most_wanted(models: list[ModelState], need: float) -> float:
+    """The share of their memory that may be wanted, if a conversation of this size is to begin."""
+    largest = max([model.roomiest[0].memory.whole_tokens for model in models])
+    slowdown = fmean(
+        [model.speed.token_s / model.speed.least_token_s for model in models],
+        [model.memory_tokens for model in models],
+    )
+    by_slowdown = SLOWDOWN_BIAS * max(slowdown - USUAL_SLOWDOWN, 0.0)
+    return min(FULL, FULL_FOR_LARGE - SIZE_BIAS * need / largest - by_slowdown)
 
 
 def _models_short_of_memory(job: RoutedJob, state: RouterState) -> list[ModelState]:

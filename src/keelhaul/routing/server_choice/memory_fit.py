@@ -2,6 +2,7 @@
 
 import math
 
+from keelhaul.routing.pool.claims import has_begun
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prompts import Match
 from keelhaul.routing.pool.server import Server
@@ -19,15 +20,20 @@ PASSING_SIZE, MOST_PASSING = 0.5, 0.3
 # A newcomer crowds others in full from this fill on, and less by a factor of e for each width below
 # it. The wider curve spreads conversations over a model's servers. The narrower one lets the model
 # fill up before they go to another.
-CROWDED, SERVER_WIDTH, MODEL_WIDTH = 0.95, 0.07, 0.02
+CROWDED, SERVER_WIDTH, MODEL_WIDTH = 0.97, 0.07, 0.02
 # A conversation that is already there crowds others only from this fill on. Each that then returns
 # evicts the next, so the excess counts this many times.
 CROWDED_AT_HOME, CASCADE = 0.98, 4.0
 # It pays only this part for that, so that it does not move from one overfull server to another.
-AT_HOME = 0.4
+AT_HOME = 0.15
 # Below this fill, a light step is sure to fit.
 TIGHT = 0.45
 LEAST_TURNOVER_S = 0.1
+# A turn waits rather than evict other conversations if it brings at least this part of a server's
+# memory. It waits at most this many times as long as its prompt takes to read, or these seconds.
+LEAST_DISPLACING, READINGS_WAITED, LONGEST_WAIT_S = 0.02, 12.0, 60.0
+# A first turn may fill only this much of a server, so that begun conversations get room first.
+FIRST_TURN_FILL = 0.96
 
 
 def need_tokens(step: Step, choice: Choice, held_chars: float) -> float:
@@ -114,6 +120,29 @@ def crowding_tokens(
     crowded = size * (_crowding(before + added / size, width) - _crowding(before, width))
     # A guess may be far too small, and only a step that goes there can show that.
     return crowded if memory.stated_tokens < math.inf else min(crowded, max(wanted, 0.0))
+
+
+def patience_s(step: Step, server: Server, match: Match) -> float:
+    """How long a conversation's turn had better wait for room there. It is 0 if it may go now.
+
+    A server evicts the prompt that it used longest ago, whose conversation returns and evicts the
+    next. So one conversation too many has all the others read again, unless it stands aside.
+    """
+    memory, prefix, speed = server.memory, step.job.prefix, server.model.speed
+    if prefix is None or not server.runs:
+        return 0.0
+    conversation, chars = prefix.conversation, step.prompt_chars - match.kept
+    need = chars / speed.prompt_chars_per_token
+    is_lasting = conversation.turns_left >= 1 and conversation.habit.has_been_seen
+    if not is_lasting or need < LEAST_DISPLACING * memory.tokens:
+        return 0.0
+    if conversation.turns or has_begun(step.job.task.request):
+        room = memory.tokens - memory.resident_tokens
+    else:
+        room = FIRST_TURN_FILL * memory.tokens - memory.wanted_tokens
+    if need <= room:
+        return 0.0
+    return min(READINGS_WAITED * speed.prefill.reading_s(chars), LONGEST_WAIT_S)
 
 
 def _crowding(fill: float, width: float) -> float:

@@ -50,6 +50,7 @@ def _count_memory(now: float, step: Step, choice: Choice, path: Path) -> float:
     server = min(found, key=lambda each: found[each].cost_s)
     offer = found[server]
     choice.memory_wait_s = offer.wait_s
+    choice.patience_s = memory_fit.patience_s(step, server, offer.match)
     if offer.crowding_tokens:
         width = memory_fit.MODEL_WIDTH
         tokens = memory_fit.crowding_tokens(step, choice, server, offer.match, width)
