@@ -1,0 +1,68 @@
+# A turn stands aside, and what a session is worth
+
+## The problem
+
+On the held-out worlds 13.9% of sessions missed, against a bound of 7.2%. Late and refused sessions were 6.1 points of that. In a mix on real processes, sessions also missed twice as often as at `26c6031d`.
+
+The open worlds hid the first of these. On 18 of them, 1.7% of sessions were late or refused, since their loads stop at 0.95. So we tuned on open worlds with their loads raised to between 0.9 and 1.1.
+In twelve such worlds 31% missed: 7 wrong, 10 late and 14 refused. Their bound is 10%.
+
+All figures here are percent missed, on one seed, with a tick of 0.4 s. A session that ends on time counts for its chance of being wrong, given the models that it got. A mean of eight worlds moves by about a point with any small change, so smaller differences show nothing.
+
+## What the crowded pools did
+
+We sorted each uncached token by its cause, in six worlds. For each token of new text, servers read 0.89 again because they had evicted it, 0.21 for a move to another server, and 0.41 for a move to another model.
+
+- **A server that was a tenth overfull spent about half of its time reading.** It evicts the prompt that it used longest ago. That conversation returns and evicts the next, round and round.
+- **Refusals hardly looked at size.** A resumed session of 200,000 tokens takes the room of four or five new ones, yet in one world 13 of 93 small sessions were refused and only 3 of 11 large ones.
+- **Sessions had time to spare.** Where most were refused, the others used 55% of their deadlines.
+
+## The design
+
+This is an operating system's cure for thrashing: suspend one program, so that the others fit.
+
+A turn that would push claimed prompts out of a busy server waits in the router. The conversation that was evicted is thus the one that stands aside, and it goes on when another ends or moves. A first turn needs a little more room than a later one, so begun conversations come first.
+The wait is at most twelve times the prompt's reading time, 60 s, or half of the job's time. After that the turn is sent anyway, so none starves. No turn waits for an idle server, or before its workflow has shown that its conversations do return.
+
+Waiting first turns count as wanted memory, and a large conversation is refused at a lower fill than a small one.
+
+## What each change gains
+
+| change | worlds | before | after |
+| --- | --- | --- | --- |
+| Refusing by size, alone: a bias of 2.5 in place of 0.5 | 6 crowded | 38.5 | 23.3 |
+| The same with a bias of 5 | The same | 38.5 | 23.0 |
+| Standing aside, alone | 6 crowded, which state their memory | 28.0 | 18.7 |
+| Both | The same | 28.0 | 17.4 |
+| Standing aside, after all the other changes | 8 | 23.4 | 21.2 |
+| Standing aside where the size is a guess | 4 that publish nothing | 51.7 | 37.7 |
+| Foreseeing evictions there, by that guess | The same | 37.7 | 29.5 |
+| Refusing sooner where load has slowed the outputs | 12 | 19.3 | 16.6 |
+| Counting the streams that a long prompt holds up, in the choice of a server | 8 | 20.0 | 19.1 |
+| A conversation pays 0.1 in place of 0.4 for crowding its own server (0.15 is used) | 6 | 17.4 | 16.6 |
+| **All** | 8 crowded | **32.7** | **18.8** |
+| **All** | Open worlds 0 to 17, as they are | **12.8** | **12.3** |
+
+The cost is in first tokens. At p99 they take about 22 s in the crowded worlds, against 15 to 18 s, and 14 s in the open worlds, against 13 s.
+
+Wrong guesses, and what gained nothing:
+
+- **Dropping the claim of a turn that ends with no tool call** (17.4 to 17.7). The session is over, but the server still evicts older, living prompts before that one.
+- **Waiting for up to 100 or 120 s** gained under a point, and a stricter limit for a later turn nothing.
+- **A tighter aim for undated turns,** of 2.5 run times in place of 3.5, helped one world and harmed another (19.3 to 19.1).
+- **A higher limit for large conversations in a quick pool** let them in, and then had small ones refused: 29.6 against 14.8 in one world.
+- **Waiting hid the sign that admission went by.** A pool counted as coping while it read little, and waiting turns read nothing. So 18 conversations were admitted where 9 fit. Waiting turns now count against that.
+
+## What a session is worth
+
+`30dd03f4` made a conversation bid as one job. Undoing only that, in the mixes of worlds 4 and 6, took sessions from 10.5 to 8.9, where `26c6031d` has 8.6. In world 6 the strongest model had run 2% of the sessions' turns, against 40% before. So that commit was the cause.
+
+It had two parts. **A session with a header was discounted twice,** once by the later calls in its forecast and again by its number of turns. That was a mistake. The other part is a choice, since the miss rate counts fifty turns like one short chat.
+
+| a conversation of n turns counts as | all jobs | sessions | reasoning | short |
+| --- | --- | --- | --- | --- |
+| One job, and less with a header (before) | 14.1 | 18 | | |
+| The root of n (chosen) | 14.8 | 13.9 | 13.9 | 14.9 |
+| n jobs | 15.1 | 12.5 | 14.6 | 15.1 |
+
+These are the mixes of worlds 1, 4, 6 and 9. The root gives back three quarters of what sessions can gain, for 0.7 points over all. An agent's user loses far more by a spoiled session than a chat's user by one wrong reply, so we pay that.
