@@ -83,6 +83,7 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
             assert counters[name] > count / 3, name
         assert counters["turns sent in part"] > counters["turns sent again whole"] > 0
         assert counters["turns that share with an earlier leader's"]
+        assert counters["short offers taken"]
         assert counters["jobs unshared"] and counters["inputs read by a new leader"]
     if workload == "sessions":
         assert counters["calls that follow another"] > count

@@ -11,7 +11,7 @@ from unittest.mock import patch
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.executor import parsed_turns
+from keelhaul.executor.parsed_turns import ParsedTurns
 from keelhaul.gateway import naming
 from keelhaul.jobs import packing
 from keelhaul.jobs.ledger import Ledger
@@ -131,9 +131,16 @@ class TurnWorkload(JobWorkload):
         self._kinds = {self._submit: 12, self._read_input: 3, self._cancel: 1, self._delete: 4}
         self._kinds[self._delete_in_order] = 1
         self._patches.enter_context(
-            patch.multiple(packing, _LEAST_FRAMED_BYTES=0, _LATEST_BYTES=90)
+            patch.multiple(packing, _LEAST_FRAMED_BYTES=0, _LEAST_KEPT_BYTES=0, _LATEST_BYTES=90)
         )
-        self._patches.enter_context(patch.object(parsed_turns, "_LEAST_BYTES", 0))
+        complete = ParsedTurns.complete
+
+        def count_and_complete(*arguments):
+            whole = complete(*arguments)
+            cluster.counters[f"short offers {'taken' if whole else 'sent again whole'}"] += 1
+            return whole
+
+        self._patches.enter_context(patch.object(ParsedTurns, "complete", count_and_complete))
 
     def attach(self, process):
         return TurnWorker(process, self._promises, self._retention_s)

@@ -43,6 +43,10 @@ def child_of(place: Place, number: int) -> Place:
     return Place(place.tree, place.path + bytes([number]), place.began_s)
 
 
+def parent_of(place: Place) -> Place:
+    return Place(place.tree, place.path[:-1], place.began_s)
+
+
 def path_to(place: Place) -> list[Place]:
     """From the root to the place itself."""
     depths = range(len(place.path) + 1)
@@ -108,7 +112,7 @@ class SharedText:
         # Its leader may be lost before the job's acceptance is committed.
         self.to_check[place := part.place] = None
         if place.path:
-            self.latest.forget(Place(place.tree, place.path[:-1], place.began_s))
+            self.latest.forget(parent_of(place))
         if part.digest:
             name = part.tenant, part.is_unstored, part.digest
             self.latest.add(name, place, term, time_s - _LONGEST_SPAN_S)

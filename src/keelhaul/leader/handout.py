@@ -137,11 +137,18 @@ class Handout:
         if job.executor is None:
             self.queue(job)
         elif job.is_unasked:
-            self.executors.outbox[job.executor].append(Offer(job.record, is_binding=True))
-            job.is_unasked = False
+            offer = job.short_offer or Offer(job.record, is_binding=True)
+            self.executors.outbox[job.executor].append(offer)
+            job.is_unasked, job.short_offer = False, None
         else:
             committed = Committed(job.record.key_hash, job.nonce, attempt)
             self.executors.outbox[job.executor].append(committed)
+
+    def offer_whole(self, job: LiveJob) -> None:
+        """Its executor lacks the earlier turns, and has passed over all orders about it so far."""
+        if job.executor is not None and not (job.handout or job.ending):
+            self.executors.outbox[job.executor].append(Offer(job.record, is_binding=True))
+            self.tell_watched(job)
 
     def tell_appended(self, job: LiveJob, record: Addition, after_s: float) -> None:
         if job.executor is None:

@@ -14,7 +14,7 @@ from keelhaul.jobs.session_table import Session
 from keelhaul.jobs.spans import Unsettled
 from keelhaul.jobs.step_ids import StepId
 from keelhaul.leader.drafts import Subscriptions
-from keelhaul.leader.protocol import Output, Profile
+from keelhaul.leader.protocol import Offer, Output, Profile
 from keelhaul.routing.interface import Refusal, Stem
 
 _NOTHING_HEARD = Unsettled()
@@ -65,6 +65,8 @@ class LiveJob(msgspec.Struct, eq=False):
     former: Session | None = None
     # Until it is proposed: its turns, if it may share their text.
     turns: Sequence[Turn] = ()
+    # What an unasked executor is sent, if it was given the turn before.
+    short_offer: Offer | None = None
     # Whether it was refused only because its place in its session changed while it was offered.
     is_displaced: bool = False
     # Why it was refused. None if judging it raised an error.

@@ -10,9 +10,25 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.kept import Kept
 from keelhaul.jobs.latest_parts import PartName
-from keelhaul.jobs.packing import Turn, pack_frames, split_request, with_earlier_turns
+from keelhaul.jobs.packing import (
+    Turn,
+    is_kept_parsed,
+    join_request,
+    pack_frames,
+    split_request,
+    unpack_frames,
+    with_earlier_turns,
+)
 from keelhaul.jobs.records import Accepted, Part, Place
-from keelhaul.jobs.shared_text import MOST_DEPTH, OWN_CHILDREN, child_of, key_hash_of, span_s
+from keelhaul.jobs.shared_text import (
+    MOST_DEPTH,
+    OWN_CHILDREN,
+    child_of,
+    key_hash_of,
+    parent_of,
+    span_s,
+)
+from keelhaul.leader.protocol import Offer
 
 _MOST_PARTS = 100_000
 _TREE_BYTES = 16
@@ -31,6 +47,9 @@ class _Known:
     root_s: float
     # The numbers that this leader may still give to its children.
     free: range = range(OWN_CHILDREN)
+    # The connection of the executor that was given its job, and that job's id.
+    executor: int | None = None
+    job_id: str = ""
 
 
 class KnownParts:
@@ -101,6 +120,19 @@ class KnownParts:
         owner = job.job_id, job.created_at, job.is_unstored, job.tenant
         part = Part(key_hash_of(place), place, pack_frames(new), *owner, turns[-1].digest)
         return part, replace(job, body=head, place=place)
+
+    def short_offer(self, job: Accepted, part: Part, executor: int | None) -> Offer | None:
+        """Notes who gets a job that was just split. None unless it was given the turn before."""
+        if not is_kept_parsed(job.body):
+            return None
+        own = self._parts[self._names[part.place]]
+        own.executor, own.job_id = executor, job.job_id
+        name = self._names.get(parent_of(part.place)) if part.place.path else None
+        if name is None or (parent := self._parts[name]).executor != executor:
+            return None
+        head, frames = split_request(job.body)
+        body = join_request(head, frames[-1 - len(unpack_frames(part.body)) :])
+        return Offer(replace(job, body=body), is_binding=True, follows=parent.job_id)
 
     def _known(self, job: Accepted, turns: Sequence[Turn]) -> Iterator[tuple[int, _Known]]:
         """The turns whose trees are open, each with its position, the latest first."""
