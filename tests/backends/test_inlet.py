@@ -153,6 +153,47 @@ def fuzz_bytes(native, rounds):
     assert runs > rounds / 100
 
 
+def fuzz_relay(native, rounds):
+    """A client gets whole chunks with just the text that is accounted for, however full it is."""
+    rng, cut_writes, permit = random.Random(3), 0, object()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+        for _ in range(rounds):
+            (server, upstream), own = socket.socketpair(), socket.socket()
+            own.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
+            own.connect(listener.getsockname())
+            with server, upstream, own, listener.accept()[0] as client:
+                upstream.setblocking(False)
+                relay, written = native(upstream.fileno(), bytearray()), ""
+                relay.is_skimming = True
+                relay.expect(b'<"', b'">')
+                relay.borrow(
+                    own.fileno(), b'["' + b"." * (pad := rng.choice([0, 3000])), b'"]', permit
+                )
+                while relay.relay(1.0, permit) is None:
+                    text = rng.choice(TEXTS) * rng.choice([1, 1, 1, 90, 400])
+                    data = framed(b"<%b>" % json.dumps(text, ensure_ascii=pad > 0).encode())
+                    is_damaged = rng.random() < 0.02
+                    server.sendall(data[: rng.randrange(len(data))] if is_damaged else data)
+                    written += "" if is_damaged else text
+                assert relay.relay(1.0, permit) == b""
+                quoted, unsent = relay.give_back()
+                own.shutdown(socket.SHUT_WR)
+                client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+                lines = (b"".join(iter(lambda: client.recv(1 << 16), b"")) + unsent).split(b"\r\n")
+            assert lines.pop() == b"" and [int(n, 16) for n in lines[::2]] == [
+                *map(len, lines[1::2])
+            ]
+            sent = "".join(json.loads(line)[0][pad:] for line in lines[1::2])
+            assert sent == json.loads(quoted) == written[: relay.shown_chars]
+            cut_writes += bool(unsent)
+    assert cut_writes
+
+
+def test_a_client_gets_what_the_relay_accounts_for():
+    fuzz_relay(inlet.Inlet, 100)
+
+
 def test_streams_are_read_as_they_would_be_without_it():
     fuzz_streams(inlet.Inlet, 600)
 
@@ -190,4 +231,5 @@ if __name__ == "__main__":
     spec = importlib.util.spec_from_file_location("_inlet", sys.argv[1])
     sanitized = importlib.util.module_from_spec(spec).Inlet
     fuzz_streams(sanitized, int(sys.argv[2]))
+    fuzz_relay(sanitized, int(sys.argv[2]))
     fuzz_bytes(sanitized, 100 * int(sys.argv[2]))

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain, repeat
-from typing import Any, Literal, Protocol, cast
+from typing import Any, ClassVar, Literal, Protocol, cast
 
 import msgspec
 
@@ -205,6 +205,8 @@ class ReplyFormat(Protocol):
     place: Place
     # Whether reasoning is sent as it comes, and so before the text.
     streams_reasoning: bool
+    # Whether the events for two pieces of text differ only in that text.
+    has_fixed_frame: ClassVar[bool]
 
     def whole(self, outcome: Outcome) -> Any: ...
 
@@ -228,6 +230,7 @@ class ReplyFormat(Protocol):
 
 class ChatFormat:
     __slots__ = ("_heading", "_template", "_with_usage", "place", "streams_reasoning")
+    has_fixed_frame: ClassVar = True
 
     def __init__(self, heading: Heading, *, with_usage: bool, shows_reasoning: bool) -> None:
         self.place, self.streams_reasoning = Place(), shows_reasoning

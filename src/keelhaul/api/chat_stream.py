@@ -1,17 +1,32 @@
 """The HTTP side of a streamed chat."""
 
 import asyncio
+import os
+import resource
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
+import msgspec
 from aiohttp import HttpVersion11
 
 from keelhaul.api import replies
 from keelhaul.api.call import Call
+from keelhaul.eventloop.listeners import Borrower
+
+# A loan takes a descriptor, but none past this share of those that the process may have.
+_LENT_BELOW = 0.8
+
+
+class _Loan(NamedTuple):
+    inlet: Borrower
+    fd: int
+    told: Sequence[Callable[[str], None]]
 
 
 class ChatStream:
     """A stream whose status is sent only with its first event, so that it may yet be a 400."""
 
-    __slots__ = ("_call", "_ends_by_closing", "_idle", "_opening", "_writing", "response")
+    __slots__ = ("_call", "_ends_by_closing", "_idle", "_loan", "_opening", "_writing", "response")
 
     def __init__(self, call: Call, opening: bytes) -> None:
         self.response = replies.event_stream(call.http)
@@ -21,6 +36,7 @@ class ChatStream:
         self._writing: asyncio.Task[None] | None = None
         # The transport, while the reply is chunked and no task is writing to it.
         self._idle: asyncio.Transport | None = None
+        self._loan: _Loan | None = None
 
     @property
     def has_begun(self) -> bool:
@@ -41,6 +57,40 @@ class ChatStream:
         if events and self._idle is not None:
             self._idle.write(b"%x\r\n%b\r\n" % (len(events), events))
 
+    def lend(
+        self,
+        inlet: Borrower,
+        frame: tuple[bytes, bytes],
+        permit: object,
+        told: Sequence[Callable[[str], None]],
+    ) -> bool:
+        """Lets the inlet write to the socket. Each of `told` gets its text at the recall."""
+        if self._idle is None or not self.is_clear or self._idle.get_extra_info("ssl_object"):
+            return False
+        # The transport's own number may pass to another client as soon as this one hangs up.
+        try:
+            fd = os.dup(self._idle.get_extra_info("socket").fileno())
+        except OSError:
+            return False
+        if fd > _LENT_BELOW * resource.getrlimit(resource.RLIMIT_NOFILE)[0]:
+            os.close(fd)
+            return False
+        inlet.borrow(fd, *frame, permit)
+        self._loan = _Loan(inlet, fd, told)
+        return True
+
+    def recall(self) -> None:
+        if (loan := self._loan) is None:
+            return
+        self._loan = None
+        quoted, unsent = loan.inlet.give_back()
+        os.close(loan.fd)
+        if unsent and self._idle is not None and not self._idle.is_closing():
+            self._idle.write(unsent)
+        text = msgspec.json.decode(quoted, type=str)
+        for tell in loan.told:
+            tell(text)
+
     async def write(self, events: bytes) -> None:
         """Events go out in the order of these calls, even if a caller is then cancelled."""
         # aiohttp's writers all wait on one future, so cancelling one would break the next.
@@ -49,6 +99,7 @@ class ChatStream:
     async def end(self, events: bytes) -> None:
         """The caller has reserved the memory for these, if they are large."""
         call = self._call
+        self.recall()
         if not self.is_clear:
             await self.write(b"")
         await call.send(self.response, events)
@@ -58,9 +109,11 @@ class ChatStream:
 
     def close(self) -> None:
         """A failed write's traceback holds this stream, and that cycle would keep the request."""
+        self.recall()
         self._writing = None
 
     def _write_in_turn(self, events: bytes) -> asyncio.Task[None]:
+        self.recall()
         self._idle = None
         self._writing = asyncio.create_task(self._write_after(self._writing, events))
         self._writing.add_done_callback(_mark_seen)

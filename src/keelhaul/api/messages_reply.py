@@ -1,6 +1,6 @@
 """A job's outcome, or a refusal, in the shape of Anthropic's Messages API."""
 
-from typing import Any, Literal
+from typing import Any, ClassVar, Literal
 
 import msgspec
 
@@ -72,6 +72,8 @@ class MessagesError(msgspec.Struct, omit_defaults=True):
 
 
 class MessagesFormat:
+    has_fixed_frame: ClassVar = True
+
     def __init__(self, heading: Heading, *, shows_thinking: bool) -> None:
         self._heading = heading
         self.place, self.streams_reasoning = Place(), shows_thinking

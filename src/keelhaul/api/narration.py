@@ -107,6 +107,17 @@ class Narrator:
         events = self._form.text(text)
         return self._marked(events) if self._marks else events
 
+    def frame(self) -> tuple[bytes, bytes] | None:
+        """What `add_text` now puts around the inside of a JSON string, if that never varies."""
+        if self._marks or not self._form.has_fixed_frame:
+            return None
+        before, _, after = self._form.text("").rpartition(b'""')
+        return before + b'"', b'"' + after
+
+    def note_sent(self, text: str) -> None:
+        """The text went out in that frame."""
+        self._text.add(text)
+
     def closing(self, outcome: Outcome) -> bytes:
         self.begin_attempt()
         if len(outcome.text) < self._text.chars:

@@ -1,7 +1,7 @@
 """A job's outcome in the shape of OpenAI's Responses API."""
 
 import itertools
-from typing import Any, Literal
+from typing import Any, ClassVar, Literal
 
 import msgspec
 
@@ -45,6 +45,8 @@ def response_id(job_id: str, turn: int) -> str:
 
 
 class ResponsesFormat:
+    has_fixed_frame: ClassVar = False
+
     def __init__(self, heading: Heading, asked: StoredResponse) -> None:
         self.place, self.streams_reasoning = Place(), asked.shows_reasoning
         self._namespaced, self._shows_reasoning = asked.namespaced, asked.shows_reasoning

@@ -2,22 +2,45 @@
 //
 // It takes only what it is sure of: whole HTTP chunks, and in them events that match an envelope
 // which Python has given it. All other bytes go back to Python unchanged, so it judges nothing.
+// It can also write their text to a client's socket, between two strings that Python has given it.
 // `inlet.py` describes the interface, and stands in for this module where it was not compiled.
 #define Py_LIMITED_API 0x030b0000
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <errno.h>
 #include <stddef.h>
+#include <stdio.h>
 #include <string.h>
 #include <structmember.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 // Python is called once this much is held, so that it can enforce its limits on a fast sender.
 enum { HIGH_WATER_BYTES = 64 << 10 };
+// An event for a client has at most this many bytes. Longer ones are left to Python.
+enum { MOST_EVENT_BYTES = 4096 };
 // In an envelope, these stand for one digit, and for any number of the characters of an id.
 enum { ANY_DIGIT = 1, ANY_ID = 2 };
 
 typedef const unsigned char *Cursor;
+
+typedef struct {
+    char *bytes;
+    Py_ssize_t size, room;
+} Buffer;
+
+// A client's socket. One block has all that a write needs, since each costs a miss in the cache.
+typedef struct {
+    int fd;
+    // Whether all that the client has been sent ends where the run's shown part does.
+    char is_in_step;
+    PyObject *permit;
+    // The inside of a JSON string with all that was written, and the rest of a write that was cut.
+    Buffer sent;
+    PyObject *unsent;
+    Py_ssize_t before_size, after_size;
+    char frame[];
+} Outlet;
 
 typedef struct {
     PyObject_HEAD
@@ -29,10 +52,11 @@ typedef struct {
     // The envelope's halves, as bytes, or NULL.
     PyObject *before, *after;
     // The run: the inside of a JSON string, how many events it came in, and its code points.
-    char *text;
-    Py_ssize_t size, room, events, chars;
+    Buffer run;
+    Py_ssize_t events, chars;
     // How much of the run `show` has returned.
     Py_ssize_t shown_size, shown_chars;
+    Outlet *outlet;
 } Inlet;
 
 static int hex_digit(unsigned char c) {
@@ -117,15 +141,15 @@ static Cursor skip_chunk(Cursor at, Cursor end, Cursor *data) {
     return at + size + 4;
 }
 
-static int extend_run(Inlet *self, Cursor text, Py_ssize_t size) {
+static int extend(Buffer *self, const void *more, Py_ssize_t size) {
     if (self->size + size > self->room) {
         Py_ssize_t room = 2 * (self->size + size) + 64;
-        char *grown = PyMem_Realloc(self->text, room);
+        char *grown = PyMem_Realloc(self->bytes, room);
         if (!grown) return -1;
-        self->text = grown;
+        self->bytes = grown;
         self->room = room;
     }
-    memcpy(self->text + self->size, text, size);
+    memcpy(self->bytes + self->size, more, size);
     self->size += size;
     return 0;
 }
@@ -139,7 +163,7 @@ static Cursor join_events(Inlet *self, Cursor at, Cursor end) {
         if (!(text = skip_pattern(at, end, before))) break;
         if (!(quote = skip_text(text, end, &chars)) || !chars) break;
         if (!(next = skip_pattern(quote, end, after))) break;
-        if (extend_run(self, text, quote - text)) break;
+        if (extend(&self->run, text, quote - text)) break;
         self->events++;
         self->chars += chars;
     }
@@ -159,7 +183,8 @@ static PyObject *take_in(Inlet *self, Cursor at, Cursor end, double now) {
     self->heard_at = now;
     for (Cursor data, next; self->is_skimming && (next = skip_chunk(at, end, &data)); at = next)
         if (add_data(self, data, next - 2)) return NULL;
-    if (at == end && self->size + PyByteArray_Size(self->body) <= HIGH_WATER_BYTES) Py_RETURN_NONE;
+    Py_ssize_t held = self->run.size + PyByteArray_Size(self->body);
+    if (at == end && held <= HIGH_WATER_BYTES) Py_RETURN_NONE;
     return PyBytes_FromStringAndSize((const char *)at, end - at);
 }
 
@@ -198,28 +223,112 @@ static PyObject *inlet_expect(Inlet *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyObject *quote_run(Inlet *self, Py_ssize_t from) {
+static PyObject *quote(const Buffer *self, Py_ssize_t from) {
     Py_ssize_t size = self->size - from;
     PyObject *quoted = PyBytes_FromStringAndSize(NULL, size + 2);
     if (!quoted) return NULL;
     char *inside = PyBytes_AsString(quoted) + 1;
     inside[-1] = inside[size] = '"';
-    if (size) memcpy(inside, self->text + from, size);
+    if (size) memcpy(inside, self->bytes + from, size);
     return quoted;
 }
 
 static PyObject *inlet_show(Inlet *self, PyObject *unused) {
-    PyObject *quoted = quote_run(self, self->shown_size);
+    PyObject *quoted = quote(&self->run, self->shown_size);
     if (!quoted) return NULL;
-    self->shown_size = self->size;
+    if (self->outlet) self->outlet->is_in_step = 0;
+    self->shown_size = self->run.size;
     self->shown_chars = self->chars;
     return quoted;
 }
 
 static PyObject *inlet_take_run(Inlet *self, PyObject *unused) {
-    PyObject *run = Py_BuildValue("Nn", quote_run(self, 0), self->events);
-    if (run) self->size = self->events = self->chars = self->shown_size = self->shown_chars = 0;
+    PyObject *run = Py_BuildValue("Nn", quote(&self->run, 0), self->events);
+    if (!run) return NULL;
+    if (self->outlet) self->outlet->is_in_step = 0;
+    self->run.size = self->events = self->chars = self->shown_size = self->shown_chars = 0;
     return run;
+}
+
+static void drop_outlet(Inlet *self) {
+    Outlet *outlet = self->outlet;
+    if (!outlet) return;
+    self->outlet = NULL;
+    Py_DECREF(outlet->permit);
+    Py_XDECREF(outlet->unsent);
+    PyMem_Free(outlet->sent.bytes);
+    PyMem_Free(outlet);
+}
+
+static PyObject *inlet_borrow(Inlet *self, PyObject *args) {
+    Outlet new = {.is_in_step = 1};
+    const char *before, *after;
+    if (!PyArg_ParseTuple(
+            args, "iy#y#O", &new.fd, &before, &new.before_size, &after, &new.after_size, &new.permit))
+        return NULL;
+    if (self->outlet) return PyErr_Format(PyExc_RuntimeError, "it already has a socket");
+    Outlet *outlet = PyMem_Malloc(sizeof new + new.before_size + new.after_size);
+    if (!outlet) return PyErr_NoMemory();
+    *outlet = new;
+    Py_INCREF(outlet->permit);
+    memcpy(outlet->frame, before, new.before_size);
+    memcpy(outlet->frame + new.before_size, after, new.after_size);
+    self->outlet = outlet;
+    Py_RETURN_NONE;
+}
+
+static PyObject *inlet_give_back(Inlet *self, PyObject *unused) {
+    Outlet *outlet = self->outlet;
+    if (!outlet) return PyErr_Format(PyExc_RuntimeError, "it has no socket");
+    PyObject *unsent = outlet->unsent ? Py_NewRef(outlet->unsent) : PyBytes_FromString("");
+    PyObject *account = Py_BuildValue("NN", quote(&outlet->sent, 0), unsent);
+    drop_outlet(self);
+    return account;
+}
+
+static char *append(char *end, const char *more, Py_ssize_t size) {
+    return (char *)memcpy(end, more, size) + size;
+}
+
+// Writes the run's unshown part as one HTTP chunk. Returns 1 if the kernel took all of that.
+static int write_run(Inlet *self) {
+    Outlet *outlet = self->outlet;
+    const char *text = self->run.bytes + self->shown_size;
+    Py_ssize_t size = self->run.size - self->shown_size;
+    Py_ssize_t event_size = outlet->before_size + size + outlet->after_size;
+    if (event_size > MOST_EVENT_BYTES || extend(&outlet->sent, text, size)) return 0;
+    char chunk[MOST_EVENT_BYTES + 16];
+    char *end = chunk + sprintf(chunk, "%x\r\n", (unsigned)event_size);
+    end = append(end, outlet->frame, outlet->before_size);
+    end = append(end, text, size);
+    end = append(end, outlet->frame + outlet->before_size, outlet->after_size);
+    end = append(end, "\r\n", 2);
+    ssize_t taken = send(outlet->fd, chunk, end - chunk, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (taken <= 0) {
+        outlet->sent.size -= size;
+        return 0;
+    }
+    self->shown_size = self->run.size;
+    self->shown_chars = self->chars;
+    if (chunk + taken == end) return 1;
+    outlet->unsent = PyBytes_FromStringAndSize(chunk + taken, end - chunk - taken);
+    if (!outlet->unsent) shutdown(outlet->fd, SHUT_RDWR);  // Nothing may follow half a chunk.
+    return 0;
+}
+
+static PyObject *inlet_relay(Inlet *self, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2) return PyErr_Format(PyExc_TypeError, "it takes a time and a permit");
+    Outlet *outlet = self->outlet;
+    if (!outlet || !outlet->is_in_step || outlet->permit != args[1] || !self->is_skimming)
+        return PyBytes_FromString("");
+    PyObject *rest = inlet_read(self, args[0]);
+    if (rest == Py_None && !PyByteArray_Size(self->body)) {
+        if (self->shown_size == self->run.size || write_run(self)) return rest;
+    }
+    outlet->is_in_step = 0;
+    if (rest != Py_None) return rest;
+    Py_DECREF(rest);
+    return PyErr_Occurred() ? NULL : PyBytes_FromString("");
 }
 
 static PyObject *inlet_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
@@ -238,7 +347,8 @@ static void inlet_free(Inlet *self) {
     Py_DECREF(self->body);
     Py_XDECREF(self->before);
     Py_XDECREF(self->after);
-    PyMem_Free(self->text);
+    drop_outlet(self);
+    PyMem_Free(self->run.bytes);
     PyObject_Free(self);
     Py_DECREF(type);
 }
@@ -249,6 +359,9 @@ static PyMethodDef methods[] = {
     {"expect", (PyCFunction)inlet_expect, METH_VARARGS, NULL},
     {"show", (PyCFunction)inlet_show, METH_NOARGS, NULL},
     {"take_run", (PyCFunction)inlet_take_run, METH_NOARGS, NULL},
+    {"borrow", (PyCFunction)inlet_borrow, METH_VARARGS, NULL},
+    {"give_back", (PyCFunction)inlet_give_back, METH_NOARGS, NULL},
+    {"relay", (PyCFunction)(void (*)(void))inlet_relay, METH_FASTCALL, NULL},
     {NULL, NULL, 0, NULL},
 };
 static PyMemberDef members[] = {

@@ -11,7 +11,7 @@ from typing import Protocol
 
 import httptools
 
-from keelhaul.backends.inlet import HIGH_WATER_BYTES, READ_BYTES, Inlet
+from keelhaul.backends.inlet import HIGH_WATER_BYTES, IS_NATIVE, READ_BYTES, Inlet
 from keelhaul.backends.poller import Poller
 from keelhaul.backends.tls import Tls
 
@@ -196,7 +196,7 @@ class Connection:
                 self._poller.await_room(self.inlet.fd, False)
                 self._choose_pace()
         elif code := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-            self._lose(OSError(code, os.strerror(code)))
+            self.lose(OSError(code, os.strerror(code)))
         else:
             self._poller.await_room(self.inlet.fd, False)
             if self._tls is None:
@@ -216,16 +216,25 @@ class Connection:
         try:
             rest = self.inlet.read(now) if self._tls is None else self._read_tls(self._tls, now)
         except (OSError, EOFError) as error:
-            self._lose(error)
+            self.lose(error)
             return
-        try:
-            if rest is not None:
-                self._parse(rest)
-        except Exception as bug:
-            self._lose(bug)  # Part of the reply may be lost, so the rest must not be used.
-            raise
+        if rest is not None:
+            self.take(rest)
         if self._tls is not None and self._tls.has_ended:
-            self._lose(EOFError())
+            self.lose(EOFError())
+
+    def take(self, rest: bytes) -> None:
+        """Takes the bytes that the inlet left."""
+        try:
+            self._parse(rest)
+        except Exception as bug:
+            self.lose(bug)  # Part of the reply may be lost, so the rest must not be used.
+            raise
+
+    @property
+    def may_relay(self) -> bool:
+        """Whether its inlet can read the socket whenever that suits a client."""
+        return IS_NATIVE and self.is_batched and self._tls is None
 
     def _read_tls(self, tls: Tls, now: float) -> bytes | None:
         try:
@@ -242,7 +251,6 @@ class Connection:
         return self.inlet.feed(data, now) if data else None
 
     def _parse(self, rest: bytes) -> None:
-        """Takes the bytes that the inlet left."""
         reader = self._reader
         if reader is None:
             self.close()  # nothing was asked, so the next reply could not be trusted
@@ -272,7 +280,7 @@ class Connection:
         is_spoiled = self._unsent or self._is_reset
         reader.on_end(reusable=self._keep_alive and not is_spoiled, cause=None)
 
-    def _lose(self, error: Exception) -> None:
+    def lose(self, error: Exception) -> None:
         reader, on_connected = self._reader, self._on_connected
         self.close()
         if on_connected is not None:

@@ -50,6 +50,21 @@ class PlainInlet:
         """Removes the run, and returns it as a valid JSON string, with its count of events."""
         return b'""', 0
 
+    def borrow(self, fd: int, before: bytes, after: bytes, permit: object) -> None:
+        """Takes the socket of a client that has all the text which was shown."""
+
+    def relay(self, now: float, permit: object) -> bytes | None:
+        """As `read`, and writes what joined the run to that socket, between `before` and `after`.
+
+        That text counts as shown. Once this has returned bytes, even none, or the run has been
+        shown or taken, it writes no more. Nor does it under another permit than the socket's.
+        """
+        return b""
+
+    def give_back(self) -> tuple[bytes, bytes]:
+        """The text that it wrote, as a JSON string, and any bytes that the socket is still owed."""
+        return b'""', b""
+
 
 try:
     from keelhaul.backends._inlet import Inlet as Inlet

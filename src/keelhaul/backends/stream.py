@@ -14,6 +14,7 @@ from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.drafts import Audience, DraftStream
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
+from keelhaul.backends.inlet import Inlet
 from keelhaul.backends.intervals import OVERDUE_S, Intervals
 from keelhaul.backends.listings import UNLISTED, OtherModel
 from keelhaul.backends.pool import ConnectionPool, route
@@ -49,9 +50,12 @@ class Stream(Exchange):
         "_gathers",
         "_held_counts",
         "_intervals",
+        "_lender",
         "_listed",
+        "_may_borrow",
         "_may_send",
         "_on_outcome",
+        "_relaying",
         "_run_offset",
         "_sent_at",
         "attempt",
@@ -97,6 +101,10 @@ class Stream(Exchange):
         # Set while the inlet's run may go straight to its readers, with the offset of its start.
         self._audience: Audience | None = None
         self._run_offset = 0
+        # The inlet, while it has a client's socket, and who lent that.
+        self._relaying: Inlet | None = None
+        self._lender: listeners.Listener | None = None
+        self._may_borrow = True
         self._gathers = True
         self._on_outcome, self._may_send = on_outcome, may_send
         self._sent_at = pool.loop.time()
@@ -163,24 +171,53 @@ class Stream(Exchange):
                 self.connection.read_eagerly()
                 self._pool.loop.call_soon(self.catch_up, self._pool.loop.time())
 
-    def catch_up(self, now: float) -> None:
+    def catch_up(self, now: float, permit: object = None) -> None:
         """Pass on the text that has gathered. This runs for every piece of every live chat."""
-        connection = self.connection
-        if connection is not None and connection.is_batched:
-            connection.receive(now)
-            connection = self.connection
-        if connection is None:
+        if (connection := self.connection) is None:
             return
-        inlet, audience = connection.inlet, self._audience
-        if not connection.body:
-            if inlet.chars == inlet.shown_chars:
-                return
-            if audience is not None and inlet.chars <= _UNREAD_CHARS:
-                listener = listeners.by_source.get(audience.sole_source) or audience.relay
-                offset = self._run_offset + inlet.shown_chars
-                if listener(offset, decode_text(inlet.show())):
+        if (inlet := self._relaying) is not None:
+            has_one_reader = self._audience is not None and self._audience.sole_source
+            try:
+                if (rest := inlet.relay(now, permit) if has_one_reader else b"") is None:
                     return
-        self.on_body()
+            except (OSError, EOFError) as error:
+                connection.lose(error)
+                return
+            self._stop_relaying()
+            if rest:
+                connection.take(rest)
+        if connection is self.connection and connection.is_batched:
+            connection.receive(now)
+        if connection is self.connection and (connection.body or not self._pass_on(connection)):
+            self.on_body()
+
+    def _pass_on(self, connection: Connection) -> bool:
+        """Gives the inlet's new text straight to its readers. False if the answer must read it."""
+        inlet, audience = connection.inlet, self._audience
+        if inlet.chars == inlet.shown_chars:
+            return True
+        if audience is None or inlet.chars > _UNREAD_CHARS:
+            return False
+        listener = listeners.by_source.get(audience.sole_source)
+        if listener is not None and listener.is_busy:
+            # The usual way would keep it busy, and a process that is short of CPU would stay so.
+            return True
+        offset, text = self._run_offset + inlet.shown_chars, decode_text(inlet.show())
+        if listener is None:
+            return audience.relay(offset, text)
+        if not listener.take(offset, text):
+            return False
+        if self._may_borrow and connection.may_relay:
+            self._may_borrow = listener.lend(inlet)
+            if self._may_borrow:
+                self._relaying, self._lender = inlet, listener
+        return True
+
+    def _stop_relaying(self) -> None:
+        """The client's side may have half an event left to send."""
+        if (lender := self._lender) is not None:
+            self._relaying = self._lender = None
+            lender.recall()
 
     def sweep(self, now: float) -> None:
         """Bring the attempt up to date, and end a request that gets no further."""
@@ -310,6 +347,8 @@ class Stream(Exchange):
             self._show(self.draft)
 
     def _show(self, draft: DraftStream) -> None:
+        self._stop_relaying()
+        self._may_borrow = True
         self._answer.show(draft)
         self._run_offset = draft.next_offset
         is_plain = self._run_offset and self._answer.has_runs_of_text
@@ -331,6 +370,7 @@ class Stream(Exchange):
     def _offer_stem(self) -> None:
         # Any more text must go through the executor, which may prefer another attempt's by then.
         self._audience = None
+        self._stop_relaying()
         if self.attempt.may_be_continued and self.attempt.next_stem is None:
             self.attempt.next_stem = self._answer.stem()
 

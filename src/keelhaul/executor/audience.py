@@ -134,8 +134,9 @@ class Audience:
         return any(to.machine == machine for to in self._group())
 
     def has_left(self, now: float) -> bool:
-        self._subscriptions.lapse(now)
-        return not self._group()
+        if self._subscriptions.lapse(now):
+            self._numbers = None
+        return not self._subscriptions.has_any
 
     def add(self, attempt: Draft, offset: int, text: str, writer: str = "") -> None:
         """`attempt` names the text's source. `writer` is its model, if it could be continued."""

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from keelhaul.eventloop import listeners
 from keelhaul.eventloop.cpu_queue import CpuQueue
+from keelhaul.eventloop.listeners import Borrower, Shortcut
 from keelhaul.eventloop.room import NO_LIMIT
 from keelhaul.gateway.local_jobs import Waiters
 from keelhaul.gateway.shown_text import ShownText
@@ -41,6 +42,7 @@ class Watcher:
         "_is_behind",
         "_is_resumable",
         "_job",
+        "_lender",
         "_offset",
         "_report",
         "_report_until",
@@ -68,9 +70,11 @@ class Watcher:
         # Whether the executor may hold text that it will not send again unless it is asked.
         self._is_behind = False
         self._woken: asyncio.Future[None] | None = None
-        self._shortcut: Callable[[str], bool] | None = None
+        self._shortcut: Shortcut | None = None
+        # The shortcut, if its socket may be lent. `_offset` and `_shown` are then out of date.
+        self._lender: Shortcut | None = None
 
-    async def next(self, shortcut: Callable[[str], bool] | None = None) -> Draft:
+    async def next(self, shortcut: Shortcut | None = None) -> Draft:
         """See `DraftWatcher`."""
         self._shortcut = shortcut
         while self._unread is None:
@@ -107,6 +111,7 @@ class Watcher:
 
     def report(self) -> None:
         """Tell the executor of the latest hand-out, once, what its step can go on from."""
+        self.recall()
         if self._report.handout != (handout := self._handout):
             self._report = self._shown.held(handout) if self._shown else Held(handout)
             self._report_until = self._feed.now() + _REPORTED_S
@@ -122,17 +127,17 @@ class Watcher:
 
     def receive(self, step: int, attempt: int, offset: int, text: str, source: int) -> None:
         """A piece may repeat text, or leave a gap."""
+        self.recall()
         if source == self._source and self._shown is not None:
             self._shown.add(offset, text)
-        if (
-            source == self._source
-            and self._shortcut is not None
-            and 0 <= (seen := self._offset - offset) <= len(text) < MOST_CHARS_A_PIECE
-            and (seen == len(text) or self._feed.cpu.slip_in(_SHORTCUT_S))
-            and self._take(self._offset, text[seen:])
-        ):
-            listeners.by_source[source] = self._take
-            return
+        if source == self._source and self._shortcut is not None:
+            listeners.by_source[source] = self
+            if (
+                0 <= (seen := self._offset - offset) <= len(text) < MOST_CHARS_A_PIECE
+                and (seen == len(text) or self._feed.cpu.slip_in(_SHORTCUT_S))
+                and self.take(self._offset, text[seen:])
+            ):
+                return
         unread = self._unread
         is_full = unread is not None and len(unread.text) >= MOST_CHARS_A_PIECE
         if is_full or source != self._source or offset > self._offset:
@@ -148,19 +153,38 @@ class Watcher:
         if self._woken is not None and not self._woken.done():
             self._woken.set_result(None)
 
-    def _take(self, offset: int, text: str) -> bool:
+    @property
+    def is_busy(self) -> bool:
+        return self._woken is None or self._woken.done()
+
+    def take(self, offset: int, text: str) -> bool:
         """Gives text to the shortcut, if the client waits for exactly that."""
-        woken = self._woken
-        if offset != self._offset or self._shortcut is None or woken is None or woken.done():
+        if self._lender is not None:
+            self.recall()
+        if offset != self._offset or self._shortcut is None or self.is_busy:
             return False
-        if text and not self._shortcut(text):
+        if text and not self._shortcut.send(text):
             return False
-        self._offset += len(text)
-        if self._shown is not None:
-            self._shown.add(offset, text)
+        self._note_sent(text)
         return True
 
+    def lend(self, inlet: Borrower) -> bool:
+        if self._shortcut is not None and self._shortcut.lend(inlet, self._note_sent):
+            self._lender = self._shortcut
+        return self._lender is not None
+
+    def recall(self) -> None:
+        if (lender := self._lender) is not None:
+            self._lender = None
+            lender.recall()
+
+    def _note_sent(self, text: str) -> None:
+        if self._shown is not None:
+            self._shown.add(self._offset, text)
+        self._offset += len(text)
+
     def _stop_listening(self) -> None:
+        self.recall()
         listeners.by_source.pop(self._source, None)
 
 

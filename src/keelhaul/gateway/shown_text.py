@@ -21,7 +21,7 @@ class ShownText:
         if 0 <= (seen := self._chars - offset) < len(text):
             self._encoded += text[seen:].encode()
             self._chars = offset + len(text)
-            self._is_ragged = len(text) >= MOST_CHARS_A_PIECE
+            self._is_ragged = len(text) == MOST_CHARS_A_PIECE
 
     def held(self, handout: int) -> Held:
         is_stem = has_text(self._encoded) and not self._is_ragged

@@ -78,6 +78,10 @@ class Subscriptions:
         self._lapsing: dict[int, tuple[float, Subscriber]] = {}
 
     @property
+    def has_any(self) -> bool:
+        return bool(self._lapsing)
+
+    @property
     def has_only_one(self) -> bool:
         return len(self._lapsing) == 1
 
@@ -86,10 +90,12 @@ class Subscriptions:
         self._lapsing[subscriber.number] = now + WATCHED_S, subscriber
         self.lapse(now)
 
-    def lapse(self, now: float) -> None:
-        lapsing = self._lapsing
+    def lapse(self, now: float) -> bool:
+        """True if any did."""
+        lapsing, before = self._lapsing, len(self._lapsing)
         while lapsing and lapsing[oldest := next(iter(lapsing))][0] < now:
             del lapsing[oldest]
+        return len(lapsing) < before
 
     def current(self) -> list[Subscriber]:
         return [subscriber for _, subscriber in self._lapsing.values()]
