@@ -93,20 +93,19 @@ async def redeploy(cluster, pool, doors):
 
 
 async def strike(http, cluster, pool, fault):
-    """Returns the node that failed, if any, and how to undo the fault."""
+    """Returns any node that failed, with its jobs and the cluster's, and how to undo the fault."""
     node = cluster.names[0]
     if fault in SERVER_FAULTS:
         servers = (await get(http, cluster, node, "/v1/pool"))["servers"]
         url = max(servers, key=lambda server: server["running"])["url"]
         pool.control.set(url, Condition(fault=SERVER_FAULTS[fault]))
-        return None, lambda: pool.control.set(url, Condition())
+        return None, (0, 0), lambda: pool.control.set(url, Condition())
     nodes = (await get(http, cluster, node, "/v1/status"))["nodes"]
     jobs = Counter({each["name"]: each["load"]["jobs_in_flight"] for each in nodes})
     ((name, most),) = jobs.most_common(1)
-    print(f"{fault}: {name} runs {most} of {jobs.total()} jobs")
     do, undo = (cluster.kill, cluster.start) if "kill" in fault else (cluster.pause, cluster.resume)
     do(name)
-    return name, lambda: undo(name)
+    return name, (most, jobs.total()), lambda: undo(name)
 
 
 async def measure(http, cluster, pool, fault, options, traffic):
@@ -122,11 +121,11 @@ async def measure(http, cluster, pool, fault, options, traffic):
     await offer(WARM_UP_S)
     flowing = [chat for chat in chats if chat.text and not chat.has_ended]
     if fault == "redeploy":
-        lost, offering = None, asyncio.create_task(offer(math.inf))
+        lost, held, offering = None, 0, asyncio.create_task(offer(math.inf))
         await redeploy(cluster, pool, doors)
         offering.cancel()
     else:
-        lost, undo = await strike(http, cluster, pool, fault)
+        lost, (held, running), undo = await strike(http, cluster, pool, fault)
         doors[:] = [name for name in doors if name != lost]
         await offer(FAULT_S)
         undo()
@@ -137,14 +136,17 @@ async def measure(http, cluster, pool, fault, options, traffic):
     flowing = [chat for chat in chats if chat.id] if fault == "redeploy" else flowing
     lost = None if options.adapter else lost
     await asyncio.to_thread(cluster.wait_ready)
-    pauses = []
+    pauses, continued = [], 0
     for chat in (chat for chat in chats if chat.id and not chat.error):
         (step,) = (await get(http, cluster, doors[0], f"/v1/jobs/{chat.id}"))["steps"]
         flaw = grade(QUILLMARK, chat.request, [chat.text], [step["model"]]).violation
         if flaw or chat.text != step["output"]:
             raise SystemExit(f"{chat.id} got wrong text: {flaw or 'it is not the output'}")
-        if chat.node != lost and any(each.get("stem_chars") for each in step["routing"]):
-            pauses.append(round(chat.pause_s, 1))
+        if any(each.get("stem_chars") for each in step["routing"]):
+            continued += 1
+            pauses += [round(chat.pause_s, 1)] * (chat.node != lost)
+    if held:
+        print(f"{fault}: its node ran {held} of {running} steps, and {continued} were continued")
     flowing, pauses = [chat for chat in flowing if chat.node != lost], sorted(pauses) or [0.0]
     broken = dict(Counter(chat.error for chat in flowing if chat.error))
     print(

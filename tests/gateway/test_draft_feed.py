@@ -5,6 +5,7 @@ import contextlib
 import gc
 import random
 import weakref
+from types import SimpleNamespace
 
 import pytest
 from support.scripted_partition import ScriptedPartition
@@ -152,7 +153,8 @@ async def test_a_shortcut_gets_only_the_text_that_comes_next_and_may_decline_it(
     await until(lambda: stage.audience(job))
     stage.write(job, 0, "a")
     assert await read(watcher, 1) == "a"
-    rest = asyncio.create_task(watcher.next(lambda text: text != "c" and not taken.append(text)))
+    shortcut = SimpleNamespace(send=lambda text: text != "c" and not taken.append(text))
+    rest = asyncio.create_task(watcher.next(shortcut))
     await asyncio.sleep(0)
     for offset, text in enumerate("bcd", 1):
         stage.write(job, offset, text)
