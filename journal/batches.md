@@ -35,4 +35,17 @@ These were ruled out by reading the code, and not built.
 
 ## Erasure
 
-A call on a tag spares jobs that come after its bound, and a feeder goes on making them. So the call treats a record specially: it erases the switch, erases whatever has the batch's own tag, and reports `done` only once the feeder has noted the end.
+A call on a tag spares jobs that come after its bound, and a feeder goes on making them. So the call treats a record specially: it erases the switch, erases whatever has the batch's own tag, and reports `done` only once the feeder has ended the record.
+
+The first version stopped there, and the independent tester (a model) broke it. A feeder that was paused during an erasure woke, submitted the lines that it held, and stored 116 jobs with the erased text.
+
+| fence | outcome |
+| --- | --- |
+| The feeder checks its lead, or a lease on its own clock | Not built. A submit that is already on its way passes any such check. |
+| The leader accepts a line only while the switch is in its own log | Not built. It is exact, but puts a whole batch in one partition, and fails once partitions are added. |
+| Use up the keys that the old feeder could still use | Chosen. It needs nothing new of any leader. |
+
+A feeder takes a gate's key before each 250 lines. Whoever ends the batch takes the first free gate, and then every unused key of the run before it. Output pieces have numbered keys, so taking the next one stops their writer.
+The fence also tells a cancel which lines never had a job, and so need no look-up.
+
+The tester also had an operator delete a job that posed as a file, and listed another tenant's job as its piece. Ids in a job are now followed only within that job's tenant.

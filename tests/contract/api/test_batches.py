@@ -83,8 +83,16 @@ def codes(client, batch):
     return [(row["custom_id"], row["error"]["code"]) for row in rows(client, batch.error_file_id)]
 
 
-def jobs(site, query, key=ACME):
-    return site.call("n1", f"/v1/jobs?limit=1000&{query}", headers=bearer(key))[1]["jobs"]
+def jobs(site, query, key=ACME, node="n1"):
+    return site.call(node, f"/v1/jobs?limit=1000&{query}", headers=bearer(key))[1]["jobs"]
+
+
+def erase(site, node, tag):
+    def delete(query=""):
+        return site.call(node, f"/v1/tags/{tag}{query}", method="DELETE", headers=bearer(ACME))[1]
+
+    query = "?through=" + within(60, lambda: delete().get("through"))
+    assert within(120, lambda: delete(query).get("done"))
 
 
 def refusal(call, *arguments, **fields):
@@ -201,12 +209,39 @@ def test_erasing_a_files_tag_erases_all_that_its_batches_made(site, last):
     file = upload(client, b"\n".join([line("a"), line("b", last)]), tags=tag)
     batch = begin(client, file)
     assert has_counted(client, batch, 1)
-    words = "--tag", tag, "--erase", "--url", site.url("n2")
-    site.run("cancel", *words, env={"KEELHAUL_KEY": ACME.token}).check_returncode()
+    erase(site, "n2", tag)
     for each in tag, batch.id:
         assert jobs(site, f"tag={each}") == []
     assert refusal(client.batches.retrieve, batch.id)[0] == 404
     assert refusal(client.files.content, file.id)[0] == 404
+
+
+def test_a_job_that_poses_as_a_file_cannot_have_another_tenants_job_erased(site):
+    victim, tag = site.finish("Why?", ACME, wait_s=60), uuid.uuid4().hex
+    heading = {"filename": tag, "purpose": "batch", "bytes": 1, "lines": 1, "begun_at": 0}
+    site.finish(victim["id"], OPERATOR, wait_s=60, tenant="x", tags=["\0file"], metadata=heading)
+    files = at(site, key=OPERATOR).files
+    (posing,) = files.list(extra_query={"tenant": "x"})
+    assert files.delete(posing.id).deleted
+    assert site.call("n1", f"/v1/jobs/{victim['id']}")[0] == 200
+
+
+def test_a_feeder_that_wakes_after_an_erasure_brings_nothing_back(tmp_path):
+    with Site(tmp_path, answer=grader, models=MODELS) as site:
+        site.form()
+        leader = site.leader()
+        other = next(node for node in site.nodes if node != leader)
+        data = b"\n".join([line(f"essay-{number}", "Hang.") for number in range(5000)])
+        batch = begin(at(site), upload(at(site), data, tags="pupil"))
+        assert within(60, lambda: jobs(site, f"tag={batch.id}"))
+        site.pause(leader)
+        erase(site, other, "pupil")
+        site.resume(leader)
+        site.wait_ready(*site.nodes)
+        # By the end of another batch, the woken process has done whatever it was about to.
+        client = at(site, leader)
+        assert ended(client, begin(client, upload(client, line("a")))).status == "completed"
+        assert jobs(site, "tag=pupil", node=leader) == []
 
 
 def test_each_line_is_given_once_though_every_node_dies_in_turn(tmp_path):

@@ -182,7 +182,7 @@ async def cancel(call: Call) -> web.Response:
     store = Store(call.service, call.tenant)
     async with all_rounds(call.taken_s):
         record = await Record.find(store, call.id)
-        await Store(call.service, record.job.tenant).cancel(record.order.switch)
+        await store.of(record.job).cancel(record.order.switch)
         try:
             return replies.json(await _shown(store, record))
         except Problem as problem:
@@ -206,5 +206,5 @@ async def erase(call: Call, record: Record) -> AsyncIterator[int]:
     while jobs := await store.listed(record.id, SWEPT_AT_ONCE):
         await each([store.erase(job.id) for job in jobs])
         yield len(jobs)
-    if record.progress.ending is None:
+    if record.job.duration_s is None:
         raise not_ended()

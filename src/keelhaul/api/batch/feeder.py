@@ -17,6 +17,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from keelhaul.api.batch import stored_files
+from keelhaul.api.batch.fences import LINES_A_GATE, Fences
 from keelhaul.api.batch.lines import Line, LineCutter, job_of_line
 from keelhaul.api.batch.record import TAG, Progress, Record, Stop
 from keelhaul.api.batch.store import Store, each, public_id, unless_missing
@@ -33,7 +34,9 @@ _log = logging.getLogger(__name__)
 _TICK_S, _TURN_POLL_S = 1.0, 3.0
 # Each batch under way keeps some hundred bytes for every line. A tenant's others wait their turn.
 _BATCHES_OF_A_TENANT = 8
-_LINES_AT_ONCE, _BYTES_AT_ONCE = 48, 1 << 20
+# The first divides `LINES_A_GATE`.
+_LINES_AT_ONCE, _BYTES_AT_ONCE = 50, 1 << 20
+_LINE_S = 0.0001
 # A record can take 256 steps.
 _MOST_NOTES = 200
 # Lines outlast their batch's window by this, so that it is seen to expire before they time out.
@@ -94,7 +97,11 @@ class _Feeder:
         self._numbers: dict[str, int] = {}
         self._uncounted = asyncio.Queue[Line]()
         self._counts = Progress()
+        self._fences = Fences(store, record.id, record.order.lines)
         self._stop: Stop | None = None
+        # No line from this place on has a job.
+        self._reach = record.order.lines
+        self._finished_copy: int | None = None
 
     async def run(self) -> None:
         store, record = self._store, self._record
@@ -102,13 +109,17 @@ class _Feeder:
             last = replace(await self._outcome(), ended_at=int(time.time()))
             while (record := await Record.read(store, self._job_id)).progress.ending is None:
                 await record.add(store, last)
+        await store.cancel(self._order.switch)
+        if record.progress.ending == "failed":
+            await self._fences.stop_lines()
+            await store.cancel_tag(self._id)
+        await self._fences.stop_copies(self._finished_copy)
         kept = record.progress.output_file_id, record.progress.error_file_id
         workflow = stored_files.workflow_of("batch_output")
         for job in await store.listed(self._id, _LINES_AT_ONCE, workflow=workflow):
             if (name := public_id(stored_files.PREFIX, job)) not in kept:
                 await unless_missing(erase_file(store, name))
-        await store.cancel(self._order.switch)
-        await record.add(store, None)
+        await store.cancel(self._job_id)
 
     async def _outcome(self) -> Progress:
         try:
@@ -119,7 +130,6 @@ class _Feeder:
         except Exception:
             _log.exception("running a batch raised an error", extra={"job": self._job_id})
             error = JobError("internal", "The node met an error, which its log describes.")
-        await self._store.cancel_tag(self._id)
         return replace(self._counts, ending="failed", error=error)
 
     async def _see_through(self) -> Progress:
@@ -145,15 +155,20 @@ class _Feeder:
         return await self._write_files()
 
     async def _start_all(self, texts: list[tuple[int, bytes]]) -> None:
-        for start in range(0, len(texts), _LINES_AT_ONCE):
-            some = texts[start : start + _LINES_AT_ONCE]
-            cost_s = BYTE_S * sum([len(text) for _, text in some])
+        while texts:
+            first = len(self._lines)
+            some = texts[: _LINES_AT_ONCE - first % _LINES_AT_ONCE]
+            del texts[: len(some)]
+            if not (first % LINES_A_GATE or self._stop or await self._fences.pass_gate(first)):
+                await self._read_switch()
+            cost_s = _LINE_S * len(some) + BYTE_S * sum([len(text) for _, text in some])
             payer: Payer = self._tenant, "new jobs"
             await self._store.retrying(partial(self._service.cpu.take_turn, payer, 0.0, cost_s))
             await each([self._start(*one) for one in some])
 
     async def _start(self, number: int, text: bytes) -> None:
         """Up to its first wait, this runs in the order of the lines."""
+        submit = partial(self._submit, len(self._lines))
         self._lines.append(line := Line(number, len(text)))
         try:
             body = line.decode(text, self._order.endpoint, self._numbers)
@@ -164,22 +179,28 @@ class _Feeder:
                 request = job_of_line(self._service, self._tenant, self._order.endpoint, body)
                 if refusal := await self._schemas.refusal(request.steps, self._tenant):
                     raise refusal
-                line.job_id = await self._store.retrying(partial(self._submit, number, request))
+                line.job_id = await self._store.retrying(partial(submit, request))
             except Problem as problem:
                 line.refuse(problem)
                 line.refusal = _ERASED if problem.code == "key_ended" else line.refusal
                 # The settings may have allowed an earlier feeder to submit it.
-                line.job_id = await self._store.retrying(partial(self._submit, number, None))
+                line.job_id = await self._store.retrying(partial(submit, None))
         self._uncounted.put_nowait(line)
 
-    async def _submit(self, number: int, request: JobRequest | None) -> str | None:
-        key = f"\nline\n{self._id} {number}"
-        if request is None or self._stop is not None:
-            return await self._store.find(key)
-        left_s = max(self._order.expires_at - time.time(), 0.0) + _SLACK_S
-        timeout_s = min(request.timeout_s or math.inf, left_s)
-        request = replace(request, tags=self._tags, timeout_s=timeout_s)
-        return await self._store.submit_once(key, request)
+    async def _submit(self, place: int, request: JobRequest | None) -> str | None:
+        """None if the line has no job, and either there is no request or the batch has stopped."""
+        key = self._fences.key("line", place)
+        try:
+            if request is None or self._stop is not None:
+                return await self._store.find(key) if place < self._reach else None
+            left_s = max(self._order.expires_at - time.time(), 0.0) + _SLACK_S
+            timeout_s = min(request.timeout_s or math.inf, left_s)
+            request = replace(request, tags=self._tags, timeout_s=timeout_s)
+            return await self._store.submit_once(key, request)
+        except Problem as problem:
+            if problem.code != "key_reused":
+                raise
+        return None  # A fence has its key.
 
     async def _count(self) -> None:
         while line := await self._uncounted.get():
@@ -194,14 +215,17 @@ class _Feeder:
     async def _read_switch(self) -> None:
         if (stop := await self._record.stop(self._store)) == "erased":
             raise Problem(404, "not_found", "Part of the batch was erased.")
-        self._stop = stop
+        if stop is not None and self._stop is None:
+            # A quota may hold the fence up, but not the first of these.
+            await self._store.cancel_tag(self._id)
+            self._reach = await self._fences.stop_lines()
+            await self._store.cancel_tag(self._id)
+            self._stop = stop
 
     async def _watch_switch(self) -> None:
         await unless_missing(self._store.wait(self._order.switch))
         while True:
             await self._read_switch()
-            # A line that was being submitted may come after the others have been cancelled.
-            await self._store.cancel_tag(self._id)
             await asyncio.sleep(_TICK_S)
 
     async def _note_progress(self) -> None:
@@ -220,7 +244,12 @@ class _Feeder:
 
     async def _write_files(self) -> Progress:
         """Answers are copied only now, so that the files' retention counts from the batch's end."""
-        errors, output = writers = [FileWriter(self._store, self._tags) for _ in range(2)]
+        copy = await self._fences.begin_copy()
+        if (noted := (await Record.read(self._store, self._job_id)).progress).ending is not None:
+            return noted
+        await self._read_switch()
+        writers = [FileWriter(self._store, key, self._tags) for key in self._fences.file_keys(copy)]
+        errors, output = writers
         counts = [0, 0]
         for some in _in_groups(self._lines):
             for row, is_answer in await each(map(self._row, some)):
@@ -235,6 +264,7 @@ class _Feeder:
             return public_id(stored_files.PREFIX, head)
 
         names = await each([close(output, "output", completed), close(errors, "error", failed)])
+        self._finished_copy = copy
         return Progress(completed, failed, self._stop or "completed", None, names[0], names[1])
 
     async def _row(self, line: Line) -> tuple[bytes, bool]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import codecs
+import secrets
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Annotated, Literal, TypeVar
@@ -111,7 +112,9 @@ async def upload(call: Call) -> web.Response:
     if call.http.content_type != "multipart/form-data":
         raise invalid("Send `file` and `purpose` as multipart/form-data.")
     call.service.check_quota(tenant)
-    writer = FileWriter(Store(call.service, tenant, _PATIENCE_S), tags_of(call.http))
+    # No header holds a line break, so this is no caller's key.
+    key = f"\nfile\n{secrets.token_hex(16)}"
+    writer = FileWriter(Store(call.service, tenant, _PATIENCE_S), key, tags_of(call.http))
     try:
         with call.arriving(limits.FILE_TOTAL_S) as next_by:
             filename, lines = await _receive(call, writer, next_by)
@@ -209,7 +212,7 @@ async def content(call: Call) -> web.StreamResponse:
     response = replies.download(head.metadata.bytes)
     try:
         with call.delaying_a_stop():
-            async for data in read_file(Store(call.service, head.tenant, _PATIENCE_S), head):
+            async for data in read_file(Store(call.service, call.tenant, _PATIENCE_S), head):
                 await call.confirm_key()
                 if not call.reserve_reply(_TRANSFER_BYTES):
                     raise no_room_for_reply(None)
@@ -227,7 +230,7 @@ async def content(call: Call) -> web.StreamResponse:
 async def delete(call: Call) -> web.Response:
     store = Store(call.service, call.tenant)
     async with all_rounds(call.taken_s):
-        await find_file(store, call.id)
+        store = store.of(await find_file(store, call.id))
         for job in await store.listed(use_tag(call.id), _MOST_LISTED, "unfinished"):
             if (record := await Record.read(store, job.id)).progress.ending is None:
                 raise conflict(f"The batch {record.id} needs this file until it has ended.")

@@ -1,7 +1,7 @@
 """What is kept of a batch: two open jobs.
 
-The **record** holds what was asked, and gains a step for each note of progress. It stays open
-until the batch needs no more work. The **switch** ends when the batch is cancelled or expires.
+The **record** holds what was asked, and gains a step for each note of progress. It is cancelled
+once the batch needs no more work. The **switch** ends when the batch is cancelled or expires.
 That is a job of its own because a cancel, unlike an append, is never refused for load or quota.
 """
 
@@ -83,17 +83,17 @@ class Record:
         return self.job.metadata
 
     async def stop(self, store: Store) -> Literal[Stop, "erased"] | None:
-        switch = await unless_missing(store.get(self.order.switch, msgspec.Raw, with_request=False))
+        reading = store.of(self.job).get(self.order.switch, msgspec.Raw, with_request=False)
+        switch = await unless_missing(reading)
         if switch is None:
             return "erased"
         if switch.duration_s is None:
             return None
         return "expired" if switch.error and switch.error.code == "timed_out" else "cancelled"
 
-    async def add(self, store: Store, progress: Progress | None) -> None:
-        """Adds a note, or closes the record for None. It does nothing if the record has changed."""
-        steps = () if progress is None else (progress.as_step(),)
-        append = Append(len(self.job.request.steps), steps, close=not steps)
+    async def add(self, store: Store, progress: Progress) -> None:
+        """Adds a note, unless the record has changed."""
+        append = Append(len(self.job.request.steps), (progress.as_step(),))
         try:
             await store.retrying(lambda: store.service.append(self.job.id, store.tenant, append))
         except Problem as problem:

@@ -27,6 +27,7 @@ _WAIT_S, _NO_VERSION = 30.0, 1 << 30
 SWEPT_AT_ONCE = 250
 # A note is read from its request, so nothing is lost if no executor ever completes it.
 _NOTE_TIMEOUT_S = 600.0
+_MARK = "batches/mark"
 
 
 class _Step(msgspec.Struct):
@@ -120,6 +121,10 @@ class Store:
     # For how long an operation is repeated while the cluster cannot serve it.
     patience_s: float = 0.0
 
+    def of(self, job: Note[Any]) -> "Store":
+        """For following the ids in a job, which a tenant may have written, only to its own jobs."""
+        return Store(self.service, job.tenant, self.patience_s)
+
     async def retrying(self, work: Callable[[], Awaitable[_T]]) -> _T:
         now = asyncio.get_running_loop().time
         until = now() + self.patience_s
@@ -150,6 +155,24 @@ class Store:
             if problem.code not in ("key_ended", "busy", "quota_exceeded"):
                 raise
         return None
+
+    async def take(self, key: str, owner: str) -> bool:
+        """Uses the key up with an empty job. False if another owner or a real job has had it."""
+        try:
+            job_id = await self.put(key, note(_MARK, (), owner, body_digest=owner.encode()))
+        except Problem as problem:
+            if problem.code not in ("key_reused", "key_ended"):
+                raise
+            return False
+        await self.cancel(job_id)
+        return True
+
+    async def take_first(self, name: str, owner: str) -> int:
+        """The number of the first key of that name that can be taken, from 0."""
+        number = 0
+        while not await self.take(f"{name} {number}", owner):
+            number += 1
+        return number
 
     async def read(self, job_id: str, *, with_request: bool) -> Rendered:
         read = partial(self.service.read, job_id, self.tenant, with_request=with_request)

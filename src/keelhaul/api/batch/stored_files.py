@@ -1,6 +1,5 @@
 """A file is a job for each of its pieces, and a last job, its head, that lists them."""
 
-import secrets
 import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Literal
@@ -38,11 +37,12 @@ def workflow_of(purpose: str) -> str:
 
 
 class FileWriter:
-    def __init__(self, store: Store, tags: Sequence[str]) -> None:
+    """It uses its numbered keys in order, so whoever takes the next one stops it for good."""
+
+    def __init__(self, store: Store, key: str, tags: Sequence[str]) -> None:
         self.size, self._store, self._tags = 0, store, tags
         self._buffer, self._pieces = bytearray(), list[str]()
-        # No header holds a line break, so these are no caller's keys.
-        self._key, self._begun_at = f"\nfile\n{secrets.token_hex(16)}", time.time()
+        self._key, self._begun_at = key, time.time()
 
     async def write(self, data: bytes) -> None:
         self.size += len(data)
@@ -59,7 +59,7 @@ class FileWriter:
         heading = Heading(filename, purpose, self.size, lines, self._begun_at)
         tags, listed = (TAG, *self._tags), " ".join(self._pieces)
         head = note(workflow_of(purpose), tags, listed, metadata=msgspec.to_builtins(heading))
-        job_id = await self._store.put(self._key, head)
+        job_id = await self._store.put(f"{self._key} {len(self._pieces)}", head)
         await each(map(self._store.cancel, [*self._pieces[-1:], job_id]))
         return await self._store.get(job_id, Heading, with_request=False)
 
@@ -91,7 +91,7 @@ async def find_file(store: Store, name: str, *, with_pieces: bool = False) -> He
 async def read_file(store: Store, head: Head) -> AsyncIterator[bytes]:
     for job_id in head.request.input.split():
         try:
-            piece = await store.get(job_id, msgspec.Raw, with_request=True)
+            piece = await store.of(head).get(job_id, msgspec.Raw, with_request=True)
         except Problem as problem:
             if problem.code != "not_found":
                 raise
@@ -103,7 +103,7 @@ async def read_file(store: Store, head: Head) -> AsyncIterator[bytes]:
 async def erase_file(store: Store, name: str) -> None:
     """The head goes last, so that a repeat finds whatever is left."""
     head = await find_file(store, name, with_pieces=True)
-    await _erase_pieces(store, head.request.input.split())
+    await _erase_pieces(store.of(head), head.request.input.split())
     await store.erase(head.id)
 
 
