@@ -2,6 +2,8 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from keelhaul.executor.audience import Audience, DraftOutbox
 from keelhaul.executor.stems import REPORTS_WITHIN_S, StemGate
 from keelhaul.leader.drafts import Addressee, Held, Subscriber
@@ -25,8 +27,8 @@ class Moved:
             self.report(number, None)
         assert not self.gate.admits(0.0, self)
 
-    def report(self, number, held):
-        self.run.audience.subscribe(0.0, Subscriber(HERE, number, held=held))
+    def report(self, number, held, to=HERE):
+        self.run.audience.subscribe(0.0, Subscriber(to, number, held=held))
         self.outbox.pop()
         return self.gate.take_if_told(0.0, self.run)
 
@@ -53,3 +55,14 @@ def test_under_a_new_leader_it_waits_for_a_watcher_that_has_text():
     step.gate.note_new_leader(0.0)
     assert step.report(1, Held(HANDOUT)) is step.report(2, Held(HANDOUT)) is None
     assert step.report(3, Held(HANDOUT, "small", "So far")) is step
+
+
+@pytest.mark.parametrize(
+    ("copy_for", "is_resumable", "waits"),
+    [("n2", True, False), ("n2", False, True), ("n3", True, True), ("", True, True)],
+)
+def test_it_waits_for_no_client_whose_text_passed_through_a_copy(copy_for, is_resumable, waits):
+    step = Moved()
+    step.report(3, None, Addressee("n2", 0, "n2", needs_copy=is_resumable))
+    step.report(1, Held(HANDOUT, "small", "So far"))
+    assert (step.report(2, Held(HANDOUT, "small", "So far", copy_for)) is None) is waits

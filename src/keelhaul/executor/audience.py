@@ -59,11 +59,11 @@ class Audience:
         "_outbox",
         "_pieces",
         "_subscriptions",
+        "_unreported",
         "_writer",
         "latest",
         "longest",
         "sole_source",
-        "unreported",
     )
 
     def __init__(
@@ -79,7 +79,7 @@ class Audience:
         self._chars, self._writer = 0, ""
         # For a job that has moved: the watchers that have yet to report, and the longest report.
         self._asked: set[int] = set()
-        self.unreported: set[int] = set()
+        self._unreported: dict[int, Addressee] = {}
         self.longest: Held | None = None
         self._outbox, self._has_moved = outbox, has_moved
         self._handout: int | None = None
@@ -111,7 +111,7 @@ class Audience:
     def ask_again(self) -> None:
         """An announcement is lost if the way to its watcher is down just then."""
         for subscriber in self._subscriptions.current():
-            if subscriber.number in self.unreported:
+            if subscriber.number in self._unreported:
                 self._announce(subscriber)
 
     def _announce(self, subscriber: Subscriber) -> None:
@@ -122,13 +122,20 @@ class Audience:
     def _note_report(self, subscriber: Subscriber) -> None:
         if subscriber.number not in self._asked:
             self._asked.add(subscriber.number)
-            self.unreported.add(subscriber.number)
+            self._unreported[subscriber.number] = subscriber.to
         # A leader keeps subscriptions, so this may be a report to an earlier executor.
         if (held := subscriber.held) is None or held.handout != self._handout:
             return
-        self.unreported.discard(subscriber.number)
-        if len(held.text) > len(self.longest.text if self.longest else ""):
+        self._unreported.pop(subscriber.number, None)
+        longest = self.longest or Held(0)
+        if held.text and (len(held.text), held.copy_for) > (len(longest.text), longest.copy_for):
             self.longest = held
+
+    @property
+    def awaits_reports(self) -> bool:
+        """A copy answers for the clients behind it, which have probably died with the executor."""
+        copied = self.longest.copy_for if self.longest else ""
+        return any(not (to.needs_copy and to.machine == copied) for to in self._unreported.values())
 
     def is_on(self, machine: str) -> bool:
         return any(to.machine == machine for to in self._group())

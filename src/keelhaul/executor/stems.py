@@ -44,8 +44,8 @@ class StemGate:
     def _awaits_reports(self, now: float, run: RunningJob) -> bool:
         """A client that has just resumed has no text, and may subscribe before the one that has."""
         audience = run.audience
-        if audience is not None and (audience.unreported or audience.longest):
-            return bool(audience.unreported)
+        if audience is not None and (audience.awaits_reports or audience.longest):
+            return audience.awaits_reports
         return now < self._subscribed_by
 
     def take_if_told(self, now: float, run: RunningJob) -> Branch | None:

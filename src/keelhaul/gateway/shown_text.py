@@ -7,10 +7,10 @@ from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, Held
 class ShownText:
     """One attempt's. Its watchers in a process share it, so a crowd keeps only one copy."""
 
-    __slots__ = ("__weakref__", "_chars", "_encoded", "_is_ragged", "_model")
+    __slots__ = ("__weakref__", "_chars", "_encoded", "_is_ragged", "_model", "copy_for")
 
     def __init__(self, model: str) -> None:
-        self._model = model
+        self._model, self.copy_for = model, ""
         # Small pieces would take many times their size as strings.
         self._encoded, self._chars = bytearray(), 0
         # Whether its last piece was cut to size, and so perhaps inside a token.
@@ -25,4 +25,4 @@ class ShownText:
 
     def held(self, handout: int) -> Held:
         is_stem = has_text(self._encoded) and not self._is_ragged
-        return Held(handout, self._model, self._encoded.decode() if is_stem else "")
+        return Held(handout, self._model, self._encoded.decode() if is_stem else "", self.copy_for)

@@ -27,6 +27,7 @@ def keep_copies(feed: DraftFeed, drafts: Drafts) -> None:
             task.add_done_callback(_keeping.remove)
         if (shown := feed.shown.get(source)) is not None:
             shown.add(offset, text)
+            shown.copy_for = drafts.to.machine
 
 
 async def _keep(watcher: Watcher) -> None:

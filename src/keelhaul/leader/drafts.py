@@ -44,6 +44,8 @@ class Held(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The text's model, and its transcript. Either is empty if there is nothing to continue.
     model: str = ""
     text: str = ""
+    # Set if the text passed through here on its way to that machine's resumable clients.
+    copy_for: str = ""
 
 
 class Subscriber(msgspec.Struct, frozen=True, array_like=True, gc=False):
