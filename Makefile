@@ -18,16 +18,16 @@ test: install
 	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m 'not (slow or heavy)' $(ARGS)
 
 test-slow: install
-	$(BIN)/pytest -n $$(nproc) --maxprocesses 28 --dist loadgroup -m 'slow and not heavy' $(ARGS)
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 24 --dist loadgroup -m 'slow and not heavy' $(ARGS)
 
 $(KINDS): test-%: install
 	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m '$* and not heavy' $(ARGS)
 
-# Each of these tests gets three cores to itself, on a machine that has them.
-ON_THREE_CORES = $(BIN)/pytest -n $$(( $$(nproc) / 3 )) --dist loadgroup
+# No test is pinned to cores. A busy test averages under one, and this leaves room for its bursts.
+WITH_SPARE_CORES = $(BIN)/pytest -n $$(( $$(nproc) * 7 / 16 )) --dist loadgroup
 
 test-upgrade: install
-	$(ON_THREE_CORES) -m 'upgrade and not control' $(ARGS)
+	$(WITH_SPARE_CORES) -m 'upgrade and not control' $(ARGS)
 
 test-heavy: test-busy test-idle
 	$(MAKE) test-alone
@@ -37,13 +37,13 @@ test-alone: install
 
 # Exit code 5 means that ARGS chose none of that half's tests.
 test-busy: install
-	$(ON_THREE_CORES) -m 'heavy and not (idle or alone or control)' $(ARGS) || [ $$? = 5 ]
+	$(WITH_SPARE_CORES) -m 'heavy and not (idle or alone or control)' $(ARGS) || [ $$? = 5 ]
 
 test-idle: install
-	$(BIN)/pytest -n $$(nproc) --maxprocesses 16 --dist loadgroup -m 'idle and not control' $(ARGS) || [ $$? = 5 ]
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 20 --dist loadgroup -m 'idle and not control' $(ARGS) || [ $$? = 5 ]
 
 test-controls: install
-	$(ON_THREE_CORES) -m control $(ARGS)
+	$(WITH_SPARE_CORES) -m control $(ARGS)
 
 lint: install
 	$(BIN)/ruff check .

@@ -12,7 +12,7 @@ from support.monitoring import steady_job, traffic, wanted
 
 from keelhaul.config.schema import Model
 
-pytestmark = [pytest.mark.heavy, pytest.mark.idle]
+pytestmark = [pytest.mark.heavy, pytest.mark.idle, pytest.mark.timeout(600)]
 
 FIELDS = {"slots": 4, "side_requests": False}
 

@@ -14,7 +14,7 @@ from support.machines import job, machines_in
 from support.monitoring import status, traffic
 from support.waiting import within
 
-pytestmark = [pytest.mark.heavy, pytest.mark.idle]
+pytestmark = [pytest.mark.heavy, pytest.mark.idle, pytest.mark.timeout(600)]
 
 POOL = {"only": (8, {"slots": 4, "side_requests": False})}
 

@@ -11,7 +11,7 @@ from support.machines import job, machines_in
 from support.recovering import recover
 from support.waiting import within
 
-pytestmark = [pytest.mark.heavy, pytest.mark.idle]
+pytestmark = [pytest.mark.heavy, pytest.mark.idle, pytest.mark.timeout(600)]
 
 
 def story(tmp_path, *, is_cut):

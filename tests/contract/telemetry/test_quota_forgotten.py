@@ -15,7 +15,7 @@ from support.waiting import within
 
 from keelhaul.config.schema import Tenant
 
-pytestmark = [pytest.mark.heavy, pytest.mark.idle]
+pytestmark = [pytest.mark.heavy, pytest.mark.idle, pytest.mark.timeout(600)]
 
 QUOTA = Tenant("default", tokens_per_minute=1000)
 

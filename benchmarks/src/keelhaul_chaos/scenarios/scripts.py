@@ -200,8 +200,9 @@ async def late_requests(stage: Stage) -> None:
 
 
 async def clock_steps(stage: Stage) -> None:
-    for by_s in 3600, -3600:
-        async with kinds.clock_step(stage, stage.some_nodes(1), by_s):
+    # One node may lead nothing, so the last step moves every clock.
+    for count, by_s in (1, 3600), (1, -3600), (len(stage.nodes), 3600):
+        async with kinds.clock_step(stage, stage.some_nodes(count), by_s):
             victim = stage.rng.sample(stage.servers, 1)
             async with kinds.bad_servers(stage, victim, Condition(fault="dead")):
                 await asyncio.sleep(7)
