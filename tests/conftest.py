@@ -1,7 +1,9 @@
 import gc
 import os
+import random
 import sys
 
+import hypothesis
 import pytest
 
 from keelhaul.local.ports import release_ports
@@ -13,6 +15,15 @@ os.environ["KEELHAUL_THROWAWAY"] = "1"
 # its imports again, which takes two seconds of CPU.
 os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 sys.dont_write_bytecode = False
+
+# The same examples in every run, and no failure because the machine was busy.
+hypothesis.settings.register_profile(
+    "steady",
+    derandomize=True,
+    deadline=None,
+    suppress_health_check=[hypothesis.HealthCheck.too_slow],
+)
+hypothesis.settings.load_profile("steady")
 
 pytest_plugins = ["support.kinds", "support.open_bugs", "support.quick_run"]
 
@@ -42,6 +53,12 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: [part for part in item.path.parts if part != "contract"])
     # A test that asks for a longer time-out starts first, so that no run ends with it alone.
     items.sort(key=lambda item: item.get_closest_marker("timeout") is None)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    # Tests and the code under test draw from this generator, whichever tests ran before.
+    random.seed(f"{item.path.name}::{item.name}")
 
 
 @pytest.fixture(autouse=True, scope="module")

@@ -205,7 +205,7 @@ SCENARIOS = {
         faults=("full-disk", "full-disk-majority"),
     ),
     "clock-steps": Scenario(
-        about="A node's wall clock steps an hour each way, and a server dies each time",
+        about="One wall clock steps an hour each way, and then all do. A server dies each time",
         script=scripts.clock_steps,
         expected=(targets.none_failed,),
         retention_s=600,
