@@ -34,6 +34,10 @@ def pytest_configure(config):
     # A worker still ends with the run, since it reads its orders from a pipe.
     if hasattr(config, "workerinput"):
         os.setsid()
+        os.environ.pop("PYTHONHASHSEED", None)
+    elif config.getoption("numprocesses"):
+        # Sets have one order in every run of the workers. Nodes still differ, as real ones do.
+        os.environ.setdefault("PYTHONHASHSEED", "0")
 
 
 def pytest_collection_finish():
