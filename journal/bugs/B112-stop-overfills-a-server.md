@@ -26,4 +26,4 @@ By the code, they wait the whole 3 s if another partition has no leader, and bef
 
 ## Tests
 
-`tests/executor/test_stop_uses_a_shared_slot_twice.py` and `tests/executor/test_lent_slots_used_twice.py`. `tests/leader/test_lending.py` no longer allows a lender's new leader to overfill a server.
+`tests/executor/test_stop_uses_a_slot_twice.py` and `tests/executor/test_leaders_stop_overfills.py`. `tests/leader/test_lending.py` no longer allows a lender's new leader to overfill a server.

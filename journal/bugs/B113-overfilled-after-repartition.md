@@ -8,7 +8,7 @@
 
 **Fix.** A partition uses only slots that were granted: see [one kind of loan](../one-kind-of-loan.md). The first worker starts the executors that it lacks, after a growth or a change of settings, and dials the nodes again to say so.
 
-**Tests.** `test_loan_returns_after_restart.py`, `test_scarce_slots_after_growth.py` and `test_repartition_overfills.py`, in `tests/executor`.
+**Tests.** `test_restart_after_a_growth_overfills.py`, `test_scarce_slots_after_growth.py` and `test_repartition_overfills.py`, in `tests/executor`.
 
 **Second fix.** A step that was running at the moment of the growth was not waited for: a server with 2 slots ran 4 requests. A parent that asked for a loan did name such requests, but only to its heirs, and not at all where partitions share slots.
 Now every partition tells every other after a growth. Slots that a partition has gained count as occupied until all the earlier ones have said, since a slot can also pass from one earlier partition to another.

@@ -10,4 +10,4 @@
 
 **Cost.** An executor counts its steps up to four times a second meanwhile. A step that runs at once on another model no longer got its partition a turn at the scarce one, which was W224 and W225. Loans to wide jobs still go by all models together.
 
-**Tests.** `tests/executor/test_loans_go_by_model.py` and `tests/leader/test_lending.py`.
+**Tests.** `tests/executor/test_last_slot_beside_another_model.py` and `tests/leader/test_lending.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The leader's ping names the last earlier generation, and executors count those jobs' normal steps apart (`Steps.earlier`). All 960 are now on time.
 
-**Tests.** `tests/executor/test_growth_lends_for_new_jobs.py` and `tests/leader/test_lending.py`.
+**Tests.** `tests/executor/test_busy_model_after_a_growth.py` and `tests/leader/test_lending.py`.

@@ -12,4 +12,4 @@
 
 **Limit.** While leaders disagree because of a cut link, a server may get more requests than its slots (4 on 3 were seen), as in 0.6.0.
 
-**Test.** `tests/executor/test_shared_slots_after_a_move.py`.
+**Test.** `tests/executor/test_scarce_slots_after_a_move.py`.

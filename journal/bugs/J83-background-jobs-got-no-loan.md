@@ -8,4 +8,4 @@
 
 **Fix.** Partitions with only background jobs take turns at what normal jobs leave. Such a turn preempts nothing, or a step longer than a turn would never end. A grant tells the borrower to give way when normal jobs want the slot. A borrower keeps its place while it waits.
 
-**Tests.** `tests/executor/test_background_job_gets_no_loan.py` and `tests/leader/test_lending.py`.
+**Tests.** `tests/executor/test_background_jobs_use_the_last_server.py` and `tests/leader/test_lending.py`.

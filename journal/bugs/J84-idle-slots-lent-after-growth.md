@@ -8,4 +8,4 @@
 
 **Fix.** The old partition asks for each model's slots, up to two for each step that runs on it or waits for it. See [one kind of loan](../one-kind-of-loan.md).
 
-**Tests.** `tests/executor/test_idle_slots_lent_after_growth.py` and `tests/leader/test_lending.py`.
+**Tests.** `tests/executor/test_idle_model_after_a_growth.py` and `tests/leader/test_lending.py`.

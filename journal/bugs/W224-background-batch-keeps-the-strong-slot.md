@@ -12,4 +12,4 @@
 
 **Still open.** A background step that needs another partition's last slot waits, even if the slot is idle, until that partition has had no such step for 60 s. 0.6.0 never lent it one. The first such step after a quiet minute may find the slot lent, and go without. Mending both needs a step that waits for a recalled slot.
 
-**Tests.** `tests/executor/test_loans_to_steps_with_a_choice.py`, which has an expected failure for the wait, and `tests/leader/test_lending.py`.
+**Tests.** `tests/executor/test_last_strong_slot.py`, which has an expected failure for the wait, and `tests/leader/test_lending.py`.

@@ -10,4 +10,4 @@
 
 **Limit.** As on 0.6.0, a step does not wait for its partition's turn if it has another model. A chain that alternates between named models still asks anew for each step, which the tester timed at 10.0 and 12.6 s, against 7.3 s on 0.6.0.
 
-**Tests.** `tests/executor/test_loans_to_steps_with_a_choice.py` and `tests/leader/test_lending.py`.
+**Tests.** `tests/executor/test_last_strong_slot.py` and `tests/leader/test_lending.py`.

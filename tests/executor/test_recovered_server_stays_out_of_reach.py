@@ -59,15 +59,15 @@ def story(folder, *, failed_in, later_in, slots=1, status=500):
         assert job["status"] == "completed", (job["status"], states(), obstacle)
 
 
-def test_the_lender_saw_it_fail(tmp_path):
+def test_the_first_partition_saw_it_fail(tmp_path):
     story(tmp_path, failed_in=0, later_in=1)
 
 
-def test_the_borrower_saw_it_fail(tmp_path):
+def test_the_second_partition_saw_it_fail(tmp_path):
     story(tmp_path, failed_in=1, later_in=0)
 
 
-def test_the_lender_saw_503s(tmp_path):
+def test_the_first_partition_saw_503s(tmp_path):
     story(tmp_path, failed_in=0, later_in=1, status=503)
 
 

@@ -30,7 +30,7 @@ def check(folder, *, is_busy):
             job = accept(m, [{"instruction": "Take 0.05 s."}], f"Question {number}.")
             assert ended(m, job["id"])["status"] == "completed"
             if running() > 1:
-                # An exploration has outlasted its job, and waits for the shared slot.
+                # An exploration has outlasted its job, and waits for the only slot.
                 break
         if is_busy:
             m.call("n1", f"/v1/jobs/{long}/cancel", {})

@@ -109,7 +109,6 @@ class Story:
         self._roll_out()
 
     def give_the_scarce_model_a_slot_for_each_partition(self):
-        """The partitions then lend each other slots, where they took turns at one."""
         self.scarce.fields["slots"] = 2
         self._change()
 

@@ -1,4 +1,4 @@
-"""A step that names no model never waits for a lent slot, but it needs one as much (P7, P62)."""
+"""A step that names no model never waits for the last strong slot, but needs it as much (P7, P62)."""
 
 import time
 from collections import Counter
@@ -51,7 +51,6 @@ def kill(m, server):
 def test_a_background_batch_leaves_the_last_strong_slot_to_normal_jobs(tmp_path, other):
     with two_partitions(tmp_path, other) as m:
         ended(m, job_in(m, 0, 2, [{"instruction": "Whose?", "models": ["large"]}]))
-        # Partition 0 keeps its server.
         kill(m, next(each for each in m.pool["large"] if not chats(each)))
 
         def models(count):
@@ -88,7 +87,7 @@ def test_each_partition_gets_turns_at_the_last_strong_slot(tmp_path):
         assert all(seen[number, "large"] > seen[number, "small"] / 5 for number in (0, 1)), seen
 
 
-def test_a_background_step_borrows_a_slot_that_normal_steps_may_use_but_do_not(tmp_path):
+def test_a_background_step_takes_a_slot_that_normal_steps_may_use_but_do_not(tmp_path):
     with two_partitions(tmp_path) as m:
         ended(m, job_in(m, 0, 2, [{"instruction": "Whose?", "models": ["large"]}]))
         kill(m, next(each for each in m.pool["large"] if not chats(each)))

@@ -1,4 +1,4 @@
-"""Where partitions take turns at a server, a request in another process fills only one slot."""
+"""With fewer slots than partitions, a request in another process fills only one slot."""
 
 import time
 

@@ -1,6 +1,6 @@
 """After a growth, no job gets `busy` or is late beside idle slots (P106, api.md on `busy`).
 
-Earlier jobs wait for `large`. They never use `small`, so the old partition must not borrow it.
+Earlier jobs wait for `large`. They never use `small`, so they must not keep its slots from others.
 """
 
 import time

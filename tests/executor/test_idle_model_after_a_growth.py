@@ -1,8 +1,7 @@
 """`repartition` "serves throughout", and `busy` for model servers means that "they have too much
 work" (docs/api.md). So a load that a model's slots carry with ease is still served afterwards.
 
-Jobs wait for a scarce model as the cluster grows. The new partitions then lend the old one their
-slots of every model, also of one that those jobs cannot use.
+Jobs wait for a scarce model as the cluster grows. The other model is idle.
 """
 
 import time

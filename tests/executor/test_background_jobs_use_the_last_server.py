@@ -1,7 +1,6 @@
 """A background job must run on a working server that stands idle.
 
-docs/results.md: it "runs on capacity that normal jobs leave". docs/architecture.md: "Partitions
-lend each other slots. One that has lost most of a model's gets enough to be level with the others."
+docs/results.md: it "runs on capacity that normal jobs leave".
 """
 
 import time
@@ -18,7 +17,6 @@ pytestmark = [pytest.mark.heavy, pytest.mark.idle]
 
 
 def run(folder, priority):
-    # Two servers with one slot each, so each partition has one server.
     models = {"only": ([lambda _: taking(0.2)] * 2, {"slots": 1})}
     with machines_in(folder, 3, pool=models, cluster=Cluster(workers=1, partitions=2)) as machines:
         machines.background.run(machines.pool["only"][0].__aexit__())

@@ -24,11 +24,10 @@ def step(model, seconds):
 
 @contextmanager
 def one_server_left(folder):
-    """Yields the machines, the partition that has the working slot of `rare`, and the other."""
+    """Yields the machines, and the numbers of the two partitions."""
     pool = {"common": (1, {"slots": 32}), "rare": (2, {"slots": 1})}
     with machines_in(folder, 3, pool=pool, cluster=Cluster(workers=1, partitions=2)) as m:
         assert ended(m, job_in(m, 0, 2, step("rare", 0.1)))["status"] == "completed"
-        # Partition 0 keeps its server.
         m.kill_server(next(each for each in m.pool["rare"] if not chats(each)))
         servers = lambda: m.call("n1", "/v1/pool")[1]["servers"]  # noqa: E731
         assert within(20, lambda: any(each["state"] == "down" for each in servers()))
@@ -46,34 +45,34 @@ def background_runs(folder, *, background_in, normal_in):
         assert status == "completed", f"a step of 0.2 s is {status} after 40 s beside an idle slot"
 
 
-def test_a_borrowers_background_job_runs_while_the_lender_uses_another_model(tmp_path):
+def test_a_background_job_runs_while_the_first_partition_uses_another_model(tmp_path):
     background_runs(tmp_path, background_in=1, normal_in=0)
 
 
-def test_a_lenders_background_job_runs_while_the_borrower_uses_another_model(tmp_path):
+def test_a_background_job_runs_while_the_second_partition_uses_another_model(tmp_path):
     background_runs(tmp_path, background_in=0, normal_in=1)
 
 
-def test_control_borrower_with_no_job_on_the_other_model(tmp_path):
+def test_control_second_partition_with_no_job_on_the_other_model(tmp_path):
     background_runs(tmp_path, background_in=1, normal_in=None)
 
 
-def test_control_lender_with_no_job_on_the_other_model(tmp_path):
+def test_control_first_partition_with_no_job_on_the_other_model(tmp_path):
     background_runs(tmp_path, background_in=0, normal_in=None)
 
 
 def normal_job_runs(folder, *, has_other_job):
-    with one_server_left(folder) as (m, lender, borrower):
+    with one_server_left(folder) as (m, first, second):
         if has_other_job:
-            job_in(m, borrower, 2, step("common", 120), deadline_s=600)
-        job_in(m, borrower, 2, step("rare", 100), priority="background")
+            job_in(m, second, 2, step("common", 120), deadline_s=600)
+        job_in(m, second, 2, step("rare", 100), priority="background")
         assert within(20, lambda: any(chats(each, "Take 100 s.") for each in m.pool["rare"]))
         time.sleep(2)
-        job = ended(m, job_in(m, lender, 2, step("rare", 0.2), timeout_s=30), wait_s=45)
+        job = ended(m, job_in(m, first, 2, step("rare", 0.2), timeout_s=30), wait_s=45)
         assert job["status"] == "completed", job["error"]
 
 
-def test_a_background_step_on_a_lent_slot_gives_way(tmp_path):
+def test_a_background_step_on_the_last_slot_gives_way(tmp_path):
     normal_job_runs(tmp_path, has_other_job=True)
 
 

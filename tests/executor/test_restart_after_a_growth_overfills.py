@@ -1,8 +1,7 @@
 """Only a slot's holder sends to it, so a server never gets more requests than its `slots`.
 
-Open jobs wait for their clients while the cluster grows, so the new partitions end their loans of
-slots for good. The jobs then get more steps, and the old partition's node is restarted, as step 7
-of runbook 11 says. That node takes the loan up again, though no partition lends any more.
+Open jobs wait for their clients while the cluster grows. They then get more steps, and the old
+partition's node is restarted, as step 7 of runbook 11 says.
 """
 
 import time
