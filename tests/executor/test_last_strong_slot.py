@@ -1,4 +1,4 @@
-"""A step that names no model never waits for the last strong slot, but needs it as much (P7, P62)."""
+"""A step that names no model never waits for the strong slot, but needs it as much (P7, P62)."""
 
 import time
 from collections import Counter

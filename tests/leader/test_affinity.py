@@ -163,6 +163,21 @@ def test_servers_with_long_conversations_leave_only_an_overwhelmed_holder(turns,
     ) == do_move
 
 
+def test_a_new_dealer_leaves_uneven_shares_and_homes_as_they_were():
+    def holds():
+        return [(each.assignment.hold.slots, each.assignment.hold.weight) for each in executors]
+
+    partition = three_executors()
+    slow, *_ = executors = list(partition.executors.values())
+    run_late(partition, slow, 0.1, 6)
+    before = holds()
+    assert before[0][1] < 1
+    partition.resign()
+    partition.elect()
+    partition.run(2)
+    assert partition.leader.executors.dealer.is_settled and holds() == before
+
+
 def test_tenants_do_not_share_a_key():
     partition, homes = three_executors(), set()
     for tenant in range(20):
