@@ -125,6 +125,8 @@ Holding a waiting read or a stream through such a lapse is the next thing to try
 
 ### 8. Conversations lose their caches when runners are short of CPU
 
+[A later entry](keeping-conversations-home.md) found the causes, and mended them on one machine.
+
 The second run of agents stayed at 80% cached after a quarter of the runners were cut off, and 332 calls still had no text 30 s or more after they were sent. I first took that for a fault of a later commit.
 So six clusters ran side by side, three times. Each had 3 nodes, 4 runners with 6 workers on 4 cores, 400 servers and 200 calls a second, and lost one runner. The figures are the cached share about a minute after the loss.
 

@@ -90,7 +90,7 @@ Some first guesses were wrong:
 
 - A partition's packed text is still limited to 1,280 MiB, which is about 4,000 turns of 1 MB that share no text.
 - Fail-over has not been timed against 0.7.0.
-- A job that loses its executor goes to the emptiest holder, since the log does not keep its affinity.
+- A job that loses its executor after a change of leader goes to the emptiest holder, since the log does not keep its affinity.
 - [J82](bugs/J82-graph-stalled-without-slots.md) stays. Its items could go on only if one job ran on two executors.
 - A chat with no key at a silent machine stops after 7 s, but is cancelled only 60 s later. The leader cannot tell that machine from a paused one, whose client is still waiting. See [the leases](leases-on-chats.md).
 
@@ -121,7 +121,7 @@ Every leader ranks the holders by the same hash of the affinity and the holder's
 | Any other | To the holders in turn, in proportion to their working slots. With four partitions and eight holders or more, each partition prefers a few of them while they are near their share, so that its messages carry many outputs each. |
 | Its executor was lost | To the emptiest holder. |
 
-A holder that is short of CPU gets no job by the first three rules, unless most holders are.
+A holder that is short of CPU gets no job by the first three rules, unless most holders are, or the job is [a long conversation's turn](keeping-conversations-home.md).
 
 Each batch of messages from an executor ends with a count of the jobs that it has from other partitions. Until the next count, a leader counts each job that it places there once for every partition, since the other leaders are probably making the same choice.
 Each partition gets an even part of a holder's room for background jobs, and can grow into what the others leave unused.

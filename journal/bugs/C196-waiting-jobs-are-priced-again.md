@@ -1,4 +1,4 @@
-# C196: large jobs that wait for a paid model are priced again and again (open)
+# C196: large jobs that wait for a paid model are priced again and again
 
 **Found by** an independent tester (a model), from another's lead.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A profile shows `most_prompt_tokens`, in the pass over text beyond ASCII that came with C150's fix. By reading, waiting jobs are given back every 3 s while another model is idle, and lose their price then.
 
-**Why it is open.** No fix was tried, since it was found after the release's last change to the source. The price could be kept across a hand-back, or skipped when a cheap bound fits the balance. C150's fix stays, since it keeps one input from freezing a node.
+**Fix.** An executor gives back at most 16 MiB of such jobs each time, the earliest to arrive first. The pass over the text is now a look-up in numpy. The test passes with both, and they were not timed apart.
+
+**Cost.** A job for the idle model that is queued behind its own tenant's large jobs gets its turn more slowly: after 5 MB of them a second.
 
 **Test.** `tests/contract/money/test_waiting_jobs_are_priced_again.py`.

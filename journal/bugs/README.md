@@ -638,7 +638,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [C194](C194-a-full-archive-emptied-the-service.md): on full disks every node failed `/readyz?ignore=room`
 - [C198](C198-large-jobs-were-sent-too-late.md): a flood of large jobs on narrow links left callers in doubt
 - [C195](C195-pricing-time-outs-stalled-a-leader.md): pricing large jobs that had timed out stalled their leader
-- [C196](C196-waiting-jobs-are-priced-again.md): large jobs that wait for a paid model are priced again and again (open)
+- [C196](C196-waiting-jobs-are-priced-again.md): large jobs that wait for a paid model are priced again and again
 
 ## Jobs and routing
 

@@ -3,6 +3,7 @@
 Leaders do not talk to each other. They agree on a home because they rank the holders by the same
 hash, which is weighted rendezvous hashing. So a holder that is lost, or whose weight falls, gives
 up only its own conversations, and each of those always goes to the same other holder.
+See journal/keeping-conversations-home.md.
 """
 
 from collections import Counter
