@@ -69,7 +69,7 @@ Ranking 240 holders with eight calls of numpy took 58 µs a job, because each ca
 ## What stands in the way of a cheaper step
 
 That leader makes about 490 Python calls a job, or 98 a step. Of 705 µs in its main thread, links have 220, `leader/` 145, the ledger and the log 135, and timers 90 counted with what they call. No function of ours has over 20 µs, but for reading and writing sockets.
-A step takes one record, no task and no timer. In an executor on `real`, the router has 38% of the CPU and streams most of the rest, while `executor/` itself has under a tenth.
+A step takes one record, no task and no timer. In an executor on `real`, `routing/` has 37% of the CPU, `backends/` 22% and `executor/` itself 8%, in one profile.
 
 - **Starting a step before its predecessor's commit** would cut the gap between steps to the reading of the stream, and would let a leader confirm outputs a few times a second. But a live step could then show text that rests on an output which a fail-over replaces, and a paid one could be billed twice. It was not built.
 - **One link from each machine to each leader** would divide the remaining messages by the number of workers, at the price of a hop inside the machine. It was not built.
