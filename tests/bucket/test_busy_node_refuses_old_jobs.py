@@ -26,8 +26,15 @@ pytestmark = [pytest.mark.heavy, pytest.mark.alone, NEEDS_WEED]
 CLUSTER = Cluster(workers=1, partitions=4, retention_s=3600)
 SPIN = "import time\nuntil = time.time() + 40\nwhile time.time() < until: pass"
 BUSY_PROGRAMS, LISTERS, READERS = 6, 24, 16
-# A list runs out of time as it is made, or while it waits behind the others.
-CROWDED_OUT = "Too many other jobs were in the way", "This node has too many lists to make"
+# A list that runs out of time names the step that it had reached, which is a matter of chance.
+# Any other refusal, such as one that blames the bucket, is not the known fault.
+CROWDED_OUT = (
+    "Requests arrive faster than this node can serve",
+    "This node has too many lists to make",
+    "This node's ended jobs could not be read in time",
+    "This node could not read older jobs in time",
+    "Too many other jobs were in the way",
+)
 
 
 def read_on_a_full_core(tmp_path, local_s):

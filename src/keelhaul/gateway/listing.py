@@ -1,7 +1,6 @@
 """A page of one partition's jobs, newest first, from memory and the archive together."""
 
 import asyncio
-import heapq
 import math
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -33,8 +32,8 @@ _UNDER_WAY_S = RELAY_S - 0.25
 _UNFINISHED = ("accepted", "in_progress", "unfinished")
 _CROWD = "This node has too many lists to make."
 _SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
-_MANY_OTHERS = "Too many other jobs were in the way, or a bucket is slow. Narrow the list by time."
-_order: Callable[[JobSummary], tuple[float, str]] = attrgetter("created_at", "id")
+MANY_OTHERS = "Too many other jobs were in the way, or a bucket is slow. Narrow the list by time."
+position: Callable[[JobSummary], tuple[float, str]] = attrgetter("created_at", "id")
 
 
 class TimedPage(msgspec.Struct, frozen=True):
@@ -51,7 +50,8 @@ def with_log_times(jobs: list[JobSummary], replica: ReplicaStatus) -> TimedPage:
 
 
 def newest(jobs: Iterable[JobSummary], limit: int) -> list[JobSummary]:
-    return heapq.nlargest(limit, jobs, key=_order)
+    # They come as a few runs that are in order, which a sort merges faster than a heap.
+    return sorted(jobs, key=position, reverse=True)[:limit]
 
 
 def room_for_lists() -> Room:
@@ -131,12 +131,12 @@ class _Search:
         self._add([job for job in stored if _matches(job, query) and job.id not in known])
         limit = _PAGE
         if len(listed.jobs) < self._page.limit:
-            self.obstacle, limit = _MANY_OTHERS, self._page.limit
+            self.obstacle, limit = MANY_OTHERS, self._page.limit
         self._page = replace(self._page, before=listed.before, limit=limit)
         return (
             listed.before is None
             or listed.before[0] < query.created_since
-            or (len(self.found) == query.limit and listed.before <= _order(self.found[-1]))
+            or (len(self.found) == query.limit and listed.before <= position(self.found[-1]))
         )
 
     def _add(self, jobs: list[JobSummary]) -> None:
@@ -187,5 +187,5 @@ def _matches(job: JobSummary, query: ListJobs) -> bool:
         and query.status in (None, "unfinished", job.status)
         and query.workflow in (None, job.workflow)
         and job.created_at >= query.created_since
-        and (query.before is None or _order(job) < query.before)
+        and (query.before is None or position(job) < query.before)
     )

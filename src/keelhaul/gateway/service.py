@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractContextManager
 from datetime import date
 from functools import partial
-from itertools import chain
 from typing import Generic, TypeVar, cast
 
 import msgspec
@@ -43,6 +42,7 @@ from keelhaul.gateway.earlier_sessions import Exhausted, SessionPast
 from keelhaul.gateway.host import Host
 from keelhaul.gateway.intake import Intake, sender_of
 from keelhaul.gateway.listing import TimedPage, newest
+from keelhaul.gateway.merged_page import merged_page
 from keelhaul.gateway.naming import (
     hash_call,
     hash_key,
@@ -396,8 +396,7 @@ class NodeService(Generic[_Worker]):
     async def _list(
         self, query: requests.ListJobs, through: Sequence[TagBound] = ()
     ) -> list[JobSummary]:
-        pages = await self._scan(partial(self._pages, query, through))
-        return newest(chain.from_iterable(pages), query.limit)
+        return await self._scan(partial(self._page, query, through))
 
     async def tag_bounds(self, tenant: str, tag: str) -> list[TagBound]:
         async def newest_job(partition: int, query: requests.ListJobs) -> tuple[float, TimedPage]:
@@ -428,20 +427,20 @@ class NodeService(Generic[_Worker]):
             # cancelled. The partition's newest job is as good a bound.
             return await self._scan(partial(bounds, from_memory))
 
-    async def _pages(
+    async def _page(
         self, query: requests.ListJobs, through: Sequence[TagBound], known: Generations
-    ) -> list[list[JobSummary]]:
+    ) -> list[JobSummary]:
         bounds = _by_partition(through, known) if through else []
 
-        def page_of(partition: int) -> Awaitable[list[JobSummary]]:
-            before = query.before
+        def page_of(partition: int, part: requests.ListJobs) -> Awaitable[list[JobSummary]]:
+            before = part.before
             if bounds:
                 bound = math.nextafter(bounds[partition].created_at, math.inf), ""
                 before = min(before or bound, bound)
-            own = msgspec.structs.replace(query, before=before, generation=known.newest)
+            own = msgspec.structs.replace(part, before=before, generation=known.newest)
             return self._ask(partition, own, list[JobSummary])
 
-        return await all_of([page_of(partition) for partition in range(known.partitions)])
+        return await merged_page(query, known.partitions, page_of)
 
     async def ended(
         self, tenant: str | None, cursor: str, limit: int

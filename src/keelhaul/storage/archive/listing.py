@@ -5,6 +5,7 @@ import time
 from collections.abc import Mapping
 from functools import partial
 from itertools import islice
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import msgspec
@@ -87,7 +88,10 @@ class Search:
                 return Listing(_summaries([j for j in found if j[0] >= ceiling]), (ceiling, ""))
             if is_far:
                 until = until if fetched else time.monotonic() + _STUBS_FOR_S
-                if len(found) < self._limit:
+                if segment.uploaded().is_at_hand:
+                    # It takes no request, so there is no wait for others to share.
+                    count = 0
+                elif len(found) < self._limit:
                     # As many as would fill the list, by what those before them gave.
                     count = len(fetched) * (self._limit - len(found)) // max(len(found), 1)
                 else:
@@ -104,7 +108,7 @@ class Search:
             if uploaded := fetched.get(segment):
                 # A remade upload may have gained a row that the stub had to keep.
                 found = list({job[1]: job for job in found + uploaded}.values())
-            found = sorted(found, key=lambda job: job[:2])[::-1][: self._limit]
+            found = sorted(found, key=itemgetter(0, 1), reverse=True)[: self._limit]
             if len(found) == self._limit:
                 self._floor = found[-1][0]
         return Listing(_summaries(found), found[-1][:2] if len(found) == self._limit else None)
