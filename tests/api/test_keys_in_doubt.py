@@ -8,6 +8,7 @@ from support.scripted_api import JOB, scripted_api, until
 
 from keelhaul.api import jobs, limits
 from keelhaul.config.schema import Key
+from keelhaul.jobs.problem import unavailable
 
 KEYS = Key("operators"), Key("tenants", "acme")
 HEADERS = {"Authorization": "Bearer tenants"}
@@ -33,14 +34,14 @@ async def api():
         yield api
 
 
-async def held(api, kind, wait_s=60):
+async def in_doubt(api, kind):
     """A call whose job has ended while the keys are in doubt."""
     if "chat" in kind:
         body = CHAT | {"stream": kind == "streamed chat"}
         asking = api.ask("POST", "/v1/chat/completions", json=body, headers=HEADERS)
     else:
         job_id = (await api.ask("POST", "/v1/jobs", json=JOB, headers=HEADERS)).data["id"]
-        path = "/events" if kind == "events" else f"?wait={wait_s}"
+        path = "/events" if kind == "events" else "?wait=60"
         asking = api.ask("GET", f"/v1/jobs/{job_id}{path}", headers=HEADERS)
     reply = asyncio.create_task(asking)
     await until(lambda: api.service.waiters)
@@ -48,6 +49,11 @@ async def held(api, kind, wait_s=60):
     (job,) = api.service.jobs.values()
     for _ in job.steps:
         api.service.commit_step(job.id)
+    return reply
+
+
+async def held(api, kind):
+    reply = await in_doubt(api, kind)
     await until(lambda: api.holds)
     return reply
 
@@ -87,7 +93,13 @@ async def test_a_stream_is_kept_alive_while_it_is_held(api, monkeypatch):
     assert answer and before.count(b": waiting") >= 3
 
 
+async def test_a_machine_that_cannot_read_the_job_afresh_holds_nothing(api):
+    asking = await in_doubt(api, "wait")
+    api.service.refusals.append(unavailable("This node is far behind."))
+    assert (await asking).status == 503 and not api.holds
+
+
 async def test_a_wait_is_still_answered_in_time(api, monkeypatch):
     monkeypatch.setattr(jobs, "_LATEST_ANSWER_S", -60.0)
-    reply = await (await held(api, "wait"))
+    reply = await (await in_doubt(api, "wait"))
     assert reply.status == 503 and "step 0" not in str(reply.data)

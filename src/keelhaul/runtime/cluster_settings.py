@@ -165,8 +165,8 @@ class ClusterSettings:
     async def outwait_doubt(self) -> None:
         """Returns once the settings are current, or raises 503 once they have long been in doubt.
 
-        A call that is under way loses more by a refusal than a new one does. If this machine is cut
-        off, the call learns that from its own job's partition.
+        A call that is under way loses more by a refusal than a new one does. It should first
+        make sure that this machine is not the one that lags.
         """
         with suppress(TimeoutError):
             async with asyncio.timeout(_LONGEST_DOUBT_S - self._stale_s):
