@@ -1,7 +1,8 @@
 """summarize.py EDGES FOLDER...: figures for the spans between EDGES, such as -30,0,60,600.
 
 Times count from the first offer, in multiples of 10 s. Each folder is one machine's, with what it
-has of offer.py's results, watch.jsonl, sample.gz, node.log, runner.log and probe.jsonl.
+has of offer.py's results, watch.jsonl, sample.gz, node.log, runner.log, probe.jsonl and
+counters.jsonl.
 """
 
 import gzip
@@ -134,6 +135,18 @@ def print_probes(probes, start, end):
         print(f"  {len(times)} probes of {outcome}, slowest {max(times):.2f} s")
 
 
+def print_counters(scrapes, start, end):
+    """Each rise between two scrapes of a node counts in the span that holds their midpoint."""
+    total, by_node = Counter(), defaultdict(list)
+    for scrape in scrapes:
+        by_node[scrape["node"]].append(scrape)
+    for first, last in (pair for each in by_node.values() for pair in itertools.pairwise(each)):
+        if start <= (first["at"] + last["at"]) / 2 < end:
+            total += Counter(last["counts"]) - Counter(first["counts"])
+    for name, count in sorted(total.items()):
+        print(f"    counted {count:.0f}: {name}")
+
+
 def leaders(log, at):
     shards = Counter()
     for line in (line for line in log if line["at"] <= at):
@@ -213,6 +226,7 @@ def main(edges, *names):
     print(f"began at {began:.1f}")
     logs, requests = [read_log(folder) for folder in folders], read_requests(folders)
     probes = [line for folder in folders for line in json_lines(folder / "probe.jsonl")]
+    scrapes = [line for folder in folders for line in json_lines(folder / "counters.jsonl")]
     for start, end in itertools.pairwise(map(int, edges.split(","))):
         print(f"{start} to {end} s")
         span = began + start, began + end
@@ -221,6 +235,7 @@ def main(edges, *names):
         print_phases(loads, requests, *span)
         print_logged(logs, *span)
         print_probes(probes, *span)
+        print_counters(scrapes, *span)
         print_use(watches, logs, *span)
 
 
