@@ -24,7 +24,7 @@ class Worker:
     def tick(self, late_s, lag=0.0):
         self.load.observe(late_s, lag)
         self.now += TICK_S + late_s
-        self.controller.observe(self.now, self.load.late_s)
+        self.controller.observe(self.now, self.load.late_s, self.load.backlog_s)
 
     def hold(self, tenant, jobs):
         for _ in range(jobs):
@@ -58,6 +58,20 @@ def test_a_full_load_a_short_spell_or_a_long_pause_refuses_nothing():
         assert worker.load.is_high
         assert worker.run(3, {"a": 2})[0] == {"a": 0}
         assert not worker.load.is_high
+
+
+@pytest.mark.parametrize(("late_between_s", "is_refused"), [(0.002, False), (0.02, True)])
+def test_spells_of_stolen_time_cost_jobs_only_if_the_worker_never_catches_up(
+    late_between_s, is_refused
+):
+    worker = Worker()
+    worker.run(30, {"a": 2})
+    refused = []
+    for _ in range(60):
+        refused += worker.run(2 * TICK_S, {"a": 2}, late_s=0.1)[0].values()
+        assert worker.load.is_high
+        refused += worker.run(3 * TICK_S, {"a": 2}, late_between_s)[0].values()
+    assert any(refused) == is_refused
 
 
 @pytest.mark.parametrize("is_pause", [False, True])

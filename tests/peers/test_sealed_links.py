@@ -280,10 +280,10 @@ async def test_a_message_counts_as_arriving_only_while_it_grows(start):
         await until(lambda: sender.mesh.outgoing)
         sender.mesh.send([1], b"short")
         await until(lambda: receiver.heard)
-        assert receiver.mesh.arriving() == []
+        assert receiver.mesh.arriving([0]) == []
         sender.mesh.send([1], bytes(3 * MIB))
-        await until(lambda: receiver.mesh.arriving() == [0])
-        await until(lambda: receiver.mesh.arriving() == [])
+        await until(lambda: receiver.mesh.arriving([0]) == [0])
+        await until(lambda: receiver.mesh.arriving([0]) == [])
 
 
 async def test_a_secret_rotates_on_open_links_and_a_removed_one_ends_them(start, monkeypatch):

@@ -219,21 +219,24 @@ class Controller:
             self._rush_s = _RUSH_S
             self._most_jobs += inherited_jobs
 
-    def observe(self, now: float, late_s: float) -> None:
-        """Call each tick, with the load signal of the processes that the partition's jobs need."""
-        self._late_s = late_s
+    def observe(self, now: float, late_s: float, backlog_s: float = math.inf) -> None:
+        """Call each tick, with the load signal of the processes that the partition's jobs need.
+
+        The limit on jobs answers only to the part of their lateness that less work would cure.
+        """
+        self._late_s, backlog_s = late_s, min(backlog_s, late_s)
         self._rush_s -= (elapsed_s := self._clock.tick(now))
         if self._clock.has_just_woken:
             self.expect_a_rush()
         self._account.age(elapsed_s)
         self._yielding_s = {key: s - elapsed_s for key, s in self._yielding_s.items() if s > 0}
-        self._debt_s = min(max(self._debt_s + late_s - _TOLERATED_S, 0.0), _MOST_DEBT_S)
+        self._debt_s = min(max(self._debt_s + backlog_s - _TOLERATED_S, 0.0), _MOST_DEBT_S)
         if self._most_jobs == math.inf:
             if self._debt_s == _MOST_DEBT_S and self._account.jobs:
                 headroom = _RUSH_HEADROOM if self._rush_s > 0 else _HEADROOM
                 self._most_jobs = max(headroom * self._account.total_jobs, _FEW_JOBS)
         elif self._rush_s <= 0:
-            self._steer(elapsed_s, late_s)
+            self._steer(elapsed_s, backlog_s)
         self._ended_jobs = self._account.ended_jobs
         self._recent_limit *= math.exp(-elapsed_s / _BEGUN_FALL_S)
         if self._most_jobs < math.inf:

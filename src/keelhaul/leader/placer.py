@@ -44,7 +44,7 @@ class Placer:
         # The mean of the latest jobs' `rereading_s`.
         self.rereading_s = 0.0
         # The median of the holders' load signals. A few slow ones just get fewer of the jobs.
-        self.late_s = 0.0
+        self.late_s = self.backlog_s = 0.0
         # The holders' totals at the last weighing. The jobs include those placed since.
         self._jobs = self._slots = self._strained = self._most_text_bytes = 0
 
@@ -132,6 +132,7 @@ class Placer:
         mean = self._jobs / max(self._slots, 1)
         lateness = [executor.status.late_s for executor in holders] or [0.0]
         self.late_s, least_late_s = statistics.median(lateness), min(lateness)
+        self.backlog_s = statistics.median([each.status.backlog_s for each in holders] or [0.0])
         usual = self._near.values() or holders
         first = min((e.turn for e in usual if e.is_available), default=0.0)
         for executor in holders:

@@ -16,7 +16,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.admission.load import LoadSignal
+from keelhaul.admission.load import LOAD_TICK_S, LoadSignal
 from keelhaul.api.service import WorkerReport
 from keelhaul.config.schema import Config
 from keelhaul.consensus.changes import Progress
@@ -72,7 +72,6 @@ from keelhaul.telemetry.vitals import RECENT_S, VitalsRecorder
 
 _log = logging.getLogger(__name__)
 _T = TypeVar("_T")
-_LOAD_TICK_S = 0.05
 # A process is idle if it has used less CPU than this since the last tick, and is less late.
 _IDLE_S = 0.008
 _POLL_S = 0.02
@@ -432,9 +431,7 @@ class Worker:
             # Waking is most of what an idle process costs, so its timers all share one period.
             cpu_before_s, cpu_s = cpu_s, time.process_time()
             is_idle = max(cpu_s - cpu_before_s, self.load.late_s) < _IDLE_S
-            due_at = self._now() + (
-                wait_s := until_tick_s(IDLE_TICK_S if is_idle else _LOAD_TICK_S)
-            )
+            due_at = self._now() + (wait_s := until_tick_s(IDLE_TICK_S if is_idle else LOAD_TICK_S))
             await asyncio.sleep(wait_s)
             now = self._now()
             self.load.observe(now - due_at, self.executor.core.ready.lag(now))
