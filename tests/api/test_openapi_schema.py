@@ -16,6 +16,7 @@ expected-statuses = ["2xx", "304", "404", "409", "412", "422", "428"]
 
 
 @pytest.mark.cluster
+@pytest.mark.timeout(600)
 async def test_schemathesis_finds_no_reply_that_breaks_the_schema(tmp_path):
     (tmp_path / "schemathesis.toml").write_text(SETTINGS)
     async with scripted_api(keys=(Key("operator"),)) as api:

@@ -262,6 +262,7 @@ def back_up_and_check(node, target):
 @pytest.mark.parametrize(
     "prepare", [sound, damaged, pytest.param(half_converted, marks=pytest.mark.heavy)]
 )
+@pytest.mark.timeout(600)
 def test_no_job_is_lost_or_denied(tmp_path, prepare, struck, count, seed):
     template, root = tmp_path / "template", tmp_path / "run"
 

@@ -31,6 +31,7 @@ def test_the_chart_names_the_value_that_it_lacks(tmp_path, missing):
     assert ended.returncode and missing in ended.stderr
 
 
+@pytest.mark.timeout(600)
 def test_a_cluster_forms_restarts_grows_and_takes_new_settings(tmp_path):
     with (
         control_plane(tmp_path) as plane,

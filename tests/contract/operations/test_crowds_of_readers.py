@@ -134,6 +134,7 @@ async def test_a_crowd_of_waiters_causes_no_election(tmp_path):
 
 
 @pytest.mark.heavy
+@pytest.mark.timeout(600)
 async def test_a_report_on_many_tenants_causes_no_election(tmp_path):
     with machines_in(tmp_path, 3) as machines:
         jobs = ({"input": "Hi", "tenant": f"user-{n}", "steps": ENDED} for n in range(100_000))

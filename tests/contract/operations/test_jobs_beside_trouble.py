@@ -145,6 +145,7 @@ def test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model(
 
 
 @pytest.mark.heavy
+@pytest.mark.timeout(600)
 async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off(tmp_path):
     async def submit(session, numbers):
         for _ in numbers:
