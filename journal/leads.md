@@ -127,7 +127,7 @@ Nobody has followed these. Each comes from reading the code, unless it says what
 - Two passes of restarts of model servers once failed 1 sound job of 1,725 as "4 servers crashed". Before J126's last change it was 3 of 1,380.
 - In an overload, `plan` once spoke of an outage of 15 s, and forecast 13.6% refused for a pool that could run 4 jobs a second and got 3.2.
 - The manual's table of client methods does not show that `ended` takes its `cursor` only by keyword.
-- In `overload` and `rough-growth`, three malformed submits got `busy` in place of 422, and six background jobs got it for no cause that the checker knows.
+- In `overload` and `rough-growth`, six background jobs got `busy` for no cause that the checker knows.
   Most were across a pause of their node. It looks like a gap in the checker, which could fail CI now and then.
 
 ### Not run
