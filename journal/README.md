@@ -33,6 +33,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Sessions](sessions.md)
 - [A session follows from one log](sessions-from-one-log.md)
 - [Storing a conversation's text once](text-stored-once.md)
+- [What a large turn still costs](cheaper-turns.md)
 - [Calls that are not stored](unstored-calls.md)
 - [Stored responses](stored-responses.md)
 - [Which models a step may use](which-models-a-step-may-use.md)

@@ -37,7 +37,7 @@ A benchmark whose turns come ten a second would show none of this, since its who
 
 ## The design
 
-**Finding the parent.** The process that takes a call cuts its messages before each assistant's message, where an earlier turn may have ended, and sends the digest of the text up to each cut. The leader remembers the parts of its own term by tenant and digest. It proposes a `Part` with the rest, and then the acceptance. A new leader remembers nothing, so each conversation then begins a new tree. A parent is always an earlier request's whole input, so a kept part never holds text that no kept job has.
+**Finding the parent.** The process that takes a call cuts its messages before each assistant's message, where an earlier turn may have ended, and sends the digest of the text up to each cut. The leader remembers the parts of its own term by tenant and digest. It proposes a `Part` with the rest, and then the acceptance. At first a new leader remembered nothing, so each conversation then began a new tree. It now [goes on with the old ones](cheaper-turns.md#a-new-leader-goes-on-with-the-old-trees). A parent is always an earlier request's whole input, so a kept part never holds text that no kept job has.
 
 **Deleting.** A job's deletion notes its place in the ledger. The leader then walks from there toward the root, and deletes each part that its job has let go of and that has no child. A `Part` notes its own place until its acceptance is committed, which covers a leader that dies between the two.
 
@@ -88,7 +88,7 @@ An ordinary job of 2 KB takes 1 µs more to pack. A whole node's CPU for one dif
 Parts alone, without the first two, left a turn at 40.6 ms in one run. Weaker compression was no help: level -10 still took 1.7 ms, for frames 1.6 times as large.
 
 The 3.7 ms of the process that takes the request could go only with a cache of its own, by the body's raw bytes, in each of the three protocols. Behind a balancer and 240 workers, a conversation of 50 turns seldom meets one worker twice, so that was not built.
-The leader still sends an executor in another process all the frames, about 300 KB, which is most of what is left between nodes. To save that, an executor would have to be able to ask for what it lacks.
+The leader still sent an executor in another process all the frames, about 300 KB, which was most of what was left between nodes. That was [saved later](cheaper-turns.md#only-the-new-text-goes-to-the-executor).
 
 ## Which partition a turn goes to
 
