@@ -1,4 +1,4 @@
-"""`keelhaul chaos stories` allows a stop just the time that a workflow's chat adds to it."""
+"""`keelhaul chaos stories` allows a stop just the time that a workflow's chat or a stream adds."""
 
 import asyncio
 import signal
@@ -21,11 +21,14 @@ def with_a_chat(record, steps, at, start):
     return chat
 
 
-def is_too_slow(took_s, ends_s, *, at="n1", start=-5, end=999, outcome="whole", steps=None):
+def is_too_slow(
+    took_s, ends_s, *, at="n1", start=-5, end=999, outcome="whole", steps=None, stream=False
+):
     """The signal comes at time 0, and the chat's steps end at `ends_s`. Each takes 1 s."""
     life = Life("n1", -60, signal="term", signalled=0, end=took_s, exit_code=0)
     record = Record("single", 1, lives=[life])
-    with_a_chat(record, steps or len(ends_s), at, start).end = end
+    chat = with_a_chat(record, steps or len(ends_s), at, start)
+    chat.end, chat.sent["stream"] = end, stream
     record.requests += [
         Request(step, "s", "m", "J1", step, [], ended - 1, ended, ended, outcome=outcome)
         for step, ended in enumerate(ends_s)
@@ -52,8 +55,22 @@ def test_a_step_counts_though_its_chat_ends_before_the_next_can_start():
 
 
 @pytest.mark.parametrize(
+    ("last_text_s", "end", "due_s"),
+    [(100, 100, 116), (100, 999, 126), (950, 950, 904)],
+    ids=["it ends", "it stalls", "it is endless"],
+)
+def test_a_flowing_stream_prolongs_the_stop(last_text_s, end, due_s):
+    case = {"ends_s": [last_text_s], "end": end, "stream": True}
+    assert not is_too_slow(due_s - 0.1, **case) and is_too_slow(due_s + 0.1, **case)
+
+
+@pytest.mark.parametrize(
     "case",
     [
+        {"ends_s": [24], "end": 24, "stream": True},
+        {"ends_s": [14], "stream": True},
+        {"ends_s": [45], "stream": True, "at": "n2"},
+        {"ends_s": [45]},
         {"ends_s": [20]},
         {"ends_s": [-5, 25]},
         {"ends_s": [30.05, 45]},
@@ -62,7 +79,7 @@ def test_a_step_counts_though_its_chat_ends_before_the_next_can_start():
         {"ends_s": [20, 45], "end": 19},
         {"ends_s": [20, 45], "outcome": "error_500"},
     ],
-    ids=["one step", "before", "overdue", "elsewhere", "new chat", "hung up", "failed step"],
+    ids=str,
 )
 def test_nothing_else_excuses_a_slow_stop(case):
     assert not is_too_slow(29.9, **case) and is_too_slow(30.1, **case)
