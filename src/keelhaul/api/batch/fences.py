@@ -11,6 +11,8 @@ from keelhaul.api.batch.store import Store, each
 
 # A feeder passes a gate before each run of this many lines, once it has submitted all earlier ones.
 LINES_A_GATE = 250
+# A larger burst makes a leader late, and it then refuses background jobs.
+_TAKEN_AT_ONCE = 25
 _FEEDER, _FENCE = "feeder", "fence"
 
 
@@ -31,7 +33,9 @@ class Fences:
         """Afterwards no line gets a new job. Returns how many of the first lines may have one."""
         reach = LINES_A_GATE * await self.store.take_first(self.key("gate"), _FENCE)
         last_run = range(max(reach - LINES_A_GATE, 0), min(reach, self.lines))
-        await each([self.store.take(self.key("line", line), _FENCE) for line in last_run])
+        for start in range(0, len(last_run), _TAKEN_AT_ONCE):
+            some = last_run[start : start + _TAKEN_AT_ONCE]
+            await each([self.store.take(self.key("line", line), _FENCE) for line in some])
         return reach
 
     async def begin_copy(self) -> int:
