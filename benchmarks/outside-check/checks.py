@@ -9,9 +9,11 @@ import toy
 from cluster import PRICES, TOKENS_PER_MINUTE
 
 UNSTORED_S = 900
+# A text that follows less reasoning is not continued.
+LEAST_THOUGHTS = 12
 # The times that the manual gives deleted text to leave the log and the archive, and some slack.
 ERASED_S, ERASED_FROM_ARCHIVE_S = 140, 10
-CRASHES = "kill", "kill-worker", "kill-all", "wipe", "restore"
+CRASHES = "kill", "kill-worker", "kill-all", "wipe", "restore", "power-loss", "power-loss-all"
 # Each list's path, and which jobs it should hold.
 LISTS = {
     "/v1/jobs?limit=500": lambda read: True,
@@ -42,6 +44,7 @@ class Record:
             if read.get("input") in unnamed:
                 self.call_of.setdefault(read["job"], unnamed[read["input"]])
         self.submitted = {job["ids"][0]: job for job in self.of["job"]}
+        self.thoughts = {each["prompt"]: int(each["think"] or 0) for each in self.of["began"]}
         self.reads = collections.defaultdict(list)
         for read in self.of["read"]:
             if not read.get("foreign"):
@@ -65,6 +68,14 @@ class Record:
         # A job that was submitted is first read within a minute, unless the cluster is down.
         began = call["at"] - 60 * (job not in self.call_of)
         return at >= min(self.deleting.get(job, math.inf), began + self.kept_s(call))
+
+    def is_background(self, job):
+        return "priority" in self.submitted.get(job, ())
+
+    def can_be_continued(self, call):
+        """Whether the manual promises it. A model's first two servers both can continue a text."""
+        has_two_servers = self.options["servers"] >= 2 * self.options["models"]
+        return has_two_servers and not 0 < self.thoughts.get(call.get("prompt"), 0) < LEAST_THOUGHTS
 
     def faults_near(self, began, ended, slack_s=10):
         return [f for f in self.of["fault"] if f["began"] <= ended and began <= f["at"] + slack_s]
@@ -97,6 +108,20 @@ def clients_get_the_committed_text(record):
         read = record.last.get(each["job"])
         if each["is_whole"] and read and text not in list(map(whole_text, read["steps"])):
             yield f"{each['job']}: the client's answer is not the job's"
+
+
+@check
+def reasoning_goes_whole_to_servers_and_only_to_clients_that_ask(record):
+    for began in record.of["began"]:
+        # Shorter requests only try the server out.
+        if began["stem"] and int(began["think"] or 0) and began["limit"] > 4:
+            flaw = toy.flaw_in_reasoning(began["reasoning"], began["stem_start"])
+            if flaw or not began["reasoning"]:
+                yield f"{began['server']} continued {began['prompt']}: {flaw or 'no reasoning'}"
+    for each in record.of["try"]:
+        call = record.calls[each["call"]]
+        if each["reasoning"] and not (call["asks_for_reasoning"] or each["call_id"]):
+            yield f"{each['job']} at {each['machine']} sent reasoning unasked"
 
 
 @check
@@ -142,10 +167,22 @@ def jobs_end_for_a_reason(record):
             (code == "cancelled" and not is_keyed)
             or (code == "timed_out" and "budget" in read["error"]["message"])
             # A live step fails with its server if it cannot be continued.
-            or (code == "unusable_output" and "had begun to stream" in read["error"]["message"])
+            or (
+                code == "unusable_output"
+                and "had begun to stream" in read["error"]["message"]
+                and not record.can_be_continued(call)
+            )
         )
         if code and not is_excused:
             yield f"{job} failed: {read['error']}"
+
+
+@check
+def chats_are_not_cancelled_under_their_callers(record):
+    for each in record.of["try"]:
+        is_erased = record.deleting.get(each["job"], math.inf) < each["at"]
+        if re.search("(?<!may be )cancelled", each["error"] or "") and not is_erased:
+            yield f"{each['job']} at {each['machine']}: {each['error']}"
 
 
 @check
@@ -176,7 +213,7 @@ def lists_and_feeds_hold_each_job_once(record):
         counts = collections.Counter(listing["jobs"])
         for job in {*record.last, *counts}:
             belongs = job not in record.last or LISTS[listing["path"]](record.last[job])
-            if "late" in listing["path"] and "priority" in record.submitted.get(job, ()):
+            if "late" in listing["path"] and record.is_background(job):
                 belongs = False  # Background jobs never count as late.
             least = belongs and not record.may_be_gone(job, listing["at"])
             most = belongs and listing["began"] < record.deleted.get(job, math.inf) + 5
@@ -196,18 +233,19 @@ def labels_are_kept(record):
 @check
 def reports_count_each_job_once(record):
     calls = [*record.of["call"], *record.of["job"]]
-    most = len(record.last) + len(
+    normal = [job for job in record.last if not record.is_background(job)]
+    most = len(normal) + len(
         record.calls.keys()
         - {t["call"] for t in record.of["try"] if t["job"] or t["status"] in (422, 429, 503)}
     )
     for report in record.of["report"]:
         ended = {row["name"]: row["ended"] for row in report["rows"]}
-        kept = sum(not record.may_be_gone(job, report["at"]) for job in record.last)
+        kept = sum(not record.may_be_gone(job, report["at"]) for job in normal)
         if (
             ended.keys() - {call["tenant"] for call in calls}
             or not kept <= sum(ended.values()) <= most
         ):
-            yield f"{report['machine']} reports {ended}, of {len(record.last)} jobs"
+            yield f"{report['machine']} reports {ended}, of {len(normal)} jobs"
 
 
 @check
@@ -357,7 +395,10 @@ def commands_work_and_nothing_is_logged_as_a_bug(record):
     yield from (
         f"{each['argv']}: {each['output']}" for each in record.of["command"] if each["code"]
     )
-    yield from (f"{each['machine']}: {each['line']}" for each in record.of["logged"])
+    failing = {fault["target"] for fault in record.of["fault"] if fault["name"] == "failing-disk"}
+    for each in record.of["logged"]:
+        if not (each["machine"] in failing and '"logger":"keelhaul.disk.' in each["line"]):
+            yield f"{each['machine']}: {each['line']}"
     yield from (each["error"] for each in record.of["aborted"])
 
 
@@ -380,6 +421,9 @@ def figures(events):
         "streams": len(streams),
         "resumed": sum(max(each.get("connections", 0) - 1, 0) for each in streams),
         "joined": sum(step["joined"] for read in record.last.values() for step in read["steps"]),
+        "joins after reasoning": sum(
+            bool(b["reasoning"]) and b["limit"] > 4 for b in record.of["began"]
+        ),
         "ended in an error": len(broken),
         "faults": len(record.of["fault"]),
         "billed": round(billed(record), 2),

@@ -13,6 +13,7 @@ from pathlib import Path
 import aiohttp
 import psutil
 import tomli_w
+from bad_disks import DISKS
 from protocols import CHAT_TOOL
 
 HERE = Path(__file__).parent
@@ -35,9 +36,9 @@ class Process:
     def __init__(self, log):
         self.log, self.popen = log, None
 
-    def start(self, *argv):
+    def start(self, *argv, environment=()):
         with self.log.open("a") as log:
-            environment = os.environ | {"KEELHAUL_THROWAWAY": "1"}
+            environment = os.environ | {"KEELHAUL_THROWAWAY": "1"} | dict(environment)
             self.popen = subprocess.Popen(
                 list(map(str, argv)), stdout=log, stderr=log, env=environment
             )
@@ -74,12 +75,13 @@ class Cluster:
         names = *self.machines, *self.servers, "paid", "relays"
         self.processes = {name: Process(self.folder / f"{name}.log") for name in names}
         self.partitions = options.partitions
+        self.disks = {node: DISKS[options.disks](self.folder, node) for node in self.nodes}
 
     def url(self, machine):
         return f"http://127.0.0.1:{self.port + self.machines.index(machine)}"
 
     def data(self, node):
-        return self.folder / "data" / node
+        return self.disks[node].folder / "data"
 
     def peer(self, source, target):
         """Where `source` finds `target`: at a relay, unless they are the same machine."""
@@ -133,15 +135,18 @@ class Cluster:
         return path
 
     def start(self, name, nodes=None):
+        program, environment = [self.program], {}
         if name in self.nodes:
-            place = "node", "--name", name, "--data", self.data(name)
+            place = "node", "--name", name, "--data", self.disks[name].seen_by_node / "data"
+            program, environment = [*self.disks[name].prefix, *program], self.disks[name].boot()
         elif name in self.runners:
             peer = "{}:{}".format(*self.peer(name, name))
             place = "runner", "--api", self.url(name).removeprefix("http://"), "--peer", peer
         else:
             return self.start_server(name)
         config = self.write_config(name, nodes)
-        return self.processes[name].start(self.program, *place, "--config", config)
+        argv = *program, *place, "--config", config
+        return self.processes[name].start(*argv, environment=environment)
 
     def start_server(self, name):
         model, kind = "paid", "counts"
@@ -156,7 +161,7 @@ class Cluster:
 
     async def start_all(self):
         routes = [
-            [source, node, host, port + offset, self.peer(node, node)[1] + offset]
+            [source, node, offset, host, port + offset, self.peer(node, node)[1] + offset]
             for source in self.machines
             for node in self.nodes
             for host, port in [self.peer(source, node)]

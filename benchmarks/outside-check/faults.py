@@ -6,6 +6,7 @@ import signal
 import time
 
 ON_NODES = "wipe", "restore", "cut-link", "damage", "back-up"
+ON_NODES += "power-loss", "slow-disk", "failing-disk", "full-disk"
 
 
 class Faults:
@@ -106,6 +107,13 @@ class Faults:
         other = self.random.choice([each for each in self.cluster.machines if each != node])
         await self.hold([[node, other], [other, node]])
 
+    async def cut_first_partition(self, _):
+        """The partition that holds the keys has no leader, while the others go on."""
+        machines = self.cluster.machines
+        self.cluster.cut([[one, other, 0] for one in machines for other in machines])
+        await asyncio.sleep(self.random.uniform(8, 16))
+        self.cluster.cut([])
+
     async def wipe(self, node):
         await self.end([node], signal.SIGKILL)
         shutil.rmtree(self.cluster.data(node))
@@ -119,6 +127,38 @@ class Faults:
                     file.seek(self.random.randrange(path.stat().st_size or 1))
                     file.write(b"?" * 8)
         await self.a_while()
+
+    async def power_loss(self, *nodes):
+        await self.end(nodes, signal.SIGKILL)
+        for node in nodes:
+            await asyncio.to_thread(self.cluster.disks[node].lose_power, self.random)
+        for node in nodes:
+            self.cluster.start(node)
+
+    async def power_loss_all(self, _):
+        await self.power_loss(*self.cluster.nodes)
+
+    async def spoil(self, nodes, **how):
+        for node in nodes:
+            self.cluster.disks[node].spoil(**how)
+        await asyncio.sleep(self.random.uniform(8, 25))
+        for node in nodes:
+            self.cluster.disks[node].mend()
+
+    async def slow_disk(self, node):
+        await self.spoil([node], sync_s=self.random.choice([0.3, 2]), read_s=0.05)
+
+    async def slow_disks(self, _):
+        await self.spoil(self.cluster.nodes, sync_s=0.2, read_s=0.02)
+
+    async def failing_disk(self, node):
+        await self.spoil([node], reads=0.1, writes=0.1, syncs=0.1)
+
+    async def full_disk(self, node):
+        await self.spoil([node])
+
+    async def full_disks(self, _):
+        await self.spoil(self.cluster.nodes)
 
     async def back_up(self, node):
         backup = self.cluster.folder / "backups" / f"{node}-{time.time_ns()}"
@@ -168,8 +208,8 @@ class Faults:
         first = next((each for each in self.backups if each.name.startswith(node)), None)
         first, second = first or await self.back_up(node), await self.back_up(cluster.nodes[1])
         await self.end(cluster.machines, signal.SIGKILL)
-        shutil.rmtree(cluster.folder / "data")
-        (cluster.folder / "data").mkdir()
+        for each in cluster.nodes:
+            shutil.rmtree(cluster.data(each))
         await self.command("restore", "--from", first, "--data", cluster.data(node))
         # The relays answer on the old nodes' ports, so those seem to be up.
         await self.command("recover", "--force", "--data", cluster.data(node), "--from", second)

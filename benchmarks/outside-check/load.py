@@ -48,8 +48,9 @@ class Load:
         call = {"call": secrets.token_hex(6), "tenant": tenant, "protocol": protocol}
         options = {name: body.get(name) for name in ("stream", "store", "previous_response_id")}
         about = {"prompt": toy.digest(*texts), "marks": toy.marks(*texts), "headers": headers}
+        about["asks_for_reasoning"] = PROTOCOLS[protocol].asks_for_reasoning.keys() <= body.keys()
         self.record("call", **call, **about, **options, tools="tools" in body)
-        for _ in range(40 if "Idempotency-Key" in headers else 1):
+        for _ in range(400 if "Idempotency-Key" in headers else 1):
             if way:
                 answer, status = await self.clients.resumed_chat(way, call, body, headers)
             else:

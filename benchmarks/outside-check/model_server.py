@@ -2,7 +2,8 @@
 
 The last order in a prompt, such as `[words=40 pace=20 call=1 think=5 who=ann]`, shapes the answer.
 Its `--kind` says how it takes a text to continue: it does so and counts with each chunk, as vLLM
-does; it does so and counts at the end; or it ignores the request's fields and starts again.
+does; it does so without the text's reasoning, as SGLang does, and counts at the end; or it ignores
+the request's fields and starts again.
 A message that begins `Say: ` is echoed.
 SIGUSR1 makes it refuse all work with 503, until the next SIGUSR1.
 """
@@ -33,7 +34,7 @@ def text_of(message):
 
 def tokens_in(text):
     """A model's word is one token. A user's has as many as real text of its length."""
-    return sum(15 if len(word) > 60 else 1 for word in text.split())
+    return sum(15 if len(word) > 60 else 1 for word in toy.WORD.sub(r" \g<0>", text).split())
 
 
 def deltas(prompt, order, stem, *, is_greedy, has_tools):
@@ -75,13 +76,16 @@ class Server:
         if self.refuses:
             self.note(kind="refused")
             return web.json_response({"error": {"message": "overloaded"}}, status=503)
-        texts, stem = [text_of(message) for message in body["messages"]], ""
+        texts, stem, reasoning = [text_of(message) for message in body["messages"]], "", ""
         if body.get("continue_final_message") and self.options.kind != "restarts":
             stem = texts.pop()
+            if self.options.kind == "counts":
+                reasoning = body["messages"][-1].get("reasoning_content", "")
         orders = ORDER.findall(" ".join(texts[-3:]))
         order = dict(pair.split("=") for pair in orders[-1].split()) if orders else {}
         tools = json.dumps(body["tools"]) if body.get("tools") else ""
         read = sum(tokens_in(text) + 3 for text in texts) + tokens_in(f"{tools} {stem}")
+        read += tokens_in(f"<think> {reasoning} </think>") if reasoning else 0
         usage = {"prompt_tokens": read, "completion_tokens": 0}
         prompt, name = toy.digest(*texts), secrets.token_hex(6)
         limit = body.get("max_tokens") or body.get("max_completion_tokens")
@@ -92,6 +96,8 @@ class Server:
             prompt=prompt,
             stem=len(stem),
             think=order.get("think"),
+            reasoning=reasoning,
+            stem_start=stem[:7],
             **about,
         )
         is_greedy = body.get("temperature") == 0

@@ -71,6 +71,12 @@ def break_a_stream(record):
     an_answer(record)["is_whole"] = False
 
 
+def give_up_a_stream(record):
+    error = {"code": "unusable_output", "message": "It had begun to stream."}
+    record.thoughts.clear()
+    a_kept_read(record).update(state="failed", error=error)
+
+
 TEXT = checks.clients_get_the_committed_text
 PLANTS = {
     "a word is dropped": (TEXT, lambda r: edit_words(r, lambda words: words[:2] + words[3:])),
@@ -82,6 +88,10 @@ PLANTS = {
         checks.outputs_follow_from_their_prompts,
         lambda r: r.call_of[a_kept_read(r)["job"]].update(prompt="other"),
     ),
+    "a stem lacks its reasoning": (
+        checks.reasoning_goes_whole_to_servers_and_only_to_clients_that_ask,
+        lambda r: r.of["began"][0].update(stem=9, think="60", limit=99, reasoning=""),
+    ),
     "a request has changed": (
         checks.requests_are_kept_as_sent,
         lambda r: a_kept_read(r).update(input="other"),
@@ -91,6 +101,11 @@ PLANTS = {
     "a job never ends": (
         checks.jobs_end_for_a_reason,
         lambda r: a_kept_read(r).update(state="in_progress"),
+    ),
+    "a stream is given up": (checks.jobs_end_for_a_reason, give_up_a_stream),
+    "a chat is cancelled": (
+        checks.chats_are_not_cancelled_under_their_callers,
+        lambda r: an_answer(r).update(job="kept", error="The job was cancelled."),
     ),
     "a read goes back": (checks.reads_never_go_back, lambda r: a_kept_read(r).update(version=0)),
     "a deleted job is served": (

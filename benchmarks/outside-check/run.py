@@ -16,6 +16,7 @@ from pathlib import Path
 
 import checks
 import disks
+from bad_disks import DISKS
 from bucket import Bucket
 from clients import Clients
 from cluster import Cluster
@@ -42,6 +43,7 @@ def parse_options():
     option("--port", type=int, default=18000, help="the first of 200 ports")
     option("--seed", type=int, default=1, help="of the load and the faults, but not their timing")
     option("--faults", default=FAULTS, help="methods of faults.py, in order")
+    option("--disks", choices=DISKS, default="plain", help="which faults the disks can have")
     option("--gap", type=float, default=6, help="seconds of load before and after each fault")
     option("--settle", type=float, default=0, help="seconds to wait before the disks are searched")
     option("--recover", action="store_true", help="then recover from backups, and read all again")
@@ -176,7 +178,7 @@ def main():
     options = parse_options()
     options.out = (options.out or Path(tempfile.mkdtemp(prefix="outside-check-"))).resolve()
     if not options.recheck:
-        (options.out / "data").mkdir(parents=True)
+        (options.out / "disks").mkdir(parents=True)
         asyncio.run(make_record(options))
     events = read_record(options.out)
     print(json.dumps(checks.figures(events)))
