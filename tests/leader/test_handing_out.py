@@ -11,7 +11,7 @@ from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.leader.job import JobStage
 from keelhaul.leader.protocol import Assign, Offer
-from keelhaul.routing.interface import Failure, Fault, Refusal
+from keelhaul.routing.interface import Failure, Fault, Refusal, Search, Stem
 
 
 @pytest.fixture
@@ -274,3 +274,18 @@ def test_a_job_is_overdue_under_any_leader_unless_it_waits_for_its_client(partit
     partition.elect()
     assert partition.leader.count_overdue(partition.now, 60) == 1
     assert partition.leader.count_overdue(partition.now + 60, 60) == 0
+
+
+def test_a_search_for_a_server_includes_a_holder_that_is_slow_to_answer():
+    partition = ScriptedPartition(pool((8, 16)))
+    executors = [partition.add_executor() for _ in range(2)]
+    partition.run(3)
+    job = partition.submit()
+    first, slow = sorted(executors, key=lambda executor: not executor.runs)
+    partition.delay_orders(slow)
+    partition.leader.executors.attached[partition.connection(slow)].is_suspect = True
+    stems = {0: Stem("So far", "m0", search=Search())}
+    first.hand_over(partition.now, first.runs[job.record.key_hash], stems)
+    partition.pump()
+    (order,) = partition.late[partition.connection(slow)]
+    assert job.executor == partition.connection(slow) and not order.stems[0].search.is_over

@@ -239,7 +239,7 @@ class Handout:
         for step, stem in handover.stems.items():
             if stem.search is not None:
                 asked = stem.search.asked | {handover.name}
-                executor = placer.emptiest(but=asked)
+                executor = placer.next_to_ask(asked)
                 search = replace(stem.search, asked=asked, is_over=executor is None)
                 handover.stems[step] = replace(stem, search=search)
                 return executor

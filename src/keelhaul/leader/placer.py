@@ -91,10 +91,13 @@ class Placer:
         full = (each for each in self.holders.values() if not each.status.has_room)
         return next((each for each in full if each.has_memory), None)
 
-    def emptiest(self, but: Container[int] = ()) -> Attached | None:
-        """Leaves out the executors with those names."""
-        sound = (e for e in self.holders.values() if e.is_available and e.name not in but)
-        return min(sound, key=_load, default=None)
+    def emptiest(self) -> Attached | None:
+        return min((e for e in self.holders.values() if e.is_available), key=_load, default=None)
+
+    def next_to_ask(self, asked: Container[int]) -> Attached | None:
+        """Any other holder may have the only server that will do, even a slow one."""
+        others = (e for e in self.holders.values() if e.name not in asked and e.has_memory)
+        return min(others, key=lambda each: (each.is_suspect, _load(each)), default=None)
 
     def restarted(self, since: float) -> Attached | None:
         """The emptiest that has started since then, which a rolling restart is done with."""
