@@ -209,3 +209,15 @@ def test_a_stem_that_nobody_has_seen_is_dropped_if_it_leads_to_no_answer():
     pool.router.advance(pool.now, task)
     pool.run(1)
     assert [bool(each.stem) for each in pool.sent if each.task is task] == [True, False]
+
+
+def test_a_step_moves_if_the_last_server_here_goes_down_as_it_is_asked_to_continue():
+    pool = ScriptedPool(models(5))
+    last = pool.models[0].servers[0]
+    pool.router.hold(pool.now, pool.models, {last: 4})
+    pool.servers[last].hung = True
+    task = inherited(pool, "small", Search(frozenset(), ("a_code", "It broke.")))
+    pool.run(0.1)
+    assert [each.server for each in pool.sent] == [last]
+    pool.run(SEARCH_S / 2)
+    assert not pool.failures and task in pool.moved

@@ -106,7 +106,10 @@ def note_unable(run: Run) -> bool:
 def stem_to_move_with(now: float, step: Step) -> Stem | None:
     """The step's stem, if only servers that other executors hold are left to take it."""
     continuation = step.history.continuation
-    if continuation is None or step.runs or not _may_move(now, step, continuation):
+    if continuation is None or not _may_move(now, step, continuation):
+        return None
+    # The request that wrote the stem may yet wake. Any other that is open is on a lost server.
+    if any(run.stem is not continuation.stem for run in step.runs):
         return None
     search = continuation.stem.search or Search()
     search = replace(
