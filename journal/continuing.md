@@ -116,6 +116,13 @@ Such a step at first stayed where it was, and failed when its request was given 
 
 A holder of just one server also used to wait 10 s for another slot before it looked at the silence again. It no longer does.
 
+## The pause after a node's death
+
+The worst pause was 1.7 s, where the median was 0.7. Every slow chat had its client on the dead machine. The leader still listed that client as a watcher, so the next executor waited its full second for a report that could not come.
+A report from the [second copy](resuming-streams.md#the-second-copy) now answers for that machine's resumable clients, since all their text passed through it. In four kills the worst pauses were then 1.0, 0.8, 0.9 and 0.8 s. Most of that is the eight short requests of the probe and the checks.
+
+Nothing was changed for a hung server. Its worst pause was 4.8 s in one run and 3.9 s in another.
+
 ## In the chaos checks
 
 The check `stems` once allowed a stem only in a live job. It then failed on a background step that had given way three times with over 2,000 characters, which was right of the product. It now allows each cause that the manual gives, and no other.

@@ -103,3 +103,41 @@ We then compared `26c6031d` with `cac75643` by the piece, since the two do not c
 
 So the gap is nearer 5%, which is less than the spread between runs of one build. A piece makes two more calls: the narrator's `add_text`, and a checksum with its encoding, less one `len`. No other count rose by much.
 Gathering for 85 ms in place of 90 must also make 6% more reads in a full process. We did not measure either cause alone, and removed neither: a cursor needs the checksum at each piece, and the shorter period keeps a token's delay under 100 ms.
+
+## Lending the client's socket
+
+With 2,081 streams a piece cost 42 µs in all: 19 in the kernel, about 12 in Python for the piece itself, and the rest in work that each stream needs every few seconds. The 12 are mostly misses in the cache, on some 35 objects.
+
+**The limit.** `perf` gave the kernel 16 to 19 µs for a piece's read and write, on loopback in a virtual machine. At ten pieces a second, the system calls alone allow 5,300 to 6,200 streams on a core.
+
+| option | verdict |
+| --- | --- |
+| Keep the write in Python, and do the bookkeeping later | By our count it would still touch half of the objects. Not built. |
+| **The inlet writes to a duplicate of the client's descriptor** | Built. |
+| Gather for 125 ms among thousands of streams | Built and removed. It carried 3,464, 3,467 and 4,209 streams, which is no certain gain, and their tokens were 169 to 196 ms late at p99. |
+
+We had refused to write from C for three reasons.
+
+- **A descriptor's number can pass to another client.** A duplicate cannot, until we close it. No loan takes one of the last fifth of the process's descriptors.
+- **A revoked key must stop the text.** The loan names the keys by which the client was confirmed. Each group of streams is relayed under the current keys, and the inlet writes only if the two are the same object.
+- **Python must know what was sent.** The inlet keeps that, and the client's side recalls the socket before it does anything else. The rest of a cut write goes to the transport then.
+
+Streams with cursors, the Responses API and TLS on either side still go through Python. So does all text whose client is in another process than its step, which in a large cluster is most of it.
+
+**The cliff.** Past a full core, the slowest tokens had been seconds late, and we had not known why. A piece that found its client's task busy took the usual way, which costs 30 calls and keeps that task busy for the next piece too. Such text now waits in the inlet.
+With the loan alone, one run accepted 4,563 streams, and their tokens were 6.7 s late at p99. We did not measure this change without the loan.
+
+5,000 streams were offered over 40 s to one node on one core, with servers and clients on two more. The machine's load was 58 to 78 on 32 cores. The last two runs of the new code were not in turn with the old.
+
+| | `6da77925` | with both changes |
+| --- | --- | --- |
+| Streams carried | 2,472; 2,734; 2,347 | 3,675; 3,526; 4,007 |
+| Their tokens' delay at p99, ms | 1,071; 105; 2,215 | 120; 140; 149 |
+| KiB for each | 90; 75; 96 | 74; 75; 74 |
+
+The fuzzer also writes through the inlet to a socket that fills up, and ran 1,500 rounds under both sanitizers.
+
+**What stands in the way of 5,000.** In a profile with 3,673 streams, half of the CPU was the kernel's. Two fifths went to work that is not for any piece: sweeps, the router's inspections, leases, subscriptions and heartbeats, none of it over 6%. That would have to all but vanish.
+A stream's memory grows with its text, which the answer, the audience and the watcher each keep.
+
+**A short chat gained nothing,** since a stream is lent only after its first 4 s, unless its server will close the connection. `live_chats.py` gave 11.7, 11.7 and 11.3 ms a chat, against sglang-router's 9.5, 11.8 and 10.0. Its longest pause was 88 ms against 18.

@@ -23,9 +23,6 @@ MOST_IN_A_GROUP = 256
 # gathers for longer, until the process is back under the second.
 _BUSY, _RELIEVED, _MEASURED_S = 0.5, 0.3, 1.0
 _BUSY_GATHER_S = 0.085
-# The kernel's work for each write would fill a core that has thousands of streams. So those gather
-# for this long for each of them, up to a time that keeps text under 150 ms late.
-_GATHER_A_STREAM_S, _LONGEST_GATHER_S = 0.000_04, 0.125
 
 
 class Relays:
@@ -57,9 +54,7 @@ class Relays:
             used_s = time.process_time() - self._cpu_s
             self._measured_at, self._cpu_s = self._measured_at + elapsed_s, self._cpu_s + used_s
             is_busy = used_s > elapsed_s * (_RELIEVED if self.period_s > GATHER_S else _BUSY)
-            crowded_s = min(_GATHER_A_STREAM_S * len(self._streams), _LONGEST_GATHER_S)
-            busy_s = max(_BUSY_GATHER_S, crowded_s)
-            self.period_s = busy_s if is_busy or self._is_late() else GATHER_S
+            self.period_s = _BUSY_GATHER_S if is_busy or self._is_late() else GATHER_S
         asyncio.get_running_loop().call_later(until_tick_s(self.period_s), self._relay)
 
     def _relay(self) -> None:
