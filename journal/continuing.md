@@ -141,3 +141,11 @@ Two llama.cpp servers ran SmolLM2-135M at 16 bits behind three nodes. Two greedy
 - A count that meets a passing error rules its server out for that stem, and is not tried again.
 - A continuation with a wrong count costs the step an attempt, though another server at that address might do.
 - A stem that a watcher has only in part, cut at a piece's limit of 16,384 characters, is not reported, since it may end inside a token.
+
+## Searches that ended too soon
+
+An independent tester (a model) killed four of eight servers under 24 streams, where only one other server could continue them. About 3% of the streams failed although that server was idle. There were three causes:
+
+- **The step never moved.** Its continuation was open on the executor's last server when that was marked down, and the open request counted as a reason to stay. This was 8 of 288 streams, and none of the next 408.
+- **The able server changed holder during the search,** because the deaths caused a new deal, and went to a holder that had been asked. A holder is now asked again if its slots have changed. Without that, 7 of 336 streams failed just after a move. With it none of 360 did, and 9 were seen to return to the holder that now had the server. A holder that has yet to report its new slots can still be missed.
+- **A holder that had let an offer wait was left out.** That was found by reading, and a scripted test shows it.

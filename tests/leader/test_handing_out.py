@@ -289,3 +289,34 @@ def test_a_search_for_a_server_includes_a_holder_that_is_slow_to_answer():
     partition.pump()
     (order,) = partition.late[partition.connection(slow)]
     assert job.executor == partition.connection(slow) and not order.stems[0].search.is_over
+
+
+@pytest.mark.parametrize("do_servers_move", [False, True])
+def test_a_search_returns_to_a_holder_only_if_it_has_other_servers_since(do_servers_move):
+    def give_up(executor, search):
+        stems = {0: Stem("So far", "m0", search=search)}
+        executor.hand_over(partition.now, executor.runs[job.record.key_hash], stems)
+        partition.pump()
+
+    partition = ScriptedPartition(pool((8, 16)))
+    executors = [partition.add_executor() for _ in range(2)]
+    partition.run(3)
+    job = partition.submit()
+    first, second = sorted(executors, key=lambda executor: not executor.runs)
+    give_up(first, Search())
+    search = job_stem(second.runs[job.record.key_hash]).search
+    if do_servers_move:
+        partition.models = pool((12, 16))
+        for each in executors:
+            each.configure(partition.now, partition.models)
+        partition.leader.executors.configure(partition.models)
+        partition.pump()
+    for each in executors:
+        partition.delay_orders(each)
+    give_up(second, search)
+    assign = partition.late[job.executor][-1]
+    assert assign.stems[0].search.is_over != do_servers_move
+
+
+def job_stem(run):
+    return run.stems.get(0) or run.branches[0].stem

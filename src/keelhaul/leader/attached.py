@@ -85,6 +85,11 @@ class Attached:
         self.name = int.from_bytes(hashlib.sha256(name).digest()[:8]) | 1
 
     @property
+    def share_id(self) -> int:
+        """Names the executor with its present servers, which change when others die."""
+        return self.name ^ self.load.version
+
+    @property
     def is_behind(self) -> bool:
         """Whether its link has no room for what can wait."""
         return self.unread.total() >= _MOST_UNREAD_BYTES

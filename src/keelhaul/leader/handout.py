@@ -238,7 +238,7 @@ class Handout:
         placer = self.executors.placer
         for step, stem in handover.stems.items():
             if stem.search is not None:
-                asked = stem.search.asked | {handover.name}
+                asked = stem.search.asked | {handover.share_id}
                 executor = placer.next_to_ask(asked)
                 search = replace(stem.search, asked=asked, is_over=executor is None)
                 handover.stems[step] = replace(stem, search=search)

@@ -38,7 +38,7 @@ class Handover(msgspec.Struct):
 
     stems: dict[StepId, Stem]
     # These are of the executor that left it.
-    name: int
+    share_id: int
     started_at: float
 
 

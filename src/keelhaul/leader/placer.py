@@ -96,7 +96,7 @@ class Placer:
 
     def next_to_ask(self, asked: Container[int]) -> Attached | None:
         """Any other holder may have the only server that will do, even a slow one."""
-        others = (e for e in self.holders.values() if e.name not in asked and e.has_memory)
+        others = (e for e in self.holders.values() if e.share_id not in asked and e.has_memory)
         return min(others, key=lambda each: (each.is_suspect, _load(each)), default=None)
 
     def restarted(self, since: float) -> Attached | None:
