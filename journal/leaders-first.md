@@ -16,9 +16,10 @@ A process honours no key once it has had no news of the settings for 4.5 s. A ch
 | Read the job again every few seconds | At 8,000 jobs a second, a doubt of 10 s would add tens of thousands of reads a second to starved nodes. |
 | **Drop the answer, wait for the settings, and read it again** | Chosen. A stream reads again for each heartbeat too, which shows a machine that is itself cut off. |
 
-Three nodes had four partitions, and the process with the first partition was stopped on all three for 15 s. Of 40 streams at a runner, 40 broke before and 11 after, in one run each.
+Three nodes had four partitions, and the process with the first partition was stopped on all three for 15 s. A runner had 40 streams and 40 waits open, in one run of each build.
+Of those whose jobs were in the other partitions, all 53 broke before, and none of 57 after. Those in the stopped partition still end, since no copy of it answers at all.
 
-**The first version also held calls at a node whose own links lagged,** where the caller is better off elsewhere. An older test showed it. A call is now held only if its job can be read afresh within 2 s.
+**The first version also held calls at a node whose own links lagged,** where the caller is better off elsewhere. An older test showed it, but only in some of its runs. A call is now held only if its job can be read afresh within 2 s.
 
 ## Lateness that refusing would not cure
 
@@ -59,8 +60,15 @@ Not built: keeping followers off some cores needs no privilege, but leaves those
 
 ## A slow machine beside others that have room
 
-`benchmarks/saturation/slow_node.py` holds the leader's node to a third of its core, at 70 jobs a second, for which three nodes use 1.35 of their three cores.
-Stopped in spells, it gave up the lead once. None of 716 jobs was refused in the first 10 s, and none of 832 after, with or without these changes, in one run each.
+`benchmarks/saturation/slow_node.py` holds a leader's node to a third of its core. The load takes about half of the three nodes' cores. Each row is one run, and in each the lead moved once and stayed.
+
+| how it is held | partitions | jobs a second | refused in the first 10 s | after that |
+| --- | --- | --- | --- | --- |
+| Stopped in spells, with or without these changes | 1 | 70 | none of 716 | none of 832 |
+| Two busy loops | 1 | 80 | none of 827 | none of 1,217 |
+| Two busy loops | 3 | 80 | 30 of 827 | none of 1,217 |
+
+So that target holds at this size. The first row shows that it owes nothing to the changes above.
 
 ## What was left
 

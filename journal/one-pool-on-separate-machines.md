@@ -106,6 +106,8 @@ Every process's lease on the keys then lapsed, the roster emptied, and 300,000 w
 
 ## The walls that stand
 
+[A later entry](leaders-first.md) has what was tried against walls 6 and 7, and the questions for the next run.
+
 ### 6. Seven nodes have too little CPU for 16 partitions
 
 With five nodes cut off, the cluster carries 490,000 small jobs a minute. Each node spends about 3.5 cores on following, and its two or three leaders wait for a core half of the time. Every refusal in that state is "all the jobs it can run", which a leader's late timers cause.
