@@ -292,8 +292,8 @@ class Choice(msgspec.Struct, eq=False):
     max_tokens: int
     # The time that the other requests on its server would lose to its prefill, in all.
     stall_s: float = 0.0
-    # Where its server's KV memory is known: the wait for that, and the share of it that others'
-    # conversations would lose. The time to read again what another model has cached of its prompt.
+    # Where its server's KV memory is known: the wait for that or behind other prompts, and the
+    # share of it that others' conversations would lose.
     memory_wait_s: float = 0.0
     crowding: float = 0.0
     moving_s: float = 0.0

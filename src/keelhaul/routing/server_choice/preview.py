@@ -49,7 +49,9 @@ def _count_memory(now: float, step: Step, choice: Choice, path: Path) -> float:
     found = offers.compare(now, step, choice, path, servers)
     server = min(found, key=lambda each: found[each].cost_s)
     offer = found[server]
-    choice.memory_wait_s = offer.wait_s
+    # The usual wait behind other prompts is in the forecast already, but a burst's is not.
+    behind_s = server.reading_until - now - choice.model.speed.prefill.delay_s
+    choice.memory_wait_s = max(offer.wait_s, behind_s)
     choice.patience_s = memory_fit.patience_s(step, server, offer.match)
     if offer.crowding_tokens:
         width = memory_fit.MODEL_WIDTH
