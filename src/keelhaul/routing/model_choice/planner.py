@@ -35,9 +35,8 @@ LEAST_SHARED_LENGTH = 0.65
 REDONE_LENGTH = 0.6
 # Prices count for more in a longer job: by these powers of its length, and at most this factor.
 MARKUP_POWER, BLIND_MARKUP_POWER, MOST_MARKUP = 0.4, 0.8, 3.0
-# The price of crowding a whole server's worth of others' prompts out of its memory for one turn,
-# and of each second that a conversation's move to another model takes, spread over its turns.
-RENT, MOVING_PRICE = 10.0, 0.04
+# The price of crowding a whole server's worth of others' prompts out of its memory for one turn.
+RENT = 10.0
 
 
 class Planner(Pacing):
@@ -159,10 +158,11 @@ class Planner(Pacing):
         utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
         # A conversation counts as the root of its turns in jobs, which is between one and all.
         # journal/turns-stand-aside.md has what that costs the other jobs.
-        turns, calls = step.job.turns, _calls_valued_as_whole(step.job)
-        per_worth = calls / math.sqrt(turns)
-        markup = per_worth if turns > 1 else self._markup(step.job)
-        rent, moving = RENT * per_worth, MOVING_PRICE * calls / turns
+        if (turns := step.job.turns) > 1:
+            markup = _calls_valued_as_whole(step.job) / math.sqrt(turns)
+            rent = RENT * markup
+        else:
+            markup, rent = self._markup(step.job), RENT
         for choice in choices:
             price, seconds = markup * choice.price, choice.seconds
             if choice.judge is not None:
@@ -173,7 +173,7 @@ class Planner(Pacing):
             if choice.model.roomiest:
                 held_s *= slots_worth(step, choice.model, seconds)
             choice.cost = price * (held_s + choice.stall_s) + time_cost * (seconds + choice.wait_s)
-            choice.cost += choice.fee + rent * choice.crowding + moving * choice.moving_s
+            choice.cost += choice.fee + rent * choice.crowding
         return utility
 
 

@@ -296,7 +296,6 @@ class Choice(msgspec.Struct, eq=False):
     # share of it that others' conversations would lose.
     memory_wait_s: float = 0.0
     crowding: float = 0.0
-    moving_s: float = 0.0
     # How long the step would wait rather than take that memory from them.
     patience_s: float = 0.0
     # A policy may fill these in: the price of a second, the wait for a slot, and the cost in all.

@@ -21,9 +21,8 @@ PASSING_SIZE, MOST_PASSING = 0.5, 0.3
 # it. The wider curve spreads conversations over a model's servers. The narrower one lets the model
 # fill up before they go to another.
 CROWDED, SERVER_WIDTH, MODEL_WIDTH = 0.97, 0.07, 0.02
-# A conversation that is already there crowds others only from this fill on. Each that then returns
-# evicts the next, so the excess counts this many times.
-CROWDED_AT_HOME, CASCADE = 0.98, 4.0
+# A conversation that is already there crowds others only from this fill on.
+CROWDED_AT_HOME = 0.98
 # It pays only this part for that, so that it does not move from one overfull server to another.
 AT_HOME = 0.15
 # Below this fill, a light step is sure to fit.
@@ -113,7 +112,7 @@ def crowding_tokens(
     wanted = memory.wanted_tokens - (memory.line[step][2] if step in memory.line else 0.0)
     if conversation is not None and conversation.server is server and conversation.claim:
         own = need_tokens(step, choice, 0.0)
-        return AT_HOME * min(CASCADE * max(wanted + added - CROWDED_AT_HOME * size, 0.0), own)
+        return AT_HOME * min(max(wanted + added - CROWDED_AT_HOME * size, 0.0), own)
     before = (wanted + memory.growth_tokens) / size
     if conversation is not None:
         added += conversation.growth_chars / choice.model.speed.prompt_chars_per_token

@@ -25,8 +25,6 @@ THINKING_MARGIN = 4.0
 EVICTION_FACTOR = 2.0
 # Where timing shows no gain from a cache, hosted models still bill cached text at a discount.
 LEAST_SAVED_S = 5e-6
-# A server's crowding may not last, so it counts for the turns that are left only to this power.
-LASTING_CROWDING = 0.5
 # A wait for memory counts this many times more once it would make the job late.
 LATE_WAIT_FACTOR = 3.0
 # Somebody waits for a live step's first token, so a wait behind other prompts counts this many
@@ -132,12 +130,11 @@ def _add_wait(now: float, step: Step, choice: Choice, server: Server, offer: Off
 
 def _add_crowding(step: Step, choice: Choice, server: Server, offer: Offer) -> None:
     tokens = memory_fit.crowding_tokens(step, choice, server, offer.match, memory_fit.SERVER_WIDTH)
-    turns = 1.0 if step.job.prefix is None else 1 + step.job.prefix.conversation.turns_left
     chars = tokens * choice.model.speed.prompt_chars_per_token
     offer.crowding_tokens = tokens
     reading_s = choice.model.speed.prefill.reading_s(step.prompt_chars - offer.match.cached)
     offer.cost_s += STALL_FACTOR * reading_s * len(server.runs)
-    offer.cost_s += cached_char_s(choice.model) * chars * math.pow(turns, LASTING_CROWDING)
+    offer.cost_s += cached_char_s(choice.model) * chars
 
 
 def _wait_to_read_s(now: float, new_chars: float, server: Server) -> float:

@@ -9,9 +9,6 @@ from keelhaul.routing.server_choice import fitting, memory_fit, offers
 
 # Every job's prompt must be read once. Reading it again only takes capacity, and counts for more.
 REREADING_FACTOR = 4.0
-# What makes another model better now may not last, so a move's cost is spread over the turns that
-# are left only to this power.
-LASTING_GAIN = 0.5
 ROOMIEST_COMPARED = 4
 
 
@@ -21,7 +18,7 @@ def correct(now: float, step: Step, choices: Sequence[Choice]) -> None:
             if memory_fit.matters(step, choice):
                 _count_memory(now, step, choice, [])
         return
-    size, conversation, cached = step.prompt_chars, prefix.conversation, []
+    size, conversation = step.prompt_chars, prefix.conversation
     rereading = REREADING_FACTOR if step.index or step.attempts or conversation.turns else 1.0
     for choice in choices:
         model, chars = choice.model, 0.0
@@ -36,11 +33,6 @@ def correct(now: float, step: Step, choices: Sequence[Choice]) -> None:
             choice.seconds -= prefill.seconds(size, 0.0) - prefill.seconds(size, chars)
         reading_s = prefill.char_s * size - prefill.saved_s * chars
         choice.stall_s = rereading * reading_s * offers.neighbours(model)
-        cached.append(chars)
-    if conversation.turns and len(choices) > 1:
-        turns, most = (1 + conversation.turns_left) ** LASTING_GAIN, max(cached)
-        for choice, chars in zip(choices, cached, strict=True):
-            choice.moving_s = choice.model.speed.prefill.reading_s(most - chars) / turns
 
 
 def _count_memory(now: float, step: Step, choice: Choice, path: Path) -> float:
