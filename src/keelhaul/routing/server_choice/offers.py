@@ -30,8 +30,6 @@ LATE_WAIT_FACTOR = 3.0
 # Somebody waits for a live step's first token, so a wait behind other prompts counts this many
 # times.
 LIVE_FACTOR = 4.0
-# Reading a long prompt holds up each stream on its server, and that time counts this many times.
-STALL_FACTOR = 3.0
 # In a model of at least this many servers, one is kept free of prompts that take this long to read,
 # for this long after a live step with a quick prompt.
 FEWEST_TO_KEEP_ONE, LONG_READING_S, HURRIED_FOR_S = 4, 1.5, 2.0
@@ -132,8 +130,6 @@ def _add_crowding(step: Step, choice: Choice, server: Server, offer: Offer) -> N
     tokens = memory_fit.crowding_tokens(step, choice, server, offer.match, memory_fit.SERVER_WIDTH)
     chars = tokens * choice.model.speed.prompt_chars_per_token
     offer.crowding_tokens = tokens
-    reading_s = choice.model.speed.prefill.reading_s(step.prompt_chars - offer.match.cached)
-    offer.cost_s += STALL_FACTOR * reading_s * len(server.runs)
     offer.cost_s += cached_char_s(choice.model) * chars
 
 
