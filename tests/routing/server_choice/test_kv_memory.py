@@ -125,6 +125,23 @@ def test_short_steps_pass_a_long_one_without_starving_it():
     assert pool.most_held <= KV_TOKENS
 
 
+@pytest.mark.parametrize("held", [2, 3, 8])
+def test_long_prompts_leave_live_short_ones_a_server_however_few_this_router_holds(held):
+    pool = MemoryPool(one_model(8))
+    pool.router.hold(pool.now, pool.models, dict.fromkeys(list(pool.servers)[:held], 32))
+    for tokens in [2000, 30_000, 10_000] * 4:
+        pool.prompt(tokens)
+        pool.run(3)
+    pool.prompt(50, live=True)
+    long = [pool.prompt(60_000, deadline_s=600) for _ in range(held)]
+    short = pool.prompt(50, live=True)
+    reading = {attempt.server for attempt in pool.sent if attempt.task in long}
+    assert len(reading) == held - 1
+    assert pool.sent[-1].task is short and pool.sent[-1].server not in reading
+    pool.run(20)
+    assert set(long) <= set(pool.completed)
+
+
 def test_a_queue_for_memory_refuses_long_prompts_and_not_short_ones():
     pool = warm(MemoryPool(one_model(1)))
     pool.length = lambda attempt: 1000

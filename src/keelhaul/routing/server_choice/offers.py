@@ -136,7 +136,8 @@ def _add_crowding(step: Step, choice: Choice, server: Server, offer: Offer) -> N
 def _wait_to_read_s(now: float, new_chars: float, server: Server) -> float:
     """A server reads one prompt at a time, so a long one must leave the short ones somewhere."""
     model = server.model
-    if now - model.had_hurried_at > HURRIED_FOR_S or len(model.servers) < FEWEST_TO_KEEP_ONE:
+    # The pool's servers count, since a cluster deals even a few of them to three routers.
+    if now - model.had_hurried_at > HURRIED_FOR_S or len(model.config.servers) < FEWEST_TO_KEEP_ONE:
         return 0.0
     is_clear = server.reading_until <= now + QUICK_READING_S
     if not is_clear or model.speed.prefill.reading_s(new_chars) < LONG_READING_S:
