@@ -134,4 +134,4 @@ Tuning worlds 4 to 6 ran side by side with `keelhaul bench cluster agents --meas
 | 1,030 reasoning jobs | 16.2, 14.6, 15.2 | 12.0, 11.8, 11.2 |
 | 1,231 short jobs | 17.2, 17.9, 17.5 | 17.5, 17.1, 17.2 |
 
-The gain over all is real but small, and sessions pay far more for it than on the virtual clock. The likely cause is that a conversation now bids as one job, and so gives way first. That has not been tried alone. The miss rate counts a session of fifty turns like one chat, which may be the wrong weight for a router whose main work is agents.
+The gain over all is real but small, and sessions pay far more for it than on the virtual clock. The likely cause is that a conversation now bids as one job, and so gives way first. [A later ablation](turns-stand-aside.md#what-a-session-is-worth) confirmed that. The miss rate counts a session of fifty turns like one chat, which may be the wrong weight for a router whose main work is agents.

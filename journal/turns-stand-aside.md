@@ -38,12 +38,11 @@ Waiting first turns count as wanted memory, and a large conversation is refused 
 | Standing aside where the size is a guess | 4 that publish nothing | 51.7 | 37.7 |
 | Foreseeing evictions there, by that guess | The same | 37.7 | 29.5 |
 | Refusing sooner where load has slowed the outputs | 12 | 19.3 | 16.6 |
-| Counting the streams that a long prompt holds up, in the choice of a server | 8 | 20.0 | 19.1 |
 | A conversation pays 0.1 in place of 0.4 for crowding its own server (0.15 is used) | 6 | 17.4 | 16.6 |
-| **All** | 8 crowded | **32.7** | **18.8** |
-| **All** | Open worlds 0 to 17, as they are | **12.8** | **12.3** |
+| **All, with the removals below** | 8 crowded | **32.7** | **17.8** |
+| **All, before those** | Open worlds 0 to 17, as they are | **12.8** | **12.3** |
 
-The cost is in first tokens. At p99 they take about 22 s in the crowded worlds, against 15 to 18 s, and 14 s in the open worlds, against 13 s.
+Both totals include a count of held-up streams, which was later taken out. The cost is in first tokens. At p99 they take about 22 s in the crowded worlds, against 15 to 18 s, and 14 s in the open worlds, against 13 s.
 
 Wrong guesses, and what gained nothing:
 
@@ -51,7 +50,10 @@ Wrong guesses, and what gained nothing:
 - **Waiting for up to 100 or 120 s** gained under a point, and a stricter limit for a later turn nothing.
 - **A tighter aim for undated turns,** of 2.5 run times in place of 3.5, helped one world and harmed another (19.3 to 19.1).
 - **A higher limit for large conversations in a quick pool** let them in, and then had small ones refused: 29.6 against 14.8 in one world.
+- **Counting the streams that a long prompt holds up,** in the choice of a server, gained 0.9, which is noise. It also spread long prompts over every server, so that only 91% of short ones began within a second, against 99%.
 - **Waiting hid the sign that admission went by.** A pool counted as coping while it read little, and waiting turns read nothing. So 18 conversations were admitted where 9 fit. Waiting turns now count against that.
+
+With turns standing aside, three older terms gained nothing and were removed: a price for moving to another model (18.6 with it, 18.4 without), and two factors that made crowding dearer (17.3 without). Keeping room for growth still pays (20.6 without).
 
 ## What a session is worth
 
@@ -66,3 +68,57 @@ It had two parts. **A session with a header was discounted twice,** once by the 
 | n jobs | 15.1 | 12.5 | 14.6 | 15.1 |
 
 These are the mixes of worlds 1, 4, 6 and 9. The root gives back three quarters of what sessions can gain, for 0.7 points over all. An agent's user loses far more by a spoiled session than a chat's user by one wrong reply, so we pay that.
+
+## On the held-out worlds, sessions alone gained nothing
+
+They were run at the end. One earlier start was stopped, unread, to take out the count of held-up streams.
+
+| | before: wrong, late, refused | after |
+| --- | --- | --- |
+| Sessions | 13.9: 7.8, 3.0, 3.1 | 14.0: 7.1, 5.6, 1.3 |
+| Reasoning | 14.2 | 14.3 |
+| Short | 21.1 | 21.6 |
+| Mixed | 11.9 | 12.1 |
+| Sessions within the mix | 20.0 | 12.2 |
+
+Fewer sessions were refused or wrong, and as many more were late. World by world it is worse: 0.98 ± 0.25 of `cache-aware`'s misses, from 0.82 ± 0.10, and in one world 37% were late.
+Sessions now bid more for the strongest model, which probably caused that. Only one of the twelve worlds was crowded enough to refuse any, so we had tuned for the wrong extreme.
+The late ones are in pools whose weak models have room. Nothing was changed after this run. The next thing to try, on open worlds with their slack lowered, is to learn an undated session's aim from its workflow. A turn now aims at 3.5 run times, and some worlds allow under 2.
+
+## New sessions on an idle pool
+
+[On separate machines](one-pool-on-separate-machines.md#9-smaller-ones), a burst of new sessions waited 11 s for first text, and 63 s at p99. The virtual clock shows the same, with 90 long first prompts in 20 s on 45 servers.
+Conversations fill the strongest model's memory first, and a server reads its five or six prompts one at a time. The choice of a model saw only the mean wait behind other prompts, which a burst has yet to teach. It now sees each server's own backlog.
+
+| first token in seconds, p50; longest | world 0 | 1 | 6 | 11 |
+| --- | --- | --- | --- | --- |
+| Before | 10; 21 | 11; 23 | 8; 19 | 24; 52 |
+| After | 11; 21 | 10; 19 | 6; 15 | 15; 45 |
+
+Most of the wait remains, since the router still finds the stronger model worth it. Counting the backlog four times gained little more.
+
+## The other targets, measured again
+
+These are single runs on three real nodes, beside other work.
+
+| | target | found | now |
+| --- | --- | --- | --- |
+| 64 sessions on three models: cached; first token, p50 | 95%; 0.2 s | | 95.9%; 0.08 s |
+| Short prompts begun within 1 s, at 0.6, 1.2 and 6 long ones a second | 99, 92, 80% | **88%** at 0.6 and **60%** at 6 | 100, 98, 98% |
+| Long calls finished at 1.2 a second | 66 | 67 | **61** |
+| Requests for 100 jobs, where prefills pause streams | 110 | | 101 |
+| A call's CPU with 500 adapters; with 500 models, against one | 1.3 | | 1.04; 1.29 |
+| With 50 adapters, calls that loaded one | 5% | | **9%** |
+
+Two had been lost when the pool came to be dealt to three routers. The rule that keeps a server clear of long prompts needed four servers, and each router held two or three of the eight. It now counts the pool's servers, so three are kept clear, which costs some long calls.
+The adapters probably have the same cause: a short live chat runs where it arrives, so each router needs room for all 50. Giving an adapter a home, as a conversation has, should mend that.
+
+A committed step takes 1,412 calls in the router, against 1,230 in 0.7.0, in `quillmark` at a load of 0.7. No one function accounts for much of that.
+
+The older rows ran at the size `tiny`, each with all its worlds. These are their misses against 0.7.0's:
+
+| scored | overload | long | no-scores | labels | caches |
+| --- | --- | --- | --- | --- | --- |
+| 0.997 ± 0.009 | 1.003 ± 0.008 | 0.998 ± 0.017 | **1.024 ± 0.016** | 0.94 ± 0.02 | 1.006 ± 0.025 |
+
+Two worlds account for `no-scores`. In world 9, `30dd03f4` took the misses from 52 to 60% on one seed, and a second seed shows no gap. In world 5, 3.7% of jobs fail on both seeds. That engine still ends a job 900 s after its acceptance, while the router, like a real node, counts from its last progress. That is the likely cause, and was not tested.
