@@ -31,6 +31,7 @@ from keelhaul.local.layout import PORTS_PER_PEER, write_config
 from keelhaul.local.processes import KEELHAUL, Child, kill_all, stop_all
 
 _API_PORT, _PEER_PORT = 7400, 7500
+_NO_SPARE_CPU = "no CPU to spare for background jobs"
 _NGINX_FILE = Path(__file__).parents[2] / "deploy" / "nginx.conf"
 
 
@@ -247,8 +248,20 @@ class Machines:
         for way in list(self._ways.values()):
             way.mend()
 
-    def call(self, machine, path, body=None, *, method=None, key=None, headers=None, timeout_s=15):
-        """The status, which is 0 for no answer, and the reply, parsed if it is JSON."""
+    def call(self, machine, path, body=None, **options):
+        """The status, which is 0 for no answer, and the reply, parsed if it is JSON.
+
+        Background work is refused at a node's first lateness, which any test beside this one can
+        cause. That one refusal is waited out. Every other reply is the test's to judge.
+        """
+        deadline = time.monotonic() + 30
+        while True:
+            status, reply = self._call_once(machine, path, body, **options)
+            if status != 503 or _NO_SPARE_CPU not in str(reply) or time.monotonic() > deadline:
+                return status, reply
+            time.sleep(0.2)
+
+    def _call_once(self, machine, path, body, *, method=None, key=None, headers=None, timeout_s=15):
         address = self.api(machine)
         link = (
             http.client.HTTPSConnection(address, timeout=timeout_s, context=self.tls)
