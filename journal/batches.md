@@ -49,3 +49,27 @@ A feeder takes a gate's key before each 250 lines. Whoever ends the batch takes 
 The fence also tells a cancel which lines never had a job, and so need no look-up.
 
 The tester also had an operator delete a job that posed as a file, and listed another tenant's job as its piece. Ids in a job are now followed only within that job's tenant.
+
+With a node paused, three of eight erasures took about 48 s in place of 5 s, all after the batch had ended. Twelve tries with more logging did not repeat that, but showed that a fence's 250 submits at once were refused for lack of CPU. They now go 25 at a time. That this was the cause is a guess.
+
+## What it costs
+
+Three nodes with two partitions, the official client and a model server that answers at once all shared two cores. Each figure is from one run.
+
+| | 10 lines | 50,000 lines, 208 MB |
+| --- | --- | --- |
+| Upload | 0.05 s | 7.3 s |
+| Download of that file | under 0.01 s | 1.1 s |
+| Creating the batch | 0.1 s | 0.06 s |
+| From then to `completed` | 0.45 s | 129 s, of which about 15 s copy the answers |
+| A node's peak memory, from 138 MB at rest | 138 MB | 343 to 360 MB |
+
+The nodes used 4 ms of CPU a line in all, half of it in the feeder's process, so the two cores were the limit.
+Before the fences, the large batch took 198 s through six kills, and gave each line once. A feeder that took over at line 40,000 needed a minute to get back there. A real pool would still have had those lines queued.
+Through nginx, an upload of 83 MB succeeded while a node was killed, in both of two tries.
+
+## What is left
+
+- A line that a quota or budget refuses holds up the lines after it.
+- A batch cannot end, or be erased, while its tenant is over its quota, since its notes and output are jobs too.
+- Lists and the feed show the layer's own jobs, most of them as cancelled.

@@ -7,13 +7,13 @@ The price is that it does not outlast its node: the client must repeat it.
 
 ## Cost
 
-`benchmarks/api/embedding_cost.py` asks a mock server directly and through a node. These are the medians of one run on three cores of a loaded machine.
+`benchmarks/api/embedding_cost.py` asks a mock server directly and through a node. These are the medians of three runs on two cores, with vectors of 1,024 numbers as text. The aim of adding under 2 ms holds for one input, and not for 32, whose reply is about 650 KB.
 
 | inputs | directly | through a node |
 | --- | --- | --- |
-| 1 | 0.41 ms | 1.39 ms |
-| 32 | 1.11 ms | 4.55 ms |
-| 2,048 | 252 ms | 448 ms |
+| 1 | 0.28 to 0.34 ms | 0.88 to 1.20 ms |
+| 32 | 0.73 to 0.93 ms | 3.12 to 3.66 ms |
+| 2,048 | 164 to 204 ms | 329 to 362 ms |
 
 ## On a real llama.cpp
 
