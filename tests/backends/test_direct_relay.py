@@ -190,7 +190,8 @@ class Door:
 
     async def _outcome(self, call, waiting, heartbeat):
         self.heartbeat = heartbeat
-        return Outcome(await self.ending, (), False, None)
+        self.output = (await self.ending)()
+        return Outcome(self.output, (), False, None)
 
     async def _handle(self, request):
         own = request.transport.get_extra_info("socket")
@@ -279,7 +280,8 @@ async def test_a_lent_socket_gets_exactly_the_answer(harness, process, monkeypat
                 await asyncio.sleep(0.04)
                 door.may_read.set()
             turns.append(turn)
-        door.ending.set_result(text := (await harness.outcome(attempt)).text)
+        text = (await harness.outcome(attempt)).text
+        door.ending.set_result(lambda: text)
         await door.reading
     assert door.text == text
 
@@ -293,8 +295,12 @@ async def test_a_lent_socket_gets_no_more_once_it_may_not(harness, process, monk
         (watcher,) = process.feed._watchers.values()
         # The client has text that only the inlet knows of.
         await until(lambda: len(door.text) > watcher._offset * inlet.IS_NATIVE)
-        written = len(harness.client._streams[attempt]._answer.stem().text)
-        written += harness.client._streams[attempt].connection.inlet.chars
+        source = harness.client._streams[attempt]
+
+        def text_so_far():
+            return "a" * (source._answer.chars + source.connection.inlet.chars)
+
+        written = len(text_so_far())
         if cause == "revoked":
             door.settings.keyring, door.is_key_valid = object(), False
         elif cause == "doubted":
@@ -302,7 +308,10 @@ async def test_a_lent_socket_gets_no_more_once_it_may_not(harness, process, monk
         elif cause == "moved":
             process.feed.receive(Drafts(HERE, [([watcher.number], 0, 0, 0, "", SOURCE)], handout=2))
         else:
-            door.ending.set_result("a" * written)
+            # More may be relayed before the handler wakes, and a real output would hold that too.
+            door.ending.set_result(text_so_far)
+            await door.reading
+            written = len(door.output)
         await until(lambda: attempt.streamed_chars > written + 50)
         assert len(door.text) <= written and not door.is_lent
         if cause in ("moved", "ended"):
