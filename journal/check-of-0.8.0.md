@@ -163,10 +163,59 @@ And each node's file named other hosts for its peers, so the bucket's claims too
 
 ## After a stem could move between executors
 
-On `5f52795e`, with 15 faults and one server in six unable to continue, all 21 checks passed over 1,269 jobs and 61 joins. Three harsher runs had mostly such servers, and long hangs. They gave no wrong text, and showed three things that are not yet mended:
+On `5f52795e`, with 15 faults and one server in six unable to continue, all 21 checks passed over 1,269 jobs and 61 joins. Three harsher runs had mostly such servers, and long hangs. They gave no wrong text, and showed three things, all of which have since been mended:
 
 - A step whose server hangs does not move, so two streams failed although a server elsewhere could have continued them. The cause is the test of `run.live` in `continuing._unpin`.
 - The check `reports_count_each_job_once` expects background jobs, which reports leave out.
 - The checker excuses every stream that fails after it had begun, so it cannot see a search that wrongly gave up.
 
 The chaos rule on stems now allows a background step's, without checking that the step was really displaced.
+
+## A fourth check, with faulty disks and batches
+
+A fourth tester (a model) took up what the third had left, and then the changes that followed. It extended [the same load and checker](../benchmarks/outside-check/README.md). The scripts for batches, keys and single streams were not kept.
+As before, the nodes were unchanged processes on three cores of a busy machine, and each row is one run unless it says otherwise.
+
+### What it found
+
+| find | cause | outcome |
+| --- | --- | --- |
+| A chat that continued a workflow got 429 `quota_exceeded`, and yet had used up its idempotency key. Another result under that key got 422. | The key was claimed before the quota was checked. | Fixed, and checked again. |
+| A batch was erased by its tag while its feeder's node was paused. The node woke, and stored 116 and 40 of the erased lines again, in two of six pauses. A cancelled batch also had 67 completed jobs for 48 answers, probably for the same reason. | Nothing fenced a feeder that had lost the lead. | Fixed. Later runs of both kinds were clean, as were six pauses while output was being written. |
+| A tenant gave a job of its own the tag and fields of a file, and named another tenant's job as its piece. An operator who deleted that file erased the other tenant's job. | An operator's call followed a file's ids into every tenant. | Fixed, and checked again. A tenant can still give a job such a tag, which now reaches only its own jobs. |
+| A live stream failed 0.6 s after its server died, although a sound server elsewhere could continue it. Four of eight servers died at once, and only one could continue a text. It happened to 9 of about 530 streams. | The tester blamed the leader for passing over a slow executor, which was wrong. A continuation was still open on a second dead server, and that kept the step from moving. | Fixed. None of 168 streams failed afterwards, which is weak proof of so rare a fault. |
+
+### What held
+
+| what was tried | size |
+| --- | --- |
+| Shared text through power losses of one node and of all, with an emptied disk, a bucket and a `repartition`. Every job was then deleted, and its text left the disks. The second run had leaders that inherit parts, and a `recover`. | Two runs, 2,062 jobs and 10 power losses. |
+| The same with disks that another program had filled, one at a time and all at once. | Two runs, 2,205 jobs. |
+| The same with slow disks, and disks that failed a tenth of their calls. | 1,458 jobs. |
+| `recover` from backups and disks of different ages, in four combinations, with 7 to 33 unfinished jobs. Every turn kept its input and got a right answer, and deletion then emptied the archive. The second run had a fail-over before each backup. | Two runs, eight recoveries. |
+| The upgrade from a real 0.7.0 that was stopped under agents' load, with a bucket, an emptied disk, a `repartition` and a `recover`. | 927 jobs. |
+| Stored responses and waiting workflows beside a spent quota, deletion and a crash of every node. Ten kinds of request for another tenant's response got 404. | Two runs. |
+| Batches of both endpoints through ten faults. Each line came once, in order, with its own answer. | Two runs, 9,660 lines. |
+| Streams whose servers broke off 5 to 30% of their replies. No server was given part of a reasoning, and no client got reasoning unasked. One stream failed although it could have been continued, which may be the last find. | Three runs, 191 joins, and 56 continuations after reasoning. |
+| Calls under way while a machine could not reach the partition that holds the keys. None got text 5 s after its key's removal. About a quarter of the calls with a sound key ended in 503 or 504, which is the share of the jobs that were in that partition. | Six cuts of 20 s. |
+| Long streams whose sockets were lent to the inlet, with stalled readers, hang-ups, removed keys and dying servers. | 142 streams. |
+| Chats with no key, whose machine was killed or cut off. Their requests stopped after 6 to 9 s. Those of a paused machine went on when it woke, and other machines' chats were unharmed. | 32 chats, and 36 others. |
+| The default run's 15 faults on `7f1751ec`, and eight faults after the last find's fix, on `222fea43`. All 23 checks passed, and all 28 breaches that were planted in the first record were found. | 2,022 and 862 jobs. |
+
+Two things cost tokens and break no promise. Three of eight chats with no key ran again once their machine's cut had healed, although their callers had left with a 504. And a chat with no idempotency key runs to its end after its API key is removed.
+
+### The checker
+
+- It no longer expects background jobs in reports. It now excuses a failed stream only if the manual says that it cannot be continued, which led to the last find.
+- Two checks are new: that reasoning goes whole to servers and only to clients that ask, and that no chat is cancelled under its caller.
+- In the first runs with power losses and full disks, the machine's load average was over 100, and a restart took up to 92 s. Clients gave up after 40 tries and left jobs waiting for tools, which raised false alarms. They now try 400 times. Eleven requests took 12 to 14 s in that run with full disks, as [C82](bugs/C82-starved-nodes-answer-504.md) describes.
+- The breach of the quota cannot be planted in a record whose servers broke off replies, since the check counts only whole ones.
+- Errors of the disk in the log of a node whose disk was made to fail are not counted as bugs.
+- After a recovery, a step that ran again gave later steps other prompts than the checker expected. So the second run checked only the first step of such jobs.
+
+### What was not tried
+
+- A part that no node can read, and power losses or full disks under batches.
+- A batch that expires, one that waits for a quota or a budget, and a death during an upload.
+- Reasoning between `<think>` tags, TLS, and real model servers.
+- Writes that were left unsynced by an earlier process. The tool takes a disk as synced when its node starts.
