@@ -69,6 +69,9 @@ It had two parts. **A session with a header was discounted twice,** once by the 
 
 These are the mixes of worlds 1, 4, 6 and 9. The root gives back three quarters of what sessions can gain, for 0.7 points over all. An agent's user loses far more by a spoiled session than a chat's user by one wrong reply, so we pay that.
 
+On real processes, in the mixes of worlds 4 to 6, 9.8% of the 132 sessions missed before the removals and 11.4% after, in one run each. They had missed 13 to 15%, and 6 to 7% at `26c6031d`. So only part of the loss has been seen to return there. All jobs missed 15.0% both times.
+Those runs are at five times real time, so claims and waits last five times too long. That may be the rest, and was not tested.
+
 ## On the held-out worlds, sessions alone gained nothing
 
 They were run at the end. One earlier start was stopped, unread, to take out the count of held-up streams.
@@ -117,8 +120,14 @@ A committed step takes 1,412 calls in the router, against 1,230 in 0.7.0, in `qu
 
 The older rows ran at the size `tiny`, each with all its worlds. These are their misses against 0.7.0's:
 
-| scored | overload | long | no-scores | labels | caches |
-| --- | --- | --- | --- | --- | --- |
-| 0.997 ± 0.009 | 1.003 ± 0.008 | 0.998 ± 0.017 | **1.024 ± 0.016** | 0.94 ± 0.02 | 1.006 ± 0.025 |
+| row | ratio | row | ratio |
+| --- | --- | --- | --- |
+| `scored` | 0.997 ± 0.009 | `text` | 1.001 ± 0.004 |
+| `surge` | 0.986 ± 0.019 | `labels` | 0.937 ± 0.023 |
+| `overload` | 1.003 ± 0.008 | `judge` | 1.001 ± 0.011 |
+| `long` | 0.998 ± 0.017 | `useless-judge` | 0.976 ± 0.009 |
+| `no-scores` | **1.024 ± 0.016** | `caches` | 1.006 ± 0.025 |
+
+They ran at several points of this work, whose changes bear on conversations and KV memory. [The earlier 1.024](near-the-bound.md#the-result) for `overload` was on six worlds and against another commit.
 
 Two worlds account for `no-scores`. In world 9, `30dd03f4` took the misses from 52 to 60% on one seed, and a second seed shows no gap. In world 5, 3.7% of jobs fail on both seeds. That engine still ends a job 900 s after its acceptance, while the router, like a real node, counts from its last progress. That is the likely cause, and was not tested.
