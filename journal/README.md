@@ -219,6 +219,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [A benchmark that sees agents](agents-benchmark.md)
 - [Checking the promises from outside](fault-tests.md)
 - [Keeping the check of every promise in the project](stories.md)
+- [Tests that fail now and then](steady-tests.md)
 - [Rechecking the wrong results on running clusters](rechecking-wrong-results.md)
 - [What the first fixes after 0.6.0 cost the main job](cost-of-the-fixes-after-0.6.0.md)
 - [The promise check of the first fixes after 0.6.0, and its leads](check-of-the-fixes-after-0.6.0.md)
