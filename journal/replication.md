@@ -96,7 +96,7 @@ which is the case for keeping both the model and the simulator.
 
 ## The rules in 0.8.0
 
-[The manual](../docs/replication.md) gives the outline. These details matter only to someone who changes the code.
+[The manual](../docs/architecture.md#replication) gives the outline. These details matter only to someone who changes the code.
 
 ### Elections and reads
 

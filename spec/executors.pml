@@ -1,6 +1,6 @@
 /*
  * Two executors that may both be running one job, and a key that is used again for a second job.
- * Run it with spec/check.py; docs/replication.md explains the protocol.
+ * Run it with spec/check.py; docs/architecture.md explains the protocol.
  *
  * replication.pml shows that every node sees one sequence of committed entries, so here the log is
  * just its effect on the ledger. The leader is left out, since safety must not rest on it: any

@@ -1,7 +1,7 @@
 /*
  * One shard of the replication protocol: elections, commits, reads, crashes, lost disks, a
  * planned restart and a change of membership.
- * Run it with spec/check.py; docs/replication.md explains the protocol.
+ * Run it with spec/check.py; docs/architecture.md explains the protocol.
  *
  * Three abstractions keep it small enough to search whole:
  *

@@ -1,4 +1,4 @@
-"""An answer under another model id is not used (docs/backends.md), in whichever chunk it comes."""
+"""An answer under another model id is not used, in whichever chunk (docs/model-servers.md)."""
 
 import pytest
 from support.model_servers import chunk, listing, model, provider

@@ -1,1 +1,1 @@
-"""The production cores on a simulated network, disks and clocks. See docs/replication.md."""
+"""The production cores on a simulated network, disks and clocks. See docs/architecture.md."""

@@ -1,5 +1,5 @@
 """A score is optional, and a server that gives no usable `logprobs` costs only the score
-(docs/backends.md, Dialects).
+(docs/model-servers.md, What is sent).
 """
 
 from support.model_servers import chunk, model, provider

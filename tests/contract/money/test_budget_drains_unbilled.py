@@ -1,6 +1,6 @@
 """A request that ends with the server's usage counts as those tokens, and one that gets a 429 as
 nothing (docs/paid-models.md, What counts). A stream may end with its HTTP body, and an error in a
-200 stream before any token counts as its code (docs/backends.md).
+200 stream before any token counts as its code (docs/model-servers.md).
 """
 
 import time

@@ -1,5 +1,5 @@
 """ "Reasoning that a server leaves out of `completion_tokens` is added to it, for usage, quotas and
-prices" (docs/backends.md). Some providers show it only in `total_tokens`.
+prices" (docs/model-servers.md). Some providers show it only in `total_tokens`.
 """
 
 import time
