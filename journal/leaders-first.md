@@ -87,3 +87,7 @@ So that target holds at this size. The first row shows that it owes nothing to t
 4. Does any stream still end in `outcome_unknown` when the first partition's leader is cut off?
 5. Why do turns leave their homes once a quarter of the runners are cut off? `counters.py` records that.
 6. Does holding lateness at 45 ms raise what a bare majority carries, with no lead lost?
+7. If 600,000 small jobs a minute hold with all nodes up, what gives way first on the way to a million?
+8. At half of capacity, is anything refused 10 s after one of 12 nodes is held to a third of its CPU?
+
+They need the machines of the last run: 12 nodes of 8 cores, 48 runners of 6, 24 machines of 4 for the servers and 8 of 8 for the clients.
