@@ -92,8 +92,8 @@ def test_only_its_drivers_and_proposers_can_change_a_replica():
         *("disk/checkpoints", "runtime/partition_peers", "membership/coordinator"),
         *("leader/leader", "leader/timekeeping", "runtime/document_log"),
         *("disk/offloader", "disk/uploader"),
-        *("gateway/job_path", "gateway/leader_requests", "gateway/read_barrier"),
-        "gateway/part_keeper",
+        *("gateway/job_path", "gateway/leading/leader_requests", "gateway/serving/read_barrier"),
+        "gateway/leading/part_keeper",
     }
 
 
@@ -113,7 +113,7 @@ def test_imports_run_one_way():
             ["statistics", "pool", "prediction", "quality_signals", "state", "attempts", "router"],
         ),
         ("runtime", ["partition", "worker", "process"]),
-        ("gateway", ["caller", "front", "job_path"]),
+        ("gateway", ["caller", "serving", "leading", "job_path"]),
     ],
 )
 def test_imports_run_one_way_inside_the_large_packages(package, layers):

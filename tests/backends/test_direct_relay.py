@@ -21,7 +21,7 @@ from keelhaul.backends import inlet, relays, stream, sweeps
 from keelhaul.eventloop import listeners
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.executor.audience import Audience, DraftOutbox
-from keelhaul.gateway.draft_feed import DraftFeed
+from keelhaul.gateway.sending.draft_feed import DraftFeed
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.drafts import Addressee, Drafts

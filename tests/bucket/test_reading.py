@@ -12,7 +12,7 @@ from support.lone_leader import LoneLeader
 
 from keelhaul.disk.bucket_link import BucketLink
 from keelhaul.eventloop.cpu_queue import CpuQueue
-from keelhaul.gateway.front import Front
+from keelhaul.gateway.serving.front import Front
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.records import Upload
 from keelhaul.peers.requests import Read

@@ -5,7 +5,7 @@ from simulation.script import Script
 
 from keelhaul.consensus.membership import leader_of_term
 from keelhaul.consensus.outbox import Gained, Lost
-from keelhaul.gateway.condition import Condition
+from keelhaul.gateway.serving.condition import Condition
 from keelhaul.jobs.records import Accepted
 from keelhaul.runtime.starvation import Starvation, StolenTime
 

@@ -10,8 +10,9 @@ import pytest
 from support.virtual_loop import VirtualLoop
 
 from keelhaul.eventloop.request_context import RequestContext
-from keelhaul.gateway import caller, submission
+from keelhaul.gateway import caller
 from keelhaul.gateway.caller import Caller, Lead
+from keelhaul.gateway.sending import submission
 from keelhaul.jobs.problem import (
     DEPOSED,
     Lag,

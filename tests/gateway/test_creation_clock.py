@@ -2,8 +2,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from keelhaul.gateway import creation_clock
-from keelhaul.gateway.creation_clock import CreationClock
+from keelhaul.gateway.leading import creation_clock
+from keelhaul.gateway.leading.creation_clock import CreationClock
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.records import Accepted, Entry
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
+from keelhaul.gateway.sending.cursor import Place, read_cursor, write_cursor
 from keelhaul.jobs.problem import Problem
 from keelhaul.membership.generations import Generations
 

@@ -12,9 +12,9 @@ from support.scripted_partition import ScriptedPartition
 from support.scripted_server import until
 
 from keelhaul.eventloop.cpu_queue import CpuQueue
-from keelhaul.gateway import draft_feed
-from keelhaul.gateway.draft_feed import DraftFeed
-from keelhaul.gateway.leader_requests import LeaderRequests
+from keelhaul.gateway.leading.leader_requests import LeaderRequests
+from keelhaul.gateway.sending import draft_feed
+from keelhaul.gateway.sending.draft_feed import DraftFeed
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.drafts import (

@@ -9,10 +9,10 @@ import msgspec
 import pytest
 from support.archive_rows import job_row
 
-from keelhaul.gateway import ended_jobs
-from keelhaul.gateway.ended_jobs import EndedJobs
-from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import deletion_name
+from keelhaul.gateway.serving import ended_jobs
+from keelhaul.gateway.serving.ended_jobs import EndedJobs
+from keelhaul.gateway.serving.local_jobs import LocalJobs
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.row import Row

@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from keelhaul.eventloop.request_context import PATIENCE_S
-from keelhaul.gateway.falling_behind import FallingBehind
+from keelhaul.gateway.serving.falling_behind import FallingBehind
 from keelhaul.jobs.problem import Lag
 
 TICK_S = 0.05

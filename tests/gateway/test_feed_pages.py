@@ -7,8 +7,8 @@ from unittest.mock import AsyncMock, Mock
 from support.scripted_partition import ScriptedPartition
 
 from keelhaul.consensus.membership import next_term
-from keelhaul.gateway.local_jobs import LocalJobs
-from keelhaul.gateway.results import PAGE_BYTES, Results
+from keelhaul.gateway.serving.local_jobs import LocalJobs
+from keelhaul.gateway.serving.results import PAGE_BYTES, Results
 from keelhaul.jobs.records import Entry, Failed
 from keelhaul.peers.requests import ReadFeed
 

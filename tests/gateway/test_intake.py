@@ -12,8 +12,8 @@ import pytest
 from keelhaul.admission.door import likeness
 from keelhaul.config.schema import Config
 from keelhaul.eventloop.request_context import RequestContext
-from keelhaul.gateway import intake
-from keelhaul.gateway.service import NodeService
+from keelhaul.gateway.sending import intake
+from keelhaul.gateway.sending.service import NodeService
 from keelhaul.jobs.problem import Problem, busy
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.sessions import SessionCall

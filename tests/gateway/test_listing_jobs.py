@@ -4,9 +4,9 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from keelhaul.gateway import listing
-from keelhaul.gateway.listing import list_jobs, newest, room_for_lists
 from keelhaul.gateway.naming import new_job_id
+from keelhaul.gateway.serving import listing
+from keelhaul.gateway.serving.listing import list_jobs, newest, room_for_lists
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Accepted, Entry, Failed, StepDone

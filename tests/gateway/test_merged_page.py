@@ -3,8 +3,8 @@ from itertools import chain
 
 import pytest
 
-from keelhaul.gateway.listing import newest, position
-from keelhaul.gateway.merged_page import merged_page
+from keelhaul.gateway.sending.merged_page import merged_page
+from keelhaul.gateway.serving.listing import newest, position
 from keelhaul.jobs.view import JobSummary
 from keelhaul.peers.requests import ListJobs
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from support.lone_leader import LoneLeader
 
 from keelhaul.eventloop.cpu_queue import CpuQueue
-from keelhaul.gateway.front import Front
-from keelhaul.gateway.parked_wait import ParkedWait
+from keelhaul.gateway.serving.front import Front
+from keelhaul.gateway.serving.parked_wait import ParkedWait
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.jobs.packing import pack_result
 from keelhaul.jobs.problem import Problem

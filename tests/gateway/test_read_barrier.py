@@ -3,7 +3,7 @@ import asyncio
 import pytest
 from simulation.script import Script
 
-from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.gateway.serving.read_barrier import ReadBarrier
 
 
 async def test_an_echo_confirms_the_reads_that_began_before_it_and_no_later_one():

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from simulation.script import Script
 
-from keelhaul.gateway.condition import Condition
+from keelhaul.gateway.serving.condition import Condition
 
 
 def causes_over(cluster, seconds, conditions):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from support.lone_leader import LoneLeader
 
 from keelhaul.admission import controller
-from keelhaul.gateway import leader_requests
+from keelhaul.gateway.leading import leader_requests
 from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.packing import pack_result
 from keelhaul.jobs.problem import Problem

@@ -11,9 +11,9 @@ import msgspec
 import pytest
 
 from keelhaul.consensus.encoding import pieces_of
-from keelhaul.gateway.earlier_sessions import Exhausted, SessionPast
-from keelhaul.gateway.front import Front
-from keelhaul.gateway.session_answers import SessionAnswers, look_up
+from keelhaul.gateway.sending.earlier_sessions import Exhausted, SessionPast
+from keelhaul.gateway.serving.front import Front
+from keelhaul.gateway.serving.session_answers import SessionAnswers, look_up
 from keelhaul.jobs.ledger import Ledger, LedgerImage
 from keelhaul.jobs.records import Accepted, Call, Entry, Expired, Failed, SessionSaved
 from keelhaul.jobs.result import StepResult

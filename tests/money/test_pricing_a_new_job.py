@@ -6,8 +6,8 @@ import pytest
 
 from keelhaul.backends.billing import most_prompt_tokens
 from keelhaul.config.schema import Config, Cost, Model
-from keelhaul.gateway import budget_check
-from keelhaul.gateway.budget_check import BudgetObstacles, budget_obstacle, budget_refusal
+from keelhaul.gateway.sending import budget_check
+from keelhaul.gateway.sending.budget_check import BudgetObstacles, budget_obstacle, budget_refusal
 from keelhaul.jobs.ledger import History
 from keelhaul.jobs.packing import pack_request, pack_result
 from keelhaul.jobs.records import Accepted, Entry, StepDone

@@ -13,8 +13,8 @@ from support.waiting import within
 
 from keelhaul.config.schema import Config, Cost, Model
 from keelhaul.eventloop.request_context import RequestContext
-from keelhaul.gateway import submission
-from keelhaul.gateway.service import NodeService
+from keelhaul.gateway.sending import submission
+from keelhaul.gateway.sending.service import NodeService
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.money.amounts import UNITS, Balance

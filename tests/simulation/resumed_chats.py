@@ -7,7 +7,7 @@ from msgspec.msgpack import encode
 
 from keelhaul.api.chat_reply import Place
 from keelhaul.api.narration import Narrator
-from keelhaul.gateway.text_copies import keep_copies
+from keelhaul.gateway.sending.text_copies import keep_copies
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.transcript import MARK, TranscriptReader
 from keelhaul.leader.drafts import Addressee, Drafts

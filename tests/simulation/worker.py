@@ -17,10 +17,10 @@ from keelhaul.eventloop.request_context import in_time
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
 from keelhaul.gateway.caller import Caller
-from keelhaul.gateway.condition import Condition
-from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.job_path import JobPath
-from keelhaul.gateway.parked_wait import ParkedWait
+from keelhaul.gateway.sending.draft_feed import DraftFeed
+from keelhaul.gateway.serving.condition import Condition
+from keelhaul.gateway.serving.parked_wait import ParkedWait
 from keelhaul.gateway.unpacking import unpacked
 from keelhaul.leader import sizing
 from keelhaul.leader.attached import LOCAL

@@ -25,7 +25,7 @@ from keelhaul.disk.group_commit import GroupCommit
 from keelhaul.disk.monitor import DiskMonitor, Reopen
 from keelhaul.disk.thread import DiskThread
 from keelhaul.eventloop import ticks
-from keelhaul.gateway.ended_jobs import EndedJobs
+from keelhaul.gateway.serving.ended_jobs import EndedJobs
 from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.records import Accepted, Failed

@@ -7,9 +7,9 @@ from unittest.mock import Mock
 from support.scripted_partition import ScriptedPartition
 
 from keelhaul.admission import controller
-from keelhaul.gateway import leader_requests
-from keelhaul.gateway.local_jobs import LocalJobs
-from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.gateway.leading import leader_requests
+from keelhaul.gateway.serving.local_jobs import LocalJobs
+from keelhaul.gateway.serving.read_barrier import ReadBarrier
 from keelhaul.peers.requests import Accept
 from keelhaul.routing.interface import BackgroundRoom
 

@@ -19,22 +19,22 @@ from keelhaul.disk.archiver import Archiver
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.gateway.caller import Caller, Lead
-from keelhaul.gateway.condition import Condition
-from keelhaul.gateway.ended_jobs import EndedJobs
-from keelhaul.gateway.front import Front
-from keelhaul.gateway.leader_requests import LeaderRequests
-from keelhaul.gateway.listing import list_jobs, room_for_lists, with_log_times
-from keelhaul.gateway.local_jobs import LocalJobs
+from keelhaul.gateway.leading.leader_requests import LeaderRequests
+from keelhaul.gateway.leading.part_keeper import PartKeeper
+from keelhaul.gateway.leading.unstored_jobs import UnstoredJobs
 from keelhaul.gateway.naming import shard_of
-from keelhaul.gateway.outcomes import Outcomes
-from keelhaul.gateway.parked_wait import ParkedWait
-from keelhaul.gateway.part_keeper import PartKeeper
-from keelhaul.gateway.read_barrier import ReadBarrier
-from keelhaul.gateway.results import Results
-from keelhaul.gateway.session_answers import SessionAnswers
+from keelhaul.gateway.serving.condition import Condition
+from keelhaul.gateway.serving.ended_jobs import EndedJobs
+from keelhaul.gateway.serving.front import Front
+from keelhaul.gateway.serving.listing import list_jobs, room_for_lists, with_log_times
+from keelhaul.gateway.serving.local_jobs import LocalJobs
+from keelhaul.gateway.serving.outcomes import Outcomes
+from keelhaul.gateway.serving.parked_wait import ParkedWait
+from keelhaul.gateway.serving.read_barrier import ReadBarrier
+from keelhaul.gateway.serving.results import Results
+from keelhaul.gateway.serving.session_answers import SessionAnswers
 from keelhaul.gateway.text_window import TextWindow
 from keelhaul.gateway.traffic import read_traces
-from keelhaul.gateway.unstored_jobs import UnstoredJobs
 from keelhaul.jobs.problem import Lag, Problem, outgrown
 from keelhaul.jobs.records import generation_of_id
 from keelhaul.jobs.request import AllowedAppend, JobRequest

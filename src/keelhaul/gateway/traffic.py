@@ -15,9 +15,9 @@ from keelhaul.api.service import WorkerReport
 from keelhaul.api.totals import server_totals
 from keelhaul.config.schema import Config
 from keelhaul.eventloop.request_context import in_time
-from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import key_hash_of_id, shard_of
-from keelhaul.gateway.read_barrier import ReadBarrier, all_of
+from keelhaul.gateway.serving.local_jobs import LocalJobs
+from keelhaul.gateway.serving.read_barrier import ReadBarrier, all_of
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.sessions import MAX_CALLS, session_tag

@@ -33,7 +33,7 @@ class Addressee(msgspec.Struct, frozen=True, array_like=True, gc=False, cache_ha
     worker: int
     node: str
     # Whether its client may resume elsewhere, so that text from its own machine needs a copy on
-    # another. See `gateway/text_copies.py`.
+    # another. See `gateway/sending/text_copies.py`.
     needs_copy: bool = False
 
 

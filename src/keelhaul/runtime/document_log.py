@@ -11,7 +11,7 @@ import msgspec
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.gateway.caller import RETRY_S
-from keelhaul.gateway.condition import Condition
+from keelhaul.gateway.serving.condition import Condition
 from keelhaul.jobs.problem import DEPOSED, not_leader
 from keelhaul.jobs.records import Document
 from keelhaul.peers.requests import Amend, DigestFile

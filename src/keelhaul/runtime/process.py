@@ -31,7 +31,7 @@ from keelhaul.eventloop.cores import usable_cores
 from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.eventloop.sockets import bind
 from keelhaul.eventloop.threads import on_own_thread
-from keelhaul.gateway.service import NodeService
+from keelhaul.gateway.sending.service import NodeService
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.leader.protocol import Profile
 from keelhaul.membership.generations import Generations

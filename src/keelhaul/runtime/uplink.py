@@ -15,7 +15,7 @@ from keelhaul.config.schema import Config
 from keelhaul.consensus.limits import Limits
 from keelhaul.eventloop.last_result import LastResult
 from keelhaul.gateway.caller import Caller, Lead
-from keelhaul.gateway.draft_feed import DraftFeed
+from keelhaul.gateway.sending.draft_feed import DraftFeed
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.drafts import Addressee, Drafts
 from keelhaul.leader.protocol import Notice, Notices, Order, Orders

@@ -29,11 +29,11 @@ from keelhaul.eventloop.request_context import RELAY_S, in_time
 from keelhaul.eventloop.ticks import IDLE_TICK_S, next_tick, stagger, until_tick_s
 from keelhaul.executor.memory import most_text_bytes
 from keelhaul.executor.settings_gate import KnownSettings
-from keelhaul.gateway.budget_check import BudgetObstacles
 from keelhaul.gateway.caller import Caller
-from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.paced_calls import serve_own
-from keelhaul.gateway.text_copies import keep_copies
+from keelhaul.gateway.sending.budget_check import BudgetObstacles
+from keelhaul.gateway.sending.draft_feed import DraftFeed
+from keelhaul.gateway.sending.text_copies import keep_copies
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
 from keelhaul.leader.roster import ROSTER, Roster

@@ -10,8 +10,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from keelhaul.gateway.front import COMMIT_NEWS_S, Front
-from keelhaul.gateway.local_jobs import Waiters
+from keelhaul.gateway.serving.front import COMMIT_NEWS_S, Front
+from keelhaul.gateway.serving.local_jobs import Waiters
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import Rendered
 from keelhaul.peers.requests import Read

@@ -8,8 +8,8 @@ from itertools import chain
 from msgspec.structs import replace
 
 from keelhaul.eventloop.request_context import PATIENCE_S, RELAY_S
-from keelhaul.gateway.listing import MANY_OTHERS, newest, position
-from keelhaul.gateway.read_barrier import all_of
+from keelhaul.gateway.serving.listing import MANY_OTHERS, newest, position
+from keelhaul.gateway.serving.read_barrier import all_of
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.view import JobSummary
 from keelhaul.peers.requests import ListJobs

@@ -33,16 +33,6 @@ from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.eventloop.rounds import Rounds
-from keelhaul.gateway import submission
-from keelhaul.gateway.attending import Leases
-from keelhaul.gateway.budget_check import budget_refusal, needs_money
-from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
-from keelhaul.gateway.draft_feed import Watcher
-from keelhaul.gateway.earlier_sessions import Exhausted, SessionPast
-from keelhaul.gateway.host import Host
-from keelhaul.gateway.intake import Intake, sender_of
-from keelhaul.gateway.listing import TimedPage, newest
-from keelhaul.gateway.merged_page import merged_page
 from keelhaul.gateway.naming import (
     hash_call,
     hash_key,
@@ -50,10 +40,20 @@ from keelhaul.gateway.naming import (
     key_hash_of_id,
     random_key_hash,
 )
-from keelhaul.gateway.outcomes import OutcomePage
-from keelhaul.gateway.read_barrier import all_of
-from keelhaul.gateway.results import PAGE_BYTES, FeedPart
-from keelhaul.gateway.secret_check import SecretCheck
+from keelhaul.gateway.sending import submission
+from keelhaul.gateway.sending.attending import Leases
+from keelhaul.gateway.sending.budget_check import budget_refusal, needs_money
+from keelhaul.gateway.sending.cursor import Place, read_cursor, write_cursor
+from keelhaul.gateway.sending.draft_feed import Watcher
+from keelhaul.gateway.sending.earlier_sessions import Exhausted, SessionPast
+from keelhaul.gateway.sending.host import Host
+from keelhaul.gateway.sending.intake import Intake, sender_of
+from keelhaul.gateway.sending.merged_page import merged_page
+from keelhaul.gateway.sending.secret_check import SecretCheck
+from keelhaul.gateway.serving.listing import TimedPage, newest
+from keelhaul.gateway.serving.outcomes import OutcomePage
+from keelhaul.gateway.serving.read_barrier import all_of
+from keelhaul.gateway.serving.results import PAGE_BYTES, FeedPart
 from keelhaul.gateway.summing import add_up, report_rows
 from keelhaul.gateway.text_window import TextWindow
 from keelhaul.gateway.traffic import TrafficSampler, pool_of

@@ -13,8 +13,8 @@ from itertools import islice
 
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
-from keelhaul.gateway.local_jobs import LocalJobs, heading
 from keelhaul.gateway.naming import key_hash_of_id
+from keelhaul.gateway.serving.local_jobs import LocalJobs, heading
 from keelhaul.jobs.facts import place_of
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.problem import Problem, not_leader

@@ -1,16 +1,16 @@
-"""A replica's answers to the searches of `earlier_sessions.py`."""
+"""A replica's answers to the searches of `sending/earlier_sessions.py`."""
 
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.request_context import in_time
-from keelhaul.gateway.earlier_sessions import Found
-from keelhaul.gateway.front import Front
-from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import Named, key_hash_of_id, shard_of
-from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.gateway.serving.front import Front
+from keelhaul.gateway.serving.local_jobs import LocalJobs
+from keelhaul.gateway.serving.read_barrier import ReadBarrier
 from keelhaul.jobs.history import history_of
 from keelhaul.jobs.ledger import Ledger, acceptance
 from keelhaul.jobs.row import Row
@@ -22,6 +22,14 @@ from keelhaul.peers.requests import FindEarlierCalls, FindSession, ListJobs, Rea
 # From this peer protocol on, release 0.7.0 saved every session at its home.
 _SAVED_SESSIONS = 5
 _CALLS_READ = 8
+
+
+class Found(NamedTuple):
+    """A session as one partition has it, on a clock that reads 0 now."""
+
+    session: Session | None
+    # Whether 0.7.0 saved it. It is then active as of its last call's start, and not of its end.
+    is_saved: bool = False
 
 
 def look_up(ledger: Ledger, key: bytes, clock_s: float) -> Found:

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.request_context import in_time
-from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import key_hash_of_id, shard_of
-from keelhaul.gateway.read_barrier import all_of
+from keelhaul.gateway.serving.local_jobs import LocalJobs
+from keelhaul.gateway.serving.read_barrier import all_of
 from keelhaul.jobs.facts import was_late
 from keelhaul.jobs.records import Verdict
 from keelhaul.jobs.row import Mark

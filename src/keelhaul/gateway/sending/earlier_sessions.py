@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway.caller import Caller
 from keelhaul.gateway.naming import Named
-from keelhaul.gateway.read_barrier import all_of
+from keelhaul.gateway.serving.read_barrier import all_of
+from keelhaul.gateway.serving.session_answers import Found
 from keelhaul.jobs.session_table import Session
 from keelhaul.jobs.sessions import session_key, session_tag
 from keelhaul.membership.generations import Generations
@@ -32,14 +33,6 @@ class Partitions(Protocol):
 
     def caller(self, number: int) -> Caller:
         """The way to that partition."""
-
-
-class Found(NamedTuple):
-    """A session as one partition has it, on a clock that reads 0 now."""
-
-    session: Session | None
-    # Whether 0.7.0 saved it. It is then active as of its last call's start, and not of its end.
-    is_saved: bool = False
 
 
 class Exhausted:

@@ -15,10 +15,10 @@ from keelhaul.admission.controller import Controller, Demand, Storage
 from keelhaul.consensus.limits import TICK_S
 from keelhaul.consensus.replica import Replica
 from keelhaul.eventloop.soon import once_a_turn
-from keelhaul.gateway.creation_clock import CreationClock
-from keelhaul.gateway.local_jobs import LocalJobs, StoredJob, Waiters, heading, name_of
+from keelhaul.gateway.leading.creation_clock import CreationClock
 from keelhaul.gateway.naming import Named, shard_of, verdict_key_hash
-from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.gateway.serving.local_jobs import LocalJobs, StoredJob, Waiters, heading, name_of
+from keelhaul.gateway.serving.read_barrier import ReadBarrier
 from keelhaul.jobs import growth_order
 from keelhaul.jobs.facts import place_of
 from keelhaul.jobs.history import history_of, unpacked_bytes

@@ -15,8 +15,8 @@ from keelhaul.eventloop import listeners
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.listeners import Borrower, Shortcut
 from keelhaul.eventloop.room import NO_LIMIT
-from keelhaul.gateway.local_jobs import Waiters
-from keelhaul.gateway.shown_text import ShownText
+from keelhaul.gateway.sending.shown_text import ShownText
+from keelhaul.gateway.serving.local_jobs import Waiters
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, Addressee, Drafts, Held, Subscriber

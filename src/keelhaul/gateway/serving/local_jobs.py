@@ -14,9 +14,9 @@ from keelhaul.consensus.outbox import Applied, Event, Lost, Replaced
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.cpu_queue import CpuQueue
 from keelhaul.eventloop.room import Room
-from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.naming import Named, deletion_name, shard_of, verdict_key_hash
-from keelhaul.gateway.read_barrier import all_of
+from keelhaul.gateway.serving.ended_jobs import EndedJobs
+from keelhaul.gateway.serving.read_barrier import all_of
 from keelhaul.gateway.unpacking import Unpacking
 from keelhaul.jobs.facts import place_of
 from keelhaul.jobs.history import JobState, history_of

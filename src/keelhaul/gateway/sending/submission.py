@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway.caller import RETRY_S
-from keelhaul.gateway.earlier_sessions import Partitions, SessionPast
 from keelhaul.gateway.naming import Named, key_hash_of_id, new_job_id
+from keelhaul.gateway.sending.earlier_sessions import Partitions, SessionPast
 from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.packing import pack_with_turns

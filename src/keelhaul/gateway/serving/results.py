@@ -8,10 +8,10 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.request_context import in_time
 from keelhaul.eventloop.room import Room
-from keelhaul.gateway.ended_jobs import EndedJobs
-from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import verdict_key_hash
-from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.gateway.serving.ended_jobs import EndedJobs
+from keelhaul.gateway.serving.local_jobs import LocalJobs
+from keelhaul.gateway.serving.read_barrier import ReadBarrier
 from keelhaul.gateway.summing import add_up
 from keelhaul.jobs import aggregates
 from keelhaul.jobs.history import JobState, history_of, unpacked_bytes

@@ -5,8 +5,8 @@ from typing import Protocol, TypeVar
 
 from keelhaul.admission.load import LoadSignal
 from keelhaul.eventloop.cpu_queue import CpuQueue
-from keelhaul.gateway.draft_feed import DraftFeed
-from keelhaul.gateway.earlier_sessions import Partitions
+from keelhaul.gateway.sending.draft_feed import DraftFeed
+from keelhaul.gateway.sending.earlier_sessions import Partitions
 from keelhaul.jobs.problem import Problem
 from keelhaul.leader.protocol import Profile
 from keelhaul.money.funds import Funds

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.request_context import PATIENCE_S, RequestContext, in_time
 from keelhaul.gateway.caller import Caller
-from keelhaul.gateway.condition import Condition
-from keelhaul.gateway.local_jobs import LocalJobs, Waiters, is_asked_for, name_of
 from keelhaul.gateway.naming import Named, deletion_name, shard_of
-from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.gateway.serving.condition import Condition
+from keelhaul.gateway.serving.local_jobs import LocalJobs, Waiters, is_asked_for, name_of
+from keelhaul.gateway.serving.read_barrier import ReadBarrier
 from keelhaul.gateway.text_window import TextWindow
 from keelhaul.jobs.history import JobState, history_of
 from keelhaul.jobs.images import no_model_for_images

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Mapping
 
 from keelhaul.api.service import NodeState
 from keelhaul.consensus.status import ReplicaStatus
-from keelhaul.gateway.falling_behind import FallingBehind
+from keelhaul.gateway.serving.falling_behind import FallingBehind
 from keelhaul.jobs.problem import Lag
 from keelhaul.membership.identity import describe_refusals
 

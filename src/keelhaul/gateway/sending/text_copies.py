@@ -7,7 +7,7 @@ that machine dies, the copy is reported as any watcher's is, and the client can 
 import asyncio
 from contextlib import closing, suppress
 
-from keelhaul.gateway.draft_feed import DraftFeed, Watcher
+from keelhaul.gateway.sending.draft_feed import DraftFeed, Watcher
 from keelhaul.leader.drafts import Drafts
 from keelhaul.peers.requests import Read
 

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.eventloop.request_context import PATIENCE_S, RELAY_S, in_time
 from keelhaul.eventloop.room import Room
-from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.naming import key_hash_of_id
-from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.gateway.serving.ended_jobs import EndedJobs
+from keelhaul.gateway.serving.read_barrier import ReadBarrier
 from keelhaul.jobs.ledger import History, Ledger, acceptance
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.row import Mark

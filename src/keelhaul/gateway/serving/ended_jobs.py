@@ -9,7 +9,7 @@ import msgspec
 
 from keelhaul.consensus.status import ReplicaStatus
 from keelhaul.disk.archiver import Archiver
-from keelhaul.gateway.condition import BACKFILLING, STRANDED
+from keelhaul.gateway.serving.condition import BACKFILLING, STRANDED
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
 from keelhaul.peers.calls import Calls, Interrupted

@@ -1,0 +1,1 @@
+"""What only a partition's leader does for a request."""

@@ -1,0 +1,1 @@
+"""What the process that took a request does to get it to a partition, and the answer back."""

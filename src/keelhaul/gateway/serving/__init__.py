@@ -1,0 +1,1 @@
+"""What any replica of a partition does to answer a request."""
