@@ -203,6 +203,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [What a small job costs, against 0.5.0](cost-of-small-jobs.md)
 - [The tails of twelve nodes: a short cycle and a spare worker](short-cycle-and-a-spare-worker.md)
 - [The figures of release 0.6.0](performance-of-0.6.0.md)
+- [The comparisons with earlier releases](figures-before-0.8.0.md)
 - [Five of twelve nodes killed, with one worker each](one-worker-nodes.md)
 - [Leases on chats, and failures that outlast a leader](leases-on-chats.md)
 

@@ -7,7 +7,7 @@ from the servers' records, and latencies from the clients. Only elections are re
 CPU is taken over a window of steady load. The whole run would be simpler, but its last jobs take minutes
 and would charge idle time to the steps. The price is that short runs verify only the jobs that ended.
 
-The final runs are in `benchmarks/performance.md`. The others are here, one run each, on quiet 32-core machines
+The final runs are in [the old tables](figures-before-0.8.0.md). The others are here, one run each, on quiet 32-core machines
 unless marked. Most used half the servers at twice the speed. Times are in ms.
 
 ## Tuning the peers, at 500 jobs a second
@@ -98,7 +98,7 @@ with the processor. What 0.3.0 saved in the router went into shorter naps and cy
 
 ## 0.3.0 against 0.2.0 on other traffic
 
-Three rounds in turn on one quiet machine, with the options given in `benchmarks/performance.md`. Each pair of columns is
+Three rounds in turn on one quiet machine, with the options given in [the old tables](figures-before-0.8.0.md). Each pair of columns is
 0.2.0, then `2e82482`.
 
 | Scenario | CPU a step | | Ack p99 | | Free-slot gap p99 | |

@@ -50,7 +50,7 @@ Two sets of three runs in turn with 0.5.0, on 32 cores that ran nothing else. Th
 | `bea4e43e` | 1,321, 1,171, 1,683 | 2,821, 2,396, 3,501 | 2.14 | | |
 | A follower, µs a job, `bea4e43e` | 312, 308, 294 | 192, 190, 177 | 0.62 | 0.86 | 0.4 |
 
-The manual quotes the leader's quieter set, and has [the chats](../benchmarks/performance.md#live-chats). Both commits hold other work too, the router's among it.
+The manual quotes the leader's quieter set, and has [the chats](figures-before-0.8.0.md#live-chats). Both commits hold other work too, the router's among it.
 In the first set about 1,650 chats were streaming at once, against 0.5.0's 720, so each lasts longer and has more pieces to relay.
 
 ## What did not pay

@@ -49,7 +49,7 @@ At first every stream learned its envelope, which cost 56 µs a step, mostly in 
 
 ## Live chats: the target was missed
 
-The aim was half of sglang-router's CPU. A chat takes [1.2 times as much](../benchmarks/performance.md#live-chats), where 0.5.0 took 1.8 times. In a profile of 9.2 ms, reading the server took 1.8, and writing to the client 1.4.
+The aim was half of sglang-router's CPU. A chat takes [1.2 times as much](figures-before-0.8.0.md#live-chats), where 0.5.0 took 1.8 times. In a profile of 9.2 ms, reading the server took 1.8, and writing to the client 1.4.
 Most of the other 6 is spread thinly over what every job costs: the API's handler and what it calls 1.8, the router 1.0, the loop 0.7, and the log. So even a free relay would miss the target.
 
 - Making all reads, then all Python, then all writes should have kept the caches warm (`fewer-reads-calls-in-a-row.patch`). The relay took 1.91 times the handler's time, against 1.83 without. Dropped.

@@ -10,7 +10,7 @@ tokens in flight are within a slack of the least loaded one. Later versions are 
 `keelhaul demo --scale 1 --duration 300`, once calm and once with `--kill 5`. Both ran on `5d6664c`,
 eighteen minutes before the tag, with the same router. The 32-core machine was badly oversubscribed
 by other work (load average 60 to 430), so the counts mean something and the latencies do not. The
-tag itself is timed on a quiet machine in `benchmarks/performance.md`.
+tag itself is timed on a quiet machine in [the old tables](figures-before-0.8.0.md).
 
 | | calm | 5 of 12 nodes killed at 150 s |
 | --- | --- | --- |

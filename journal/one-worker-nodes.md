@@ -21,7 +21,7 @@ Three runs each, in turn, on 32 cores. The host withheld much CPU in the second 
 | Fail-over, s | 1.4, 2.7, 2.5 | 3.0, 3.7, 3.4 |
 | Refusals that `majority_serves` reports | 0, 0, 0 | 36,581, 48,688, 46,609 |
 
-Both releases run out of CPU: the scenario leaves seven workers, where the default would leave 14 to 21. With two or three workers a node, [every check passes](../benchmarks/performance.md#changes-and-faults-under-load).
+Both releases run out of CPU: the scenario leaves seven workers, where the default would leave 14 to 21. With two or three workers a node, [every check passes](figures-before-0.8.0.md#changes-and-faults-under-load).
 But with one, this release is the worse of the two. We did not look for the cause of its slower fail-over.
 
 ## Why reads are refused: the first guess

@@ -2,7 +2,7 @@
 
 **Problem.** The manual's figures were of earlier builds, or of runs whose host withheld much of the CPU. One such run had refused 19% of jobs with five nodes killed, and printed a negative latency.
 
-All were taken again on 32 cores that ran nothing else, with seeds 1 to 3, and `benchmarks/performance.md` has them. No lever was tried. This entry has what that page leaves out.
+All were taken again on 32 cores that ran nothing else, with seeds 1 to 3, and [the old tables](figures-before-0.8.0.md) have them. No lever was tried. This entry has what they leave out.
 
 | runs | commit |
 | --- | --- |

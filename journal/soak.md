@@ -1,6 +1,6 @@
 # Does memory level off?
 
-The target was that it does, within a soak of an hour. **It was missed.** Growth slows to about 0.3 MiB a minute for each node, and [the manual](../benchmarks/performance.md#memory-over-an-hour) has the figures.
+The target was that it does, within a soak of an hour. **It was missed.** Growth slows to about 0.3 MiB a minute for each node, and [the old tables](figures-before-0.8.0.md#memory-over-an-hour) have the figures.
 We found nothing in that remainder that lacks a bound, but no run was long enough to show it stop.
 
 ## How we looked

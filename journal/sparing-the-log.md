@@ -23,4 +23,4 @@ which may be used twice for the length of a step. A partition now loses a model 
 
 **Tried and dropped.** Where every process keeps a partition, counting each as half again as busy should add executors sooner and shorten the tails (`sparing-the-log-headroom.patch`).
 In `token-chunks` at full scale, acknowledgements took 106, 77 and 62 ms at p99 with it, and 70 in one run without. The median gap was 40, 24 and 23 ms against 24, and a step took 3.54, 3.36 and 3.29 ms against 3.28.
-The full-scale figures in `benchmarks/performance.md` are from the runs with it, also that of `real`, which was not run without.
+The full-scale figures in [the old tables](figures-before-0.8.0.md) are from the runs with it, also that of `real`, which was not run without.
