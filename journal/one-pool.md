@@ -34,7 +34,7 @@ A model of 16 processes under faults showed why a roster is needed. If processes
 
 ## What was built
 
-[The manual](../docs/pool.md) has the design. It differs from the prototype and the models in these ways:
+[The rules below](#the-rules-in-080) give the design. It differs from the prototype and the models in these ways:
 
 - **A conversation stays at home while that has a free slot.** Keeping 82% of turns at home cannot give 97% cached. The bound on a fair share, with each placement counted P times, applies only when the leader already has a job with the same affinity there, which is how a shared prompt shows.
 - **The rank is a product of two numbers, not Python's hash of the pair.** That hash put three executors at 22, 30 and 48% of the conversations. With connections numbered -1 and -2, which hash alike, one executor got none.
@@ -127,6 +127,10 @@ Each batch of messages from an executor ends with a count of the jobs that it ha
 Each partition gets an even part of a holder's room for background jobs, and can grow into what the others leave unused.
 
 Replayed sessions of coding agents find 97.9% of their prompt tokens cached with one, four or eight partitions, where the ideal is 98%. That was one run each, with 64 sessions of about 390 KB on 16 mock servers ([details](one-pool.md)).
+
+Each holder is home to conversations in proportion to its share of the slots, and losing a holder moves only its own. A job whose executor was lost goes to its new home if it continues a conversation.
+A conversation stays at a home that is short of CPU while waiting is quicker than reading its prompt again, which is always so from 80 KB. A home that has not answered within 0.4 s, or 2 s for a long conversation, is passed over.
+The dealer adds holders while they average over 80% of a core, or half of their memory. Idle slots go to a holder whose job has six or more steps to run at once, and a holder whose servers have all failed trades slots with the others. A slot that has moved is used only after its last holder's request there has ended.
 
 ### Memory
 

@@ -1,6 +1,6 @@
 /*
  * One slot, the processes that may hold it, successive dealers, and the leader of another
- * partition. Run it with spec/check.py; docs/pool.md explains the protocol and numbers its rules.
+ * partition. Run it with spec/check.py; journal/one-pool.md numbers the protocol's rules.
  *
  * replication.pml shows that only the newest leader can commit, so here the roster is a variable
  * that only the newest dealer can change. A deposed dealer goes on doing all the rest. A dealer may

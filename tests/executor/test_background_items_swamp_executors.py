@@ -1,6 +1,6 @@
 """A batch of background jobs must not cost normal jobs their running steps.
 
-docs/results.md: a background job "runs on capacity that normal jobs leave", and such jobs slow
+docs/batches.md: a background job "runs on capacity that normal jobs leave", and such jobs slow
 normal requests "by about 2%". docs/guarantees.md: running steps start again only when their
 executor is lost. Here nothing is killed, paused or cut off.
 """

@@ -1,6 +1,6 @@
 """A background job must run on a working server that stands idle.
 
-docs/results.md: it "runs on capacity that normal jobs leave".
+docs/batches.md: it "runs on capacity that normal jobs leave".
 """
 
 import time

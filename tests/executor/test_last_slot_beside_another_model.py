@@ -1,6 +1,6 @@
 """A normal job on another model has no say in the turns at a model's last working slot.
 
-docs/results.md: a background job "runs on capacity that normal jobs leave", and "When a normal job
+docs/batches.md: a background job "runs on capacity that normal jobs leave", and "When a normal job
 needs its slot, the step stops and starts again later" (P62).
 """
 

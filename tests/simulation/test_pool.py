@@ -1,4 +1,4 @@
-"""One pool under several leaders. `docs/pool.md` has the roster's rules."""
+"""One pool under several leaders. `journal/one-pool.md` has the roster's rules."""
 
 import math
 from collections import Counter

@@ -4,7 +4,7 @@ A process's stint is the revision at which it was listed. Its slots, and its job
 partition, last only as long as that stint. So the dealer can free the slots of a process that it
 cannot reach, while other leaders still can, by committing a roster without it.
 
-`docs/pool.md` has the rules, and `spec/roster.pml` their model.
+`journal/one-pool.md` has the rules, and `spec/roster.pml` their model.
 """
 
 from collections import Counter
