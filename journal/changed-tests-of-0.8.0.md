@@ -46,3 +46,45 @@ The old `test_so_do_steps_on_slots_that_other_partitions_recall` fails on the ne
 - No test loses a session's call to a dying node just after a `repartition`. The simulator's sessions never repartition.
 - The simulated pool never adds a partition. Only tests of real processes check for overfilling during a growth.
 - The fuzz test of the stream reader plays 600 streams, where the old one played 1,000.
+
+## A second review, of later changes
+
+This one read every change to an existing test or chaos check from `6da77925` to `030e51e9`, and the routing tests from `26c6031d` on. Its author wrote none of them.
+
+### Routing tests whose workloads changed in `30dd03f4`
+
+Each old form of the first four rows fails on today's router. Each fault was planted in a copy of the source, and the new form failed.
+
+| test | Was the old one wrong? | planted fault |
+| --- | --- | --- |
+| Long jobs are refused before short ones: the load's jobs have three steps, and not one | Yes. Its short job was as long as every job of the load, of which a third were refused. But see below. | Shedding takes every job for a mean one. |
+| Requests on slots that have moved away: the first replies have 100 tokens, and not 1 | Yes, in what it counted. After replies of one token, 1,425 steps now wait for `large`, where 4 did. Both models stay full, and the last job ends at 38.4 s on both routers. | `load` counts `running` and not `taken`. |
+| Predicted tokens: every kind of step is taught with one deadline | Yes. It taught brief steps with no deadline, and then sent them with the long steps' deadline, from which lengths are also learned. | `load` ignores the waiting steps' tokens, or the running ones'. |
+| `quality` risks lateness: a deadline of 290 s, and not 300 s | Partly. At 300 s the job fits with 33 s to spare, and the default now takes the slow model for 57% of steps. At 280 s `quality` takes it for 70%. So the test holds only near 290 s. | Both preferences give a late answer the same worth, either one's. |
+| A skewed scale: a mean of three seeds within 0.25, and not one seed within 0.3 | No, and it passes today, but the new one is stricter. The mean shift is 0.247, so that is a bias and not chance, and a small change to the router may fail it. | Histograms are trusted at any separation. |
+
+**The first change hid a cost.** In the old workload, a surge of 40 s in which all jobs are alike, `30dd03f4` ends 788 jobs on time where its parent ended 849 (three seeds, each within 3 of that).
+The new router refuses them with "takes shorter jobs first", though none is shorter. In a surge of 120 s the figures are 1,591 and 1,599. It is not fixed.
+
+### The stories' checks
+
+| check | verdict |
+| --- | --- |
+| `trials` counts a session as one draw | The old one was wrong, and the new one also demands that a session's calls agree. With every trial removed from 12 recorded runs, it failed on all 12. |
+| `jobs_advance` excuses a wait under 30 s for a full model | The old premise was false. But the new one counted only servers that had had a request, so it excused a router that never uses one. It now counts them all, and 36 recorded runs still pass. |
+| `busy_has_cause` and `majority_serves` excuse a hurried job while any model is full | **Weaker than it need be.** See below. |
+| `exits` allows for flowing streams, and `wrong_requests` for a shed request | Both follow the manual. Both sides of each bound are tested, and `busy_has_cause` still judges the refusal. |
+| Three spoilers choose other victims, and the planted wall-clock time-out steps every clock | The same checks must fire. The scenario only gained a step. These were read and not run. |
+
+In the plan `reloads`, `large` is three quarters full for 34 to 48 s of each run, which is about as long as its load lasts. So throughout that plan a job with a limit of 30 s or less may be told that it would queue, and any step of `large` may stand still for 30 s.
+The five refusals in the 36 records were all of jobs that could use any model, while `small` and `medium` were never three quarters full. Their cause was not traced.
+One router's share of the slots may have been full, or admission may be at fault. Narrowing the excuse to the job's own models would fail those runs, so the cause must be found first.
+
+### Other tests
+
+- `Machines.call` waits out one refusal for up to 30 s: that of background work for want of CPU. So no test that uses it notices a needless refusal of that kind. The stories still demand a full core for each.
+- The test of C125 knows five wordings of a list that ran out of time, and not two. Reads must still all succeed, and a refusal that blames only the bucket still fails.
+- The tests of B178, C196 and one case of J82 no longer expect to fail, which is stricter.
+- Two cases that expected no stem after reasoning now expect one, since that is a new feature. Three new cases hold its limits.
+- The spread of homes is tested on `Homes` and not through the placer, with the same tolerance.
+- The other changes are longer guards against hangs, new names, new arguments and added cases.

@@ -93,6 +93,13 @@ def test_a_step_may_wait_only_for_a_model_that_is_full(wait_s, model, running, i
     assert (not checks.violations(record, "jobs_advance")) == is_excused
 
 
+def test_a_model_is_not_full_while_one_of_its_servers_is_never_sent_anything():
+    record = pool(32, drained=False)
+    del record.requests[0]
+    record.requests.append(request(add_job(record, 20, 40), 40, 40.1))
+    assert checks.violations(record, "jobs_advance")
+
+
 @pytest.mark.parametrize(
     ("sessions", "trials", "is_fair"),
     [
