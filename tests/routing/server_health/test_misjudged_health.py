@@ -94,6 +94,28 @@ def test_such_a_job_costs_four_servers_of_an_idle_pool(jobs_per_s, fuse_s, seed)
     assert (len(ruined), pool.failures) == (4, {poison: "attempts_exhausted"})
 
 
+@pytest.mark.parametrize("held", [3, 4, 5])
+def test_it_costs_four_though_its_router_holds_only_a_share_of_the_servers(held):
+    pool, ruined = one_model(10), set()
+    urls = list(pool.servers)
+    pool.router.hold(pool.now, pool.models, dict.fromkeys(urls[:held], 8))
+
+    def fault(attempt):
+        if not attempt.is_control:
+            ruined.add(attempt.server)
+        return ENGINE_DEAD if attempt.server in ruined else None
+
+    pool.fault = fault
+    pool.run(1)
+    poison = pool.submit(text="poison")
+    for _ in range(120):
+        pool.run(1)
+        if states(pool)["failing"] >= held:
+            # The dealer then gives it others.
+            pool.router.hold(pool.now, pool.models, dict.fromkeys(urls, 8))
+    assert (len(ruined), pool.failures) == (4, {poison: "attempts_exhausted"})
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_a_lone_job_finds_one_of_two_sound_servers_among_eight(seed):
     pool = one_model(8, seed=seed)

@@ -80,7 +80,8 @@ class Controls:
         history, doubted = step.history, _doubted(step)
         idle = [server for server in servers if _may_be_asked(step, server)]
         untried = [s for s in idle if s.healthy and s not in history.avoided and s not in doubted]
-        if len(servers) <= MAX_CRASHES or not untried:
+        elsewhere = sum(model.servers_elsewhere for model in {server.model for server in servers})
+        if len(servers) + elsewhere <= MAX_CRASHES or not untried:
             return []
         asked = [server for server in idle if server in doubted]
         is_running_out = history.spent >= MAX_FAILURES - LAST_ATTEMPTS and not history.has_searched
