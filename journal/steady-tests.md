@@ -46,6 +46,12 @@ Three spoilers chose their victim by the run's speed, such as "a job from the la
 **A documented refusal in a test's set-up.** A node refuses background work at its first lateness. `Machines.call` now waits out that one refusal.
 Repeating every `busy` there would have hidden the refusals that many tests are about.
 
+**A real bug that depended on a draw.** A job that kills engines cost five servers, not four, in 5 of 16 runs. Ten servers are dealt as 4, 3 and 3, and it failed on the holder of four.
+That router took its share for a pool too small for control requests. It now counts the other routers' servers too, and 24 of 24 runs pass.
+
+**One seed, with a bound inside the noise.** A test allowed a higher limit on rounds 0.03 more misses, and an unrelated change to the router moved its one seed from 0.015 to 0.048.
+Over 16 seeds the mean was 0.011 before that change and 0.014 after, with a standard deviation of 0.023. The test now puts the same bound on that mean.
+
 **The guard against hangs.** One test passed the default 240 s, and one took 212 s. Nine tests or files now have 600 s, which also starts them first.
 
 **A port that was claimed on one address and used on all.** One test did so.
@@ -69,6 +75,8 @@ A node's imports take 0.8 s of CPU, and a full run starts about 4,000 such proce
 
 - These failed only at four to six times the usual crowding, and were not changed: the story run with two of its spoilers, the planted bug `early-acknowledgement`,
   `test_a_rolling_restart_under_load_costs_nothing` (its scripted server stalled for 2 s) and `test_the_busy_tenant_gives_way[uploads-n1]`.
+- A router that holds only two servers lets such a job kill 7 of 10, on a virtual clock with a stand-in for the dealer. To see it, give `test_it_costs_four_though_its_router_holds_only_a_share_of_the_servers` a share of 2.
+  The likely cause is that its first control requests all fail, after which it asks no more. It was not tried on real nodes.
 - One or two runs of a test say little about a failure that comes once in fifty.
 - The tests still have some 500 fixed sleeps. None failed here.
 - We did not pin workers to cores. That would make a test independent of its neighbours, but a cluster of several nodes would lose its bursts.

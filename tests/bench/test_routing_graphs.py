@@ -2,6 +2,8 @@
 
 from statistics import fmean
 
+import pytest
+
 from keelhaul.sim.world.random_worlds import random_world
 from keelhaul_bench.routing.cases import Case
 from keelhaul_bench.routing.graphs import SHAPES, GraphEngine, with_shape
@@ -10,11 +12,11 @@ from keelhaul_bench.routing.summary import run_and_summarise
 from keelhaul_bench.routing.trial import Pool, Trial
 
 
-def run(shape, form):
+def run(shape, form, seed=1):
     """The world has tight deadlines."""
     pool = Pool(Ground(with_shape(random_world(11), SHAPES[shape])), 1 / 40)
     case = Case(measured_s=400 / (0.4 * pool.capacity), load=0.4)
-    engine = GraphEngine(Trial(pool, case), SHAPES[shape].forms[form])
+    engine = GraphEngine(Trial(pool, case, seed), SHAPES[shape].forms[form])
     return run_and_summarise(engine), engine.done
 
 
@@ -24,6 +26,9 @@ def test_a_step_off_the_longest_path_spends_its_slack_on_stronger_models():
     assert off_path > on_path + 0.2
 
 
+@pytest.mark.timeout(600)
 def test_a_higher_limit_on_rounds_neither_hurries_a_loop_nor_adds_misses():
-    (low, _), (high, _) = run("loop", "max 3"), run("loop", "max 16")
-    assert high.miss < low.miss + 0.03 and high.mean_s > 0.9 * low.mean_s and not high.refused
+    """With one seed, the difference in misses has a standard deviation of 0.023."""
+    pairs = [[run("loop", form, seed)[0] for form in ("max 3", "max 16")] for seed in range(1, 17)]
+    assert fmean(high.miss - low.miss for low, high in pairs) < 0.03
+    assert all(high.mean_s > 0.9 * low.mean_s and not high.refused for low, high in pairs)
