@@ -4,6 +4,8 @@ import os
 import shlex
 import subprocess
 import sysconfig
+import zlib
+from pathlib import Path
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
@@ -15,6 +17,9 @@ class CompileModule(BuildHookInterface):
     def initialize(self, version, build_data):
         compiler = shlex.split(os.environ.get("CC", "cc"))
         options = ["-O2", "-shared", "-fPIC", "-I", sysconfig.get_path("include")]
+        options.append(f"-DSOURCE_CRC={zlib.crc32(Path(self.root, SOURCE).read_bytes())}")
+        # If the compiler fails, an older module must not stay in use.
+        Path(self.root, MODULE).unlink(missing_ok=True)
         try:
             subprocess.run([*compiler, *options, SOURCE, "-o", MODULE], cwd=self.root, check=True)
         except (OSError, subprocess.CalledProcessError) as error:

@@ -4,6 +4,7 @@ import importlib.util
 import json
 import os
 import random
+import runpy
 import shutil
 import socket
 import subprocess
@@ -209,6 +210,15 @@ def test_python_hears_of_a_fast_sender():
     while skimmer.feed(chunk, 1.0) is None:
         assert skimmer.chars <= inlet.HIGH_WATER_BYTES
     assert skimmer.chars > inlet.HIGH_WATER_BYTES
+
+
+def test_a_module_from_an_older_source_is_refused_with_the_remedy(tmp_path):
+    copy = Path(shutil.copy(inlet.__file__, tmp_path))
+    source = Path(shutil.copy(Path(inlet.__file__).with_name("_inlet.c"), tmp_path))
+    assert runpy.run_path(str(copy))["IS_NATIVE"]
+    source.write_bytes(source.read_bytes() + b"// A later change.\n")
+    with pytest.raises(ImportError, match="Run `make install`"):
+        runpy.run_path(str(copy))
 
 
 def test_it_stays_within_its_memory(tmp_path):

@@ -15,6 +15,11 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+// The build gives this file's checksum, by which `inlet.py` notices a module that is out of date.
+#ifndef SOURCE_CRC
+#define SOURCE_CRC 0
+#endif
+
 // Python is called once this much is held, so that it can enforce its limits on a fast sender.
 enum { HIGH_WATER_BYTES = 64 << 10 };
 // An event for a client has at most this many bytes. Longer ones are left to Python.
@@ -381,7 +386,9 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_inlet", .m_s
 
 PyMODINIT_FUNC PyInit__inlet(void) {
     PyObject *module = PyModule_Create(&definition), *type = PyType_FromSpec(&spec);
-    if (!module || !type || PyModule_AddObjectRef(module, "Inlet", type)) Py_CLEAR(module);
+    if (!module || !type || PyModule_AddObjectRef(module, "Inlet", type) ||
+        PyModule_AddIntMacro(module, SOURCE_CRC))
+        Py_CLEAR(module);
     Py_XDECREF(type);
     return module;
 }

@@ -8,6 +8,8 @@ An inlet may take as little as it likes, so `PlainInlet` takes nothing and gives
 """
 
 import os
+import zlib
+from pathlib import Path
 
 HIGH_WATER_BYTES = 64 << 10
 READ_BYTES = 256 << 10
@@ -70,5 +72,12 @@ try:
     from keelhaul.backends._inlet import Inlet as Inlet
 except ImportError:
     Inlet = PlainInlet  # type: ignore[misc]
+else:
+    from keelhaul.backends import _inlet
+
+    # In a clone, a pull changes the source and leaves the compiled module as it was.
+    _source = Path(__file__).with_name("_inlet.c")
+    if getattr(_inlet, "SOURCE_CRC", None) != zlib.crc32(_source.read_bytes()):
+        raise ImportError(f"{_source} has changed since it was compiled. Run `make install`.")
 
 IS_NATIVE = Inlet is not PlainInlet
