@@ -60,6 +60,7 @@ async def test_null_is_the_same_as_leaving_a_field_out(api, field):
         ({"steps": [{"min_model": "huge"}]}, "`steps[0].min_model` is 'huge', but the models are"),
         ({"prefer": "fast"}, "The values are: ['balanced', 'quality', 'speed']."),
         ({"input": 5}, "`input`"),
+        ({"tags": ["a\0", "\0file"]}, "`tags[1]` cannot begin with a NUL character."),
         ({"timeout_s": -1}, "`timeout_s`"),
         ({"metadata": json.loads('{"a":' * 64 + "1" + "}" * 64)}, "64 levels"),
     ],

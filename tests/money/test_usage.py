@@ -101,5 +101,6 @@ def test_the_totals_are_each_tenants_own_and_outlast_jobs_and_nodes(tmp_path):
         rows = list(csv.DictReader(site.run("usage", "--csv", *remote).stdout.splitlines()))
         assert {row["tenant"] for row in rows} == {"acme", "zeta", f"'{FORMULA.tenant}"}
         assert "acme" in site.run("usage", *remote).stdout
-        assert "acme" not in site.run("usage", "--to", "2020-01-01", *remote).stdout
+        long_ago = "--from", "2020-01-01", "--to", "2020-01-01"
+        assert "acme" not in site.run("usage", *long_ago, *remote).stdout
         assert site.call("n1", "/v1/usage?first_day=Tuesday")[0] == 400

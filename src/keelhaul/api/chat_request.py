@@ -26,7 +26,7 @@ from keelhaul.jobs.request import (
 )
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
 from keelhaul.jobs.steps import follows_every_wait, runs_once, stand_ins
-from keelhaul.jobs.tool_choice import ToolChoice
+from keelhaul.jobs.tool_choice import ToolChoice, name_of
 
 _TYPED_OPTIONS = ("temperature", "top_p", "stop", "seed", "presence_penalty", "frequency_penalty")
 _TOOL_OPTIONS = ("tool_choice", "parallel_tool_calls")
@@ -168,6 +168,9 @@ def _step_fields(chat: ChatRequest, workflow: Workflow) -> dict[str, Any]:
     }
     fields = {name: value for name, value in options.items() if value}
     if chat.tools:
+        mode, names = ToolChoice.of(chat.tool_choice)
+        if mode == "required" and names and names.isdisjoint(map(name_of, chat.tools)):
+            raise invalid(f"`tool_choice` names {min(names)[:80]!r}, which is not in `tools`.")
         fields |= _given(chat, ("tools", *_TOOL_OPTIONS))
     elif workflow.output_step.tools:
         fields |= _given(chat, _TOOL_OPTIONS)

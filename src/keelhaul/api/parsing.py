@@ -4,6 +4,7 @@ import codecs
 import difflib
 import gc
 import re
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 from urllib.parse import unquote_to_bytes
@@ -139,7 +140,8 @@ def decode_body(body: bytes, shape: type[T], marks: int | None = None) -> T:
 def decode_query(query: Mapping[str, str], shape: type[T]) -> T:
     fields = dict(query)
     if len(fields) < len(query):
-        raise Problem(400, "invalid_request", "The query gives a parameter twice.")
+        repeated, _ = Counter(name for name, _ in query.items()).most_common(1)[0]
+        raise Problem(400, "invalid_request", f"The query gives `{repeated[:80]}` twice.")
     try:
         return msgspec.convert(fields, shape, strict=False)
     except msgspec.ValidationError as error:
@@ -160,8 +162,10 @@ def explain(error: msgspec.ValidationError, shape: type) -> str:
     if missing := _MISSING.fullmatch(complaint):
         return f"`{parent}{missing[1]}` is required."
     subject = f"`{path}`" if path else "The body"
-    if "matching regex" in complaint and path in ("cursor", "through"):
+    if "matching regex" in complaint and path in ("cursor", "through", "after"):
         return f"{subject} was cut or changed. Send it just as it came."
+    if "matching regex" in complaint and path.startswith("tags["):
+        return f"{subject} cannot begin with a NUL character."
     wrong = f"{subject} is wrong. {complaint[:200]}."
     if complaint.startswith("Invalid enum value") and (
         values := getattr(_type_at(shape, path), "values", ())

@@ -38,7 +38,8 @@ def json(value: object) -> web.Response:
 
 
 def refusal(problem: Problem) -> web.Response:
-    status, detail = problem.status, problem.detail
+    # It may quote a header, whose bytes need not be UTF-8.
+    status, detail = problem.status, problem.detail.encode(errors="replace").decode()
     error = JobError(problem.code, detail)
     details = ProblemDetails(
         "about:blank",

@@ -193,6 +193,8 @@ def as_chat(
         "tool_choice": chat_choice(request.tool_choice, request.tools),
         "response_format": _response_format(request.text.format if request.text else None),
     }
+    if not (request.input or chat["messages"] or request.previous_response_id):
+        raise invalid("`input` is empty.")
     if request.reasoning and request.reasoning.effort:
         chat["reasoning_effort"] = request.reasoning.effort
     if _shows_reasoning(given):
@@ -315,7 +317,12 @@ def _part(part: _Part) -> _Fields:
 def _response_format(flat: _Fields | None) -> _Fields | None:
     if flat is None or flat.get("type") == "text":
         return None
-    if flat.get("type") == "json_schema":
+    # A server may know more types than OpenAI does.
+    if not isinstance(flat.get("type"), str):
+        raise invalid("`text.format.type` must be a name, such as `json_schema` or `json_object`.")
+    if flat["type"] == "json_schema":
+        if "schema" not in flat:
+            raise invalid("`text.format.schema` is required. Put it and `name` beside `type`.")
         return {"type": "json_schema", "json_schema": _without_type(flat)}
     return flat
 

@@ -15,6 +15,7 @@ from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call
 from keelhaul.api.parsing import decode_query
 from keelhaul.api.shapes import EndedQuery, Report, ReportQuery, UsagePage, UsageQuery
+from keelhaul.jobs.problem import invalid
 
 # How long a page looks for one tenant's jobs among the others', before it comes back empty.
 _SEARCH_S = 2.0
@@ -73,6 +74,8 @@ async def usage(call: Call) -> web.Response:
     tenant = acting_for(call.tenant, query.tenant or None)
     first_day = query.first_day or (datetime.now(UTC) - timedelta(seconds=query.since_s)).date()
     days = first_day, query.last_day or date.max
+    if first_day > days[1]:
+        raise invalid(f"`last_day` is before `first_day`, {first_day}. Name an earlier first day.")
     with call.until_hang_up():
         rows = await call.service.usage(tenant, *days, is_for_tenant=call.tenant is not None)
     return replies.json(UsagePage(rows))

@@ -38,6 +38,8 @@ from keelhaul.jobs.request import (
 from keelhaul.jobs.trials import Trial
 
 Ignored = Annotated[Any, Meta(description="Accepted and dropped.")]
+# The hidden tags of sessions, files and batches begin with NUL.
+_OwnTag = Annotated[Tag, Meta(pattern=r"^[^\x00]")]
 Detail = Literal["auto", "low", "high", "original"]
 
 
@@ -204,7 +206,7 @@ class JobBody(JobFields, frozen=True, forbid_unknown_fields=True):
     timeout_s: Seconds | None = None
     messages: Messages | None = None
     prompt_cache_key: Label | None = None
-    tags: Annotated[tuple[Tag, ...], Meta(max_length=MAX_TAGS)] = ()
+    tags: Annotated[tuple[_OwnTag, ...], Meta(max_length=MAX_TAGS)] = ()
     output_from: Label | None = None
 
 

@@ -216,14 +216,11 @@ def test_erasing_a_files_tag_erases_all_that_its_batches_made(site, last):
     assert refusal(client.files.content, file.id)[0] == 404
 
 
-def test_a_job_that_poses_as_a_file_cannot_have_another_tenants_job_erased(site):
-    victim, tag = site.finish("Why?", ACME, wait_s=60), uuid.uuid4().hex
-    heading = {"filename": tag, "purpose": "batch", "bytes": 1, "lines": 1, "begun_at": 0}
-    site.finish(victim["id"], OPERATOR, wait_s=60, tenant="x", tags=["\0file"], metadata=heading)
-    files = at(site, key=OPERATOR).files
-    (posing,) = files.list(extra_query={"tenant": "x"})
-    assert files.delete(posing.id).deleted
-    assert site.call("n1", f"/v1/jobs/{victim['id']}")[0] == 200
+def test_a_job_cannot_pose_as_a_file(site):
+    heading = {"filename": "a", "purpose": "batch", "bytes": 1, "lines": 1, "begun_at": 0}
+    status, problem = site.send("Why?", OPERATOR, tenant="x", tags=["\0file"], metadata=heading)
+    assert status == 422 and "`tags[0]`" in problem["detail"]
+    assert not list(at(site, key=OPERATOR).files.list(extra_query={"tenant": "x"}))
 
 
 def test_a_feeder_that_wakes_after_an_erasure_brings_nothing_back(tmp_path):
