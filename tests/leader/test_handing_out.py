@@ -262,6 +262,16 @@ def test_an_executor_with_cpu_to_spare_economizes_while_its_leader_refuses_jobs(
     assert told == [True, False]
 
 
+def test_one_refusing_leader_of_four_does_not_cost_the_whole_pool_its_second_drafts(partition):
+    executor, told = partition.add_executor(), []
+    executor.router.economize = told.append
+    for refusing in range(4):
+        for number in range(4):
+            executor.attachments[number].economizes = number < refusing
+        executor.note_load(LoadSignal())
+    assert told == [False, False, True, True]
+
+
 def test_a_job_is_overdue_under_any_leader_unless_it_waits_for_its_client(partition):
     executor = partition.add_executor()
     partition.submit(deadline_s=1, timeout_s=600, open=True)

@@ -178,7 +178,7 @@ class ExecutorHost:
                 while True:
                     then, now, cpu_before_s, cpu_s = now, self._now(), cpu_s, time.process_time()
                     self.core.note_load(self.load, (cpu_s - cpu_before_s) / max(now - then, TICK_S))
-                    self._outputs.is_refusing = self.core.economizes
+                    self._outputs.is_refusing = self.core.refusing_share > 0
                     if self.grades_end_at is not None:
                         self.core.router.end_grades_by(self.grades_end_at())
                     self.core.tick(now)
