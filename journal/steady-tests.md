@@ -68,6 +68,7 @@ Over 16 seeds the mean was 0.011 before that change and 0.014 after, with a stan
 
 We had guessed that the heavy tests fill the machine. They mostly wait, and use a third of it. No test is pinned to cores, though the Makefile said that each gets three.
 So the heavy tests now have 14 and 20 workers in place of 10 and 16, and the slow ones 24 in place of 28. The idle tests ended with 90 s of one long test, which now starts first.
+The next full run took 1,178 s in place of 1,578: 104 s for the quick tests, 337 for the slow and 605 for the heavy, which all passed. The machine was also quieter, so not all of that gain is ours.
 
 A node's imports take 0.8 s of CPU, and a full run starts about 4,000 such processes. Turning the collector off for them saves an eighth of that, so we left it.
 
