@@ -53,7 +53,7 @@ This one read every change to an existing test or chaos check from `6da77925` to
 
 ### Routing tests whose workloads changed in `30dd03f4`
 
-Each old form of the first four rows fails on today's router. Each fault was planted in a copy of the source, and the new form failed.
+The old tests of the first four rows fail on today's router. Each fault was planted in a copy of the source, and the new form failed.
 
 | test | Was the old one wrong? | planted fault |
 | --- | --- | --- |
@@ -77,7 +77,7 @@ The new router refuses them with "takes shorter jobs first", though none is shor
 | Three spoilers choose other victims, and the planted wall-clock time-out steps every clock | The same checks must fire. The scenario only gained a step. These were read and not run. |
 
 In the plan `reloads`, `large` is three quarters full for 34 to 48 s of each run, which is about as long as its load lasts. So throughout that plan a job with a limit of 30 s or less may be told that it would queue, and any step of `large` may stand still for 30 s.
-The five refusals in the 36 records were all of jobs that could use any model, while `small` and `medium` were never three quarters full. Their cause was not traced.
+The five refusals in the 36 records were of three graphs with `for_each` and a time-out of 3 s. They could use any model, and `small` and `medium` were never three quarters full. Their cause was not traced.
 One router's share of the slots may have been full, or admission may be at fault. Narrowing the excuse to the job's own models would fail those runs, so the cause must be found first.
 
 ### Other tests
