@@ -88,3 +88,8 @@ One router's share of the slots may have been full, or admission may be at fault
 - Two cases that expected no stem after reasoning now expect one, since that is a new feature. Three new cases hold its limits.
 - The spread of homes is tested on `Homes` and not through the placer, with the same tolerance.
 - The other changes are longer guards against hangs, new names, new arguments and added cases.
+
+### Two changes that came after those
+
+- A limit on rounds is judged by the mean of 16 seeds, and not by one (`469d9e63`). With a router that expects every allowed round, the first four seeds add 0.05 to 0.10 to the misses, against a bound of 0.03. The test now takes about 85 s of CPU.
+- A job can no longer pose as a file, so its test stopped reaching the guard that keeps a job's ids within its tenant (`2d325e0c`). A job can still pose as a batch, which needs no tag. A new test does that, and fails without the guard.

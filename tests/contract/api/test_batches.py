@@ -2,6 +2,7 @@
 
 import codecs
 import json
+import struct
 import threading
 import uuid
 
@@ -221,6 +222,17 @@ def test_a_job_cannot_pose_as_a_file(site):
     status, problem = site.send("Why?", OPERATOR, tenant="x", tags=["\0file"], metadata=heading)
     assert status == 422 and "`tags[0]`" in problem["detail"]
     assert not list(at(site, key=OPERATOR).files.list(extra_query={"tenant": "x"}))
+
+
+def test_a_job_that_poses_as_a_batch_cannot_have_another_tenants_job_cancelled(site):
+    victim = site.send("Why?", ACME, open=True)[1]["id"]
+    order = {"input_file_id": "a", "endpoint": CHAT, "metadata": None, "lines": 1, "expires_at": 0}
+    fields = {"tenant": "y", "metadata": order | {"switch": victim}}
+    posing = site.call("n1", "/v1/jobs", {"input": "", "steps": [{"output": "{}"}], **fields})[1]
+    name = posing["id"].replace("job_", "batch_") + struct.pack(">d", posing["created_at"]).hex()
+    assert at(site, key=OPERATOR).batches.cancel(name).id == name
+    assert site.call("n1", f"/v1/jobs/{victim}")[1]["error"] is None
+    assert site.call("n1", f"/v1/jobs/{victim}/cancel", method="POST")[0] == 200
 
 
 def test_a_feeder_that_wakes_after_an_erasure_brings_nothing_back(tmp_path):
