@@ -18,12 +18,15 @@ class CompileModule(BuildHookInterface):
         compiler = shlex.split(os.environ.get("CC", "cc"))
         options = ["-O2", "-shared", "-fPIC", "-I", sysconfig.get_path("include")]
         options.append(f"-DSOURCE_CRC={zlib.crc32(Path(self.root, SOURCE).read_bytes())}")
-        # If the compiler fails, an older module must not stay in use.
-        Path(self.root, MODULE).unlink(missing_ok=True)
+        # A node that starts from this folder meanwhile must find a whole module.
+        module, draft = Path(self.root, MODULE), Path(self.root, f"_inlet.{os.getpid()}.so")
         try:
-            subprocess.run([*compiler, *options, SOURCE, "-o", MODULE], cwd=self.root, check=True)
+            subprocess.run([*compiler, *options, SOURCE, "-o", draft], cwd=self.root, check=True)
         except (OSError, subprocess.CalledProcessError) as error:
+            # An older module must not stay in use.
+            module.unlink(missing_ok=True)
             self.app.display_warning(f"Streams will be read without the module in C: {error}")
         else:
+            draft.replace(module)
             build_data.update(pure_python=False, infer_tag=True)
             build_data["artifacts"].append(MODULE)
