@@ -25,7 +25,7 @@ These were ruled out by reading the code, and not built.
 
 | option | why not |
 | --- | --- |
-| Cancelling by an append to the record | An append is refused while the tenant is over its quota, which is when a cancel is most wanted. |
+| Cancelling by an append to the record | An append can be refused, as on a full disk, and a cancel cannot. |
 | Feeding a window of lines at a time | One line that waits for a model would hold up the rest. Background jobs already queue cheaply, under a limit on memory. |
 | Counting by tag at each poll | Each poll would list 50,000 jobs. |
 | Writing output as lines end | Its first pieces would expire up to a day before the batch's. |
@@ -52,6 +52,28 @@ The tester also had an operator delete a job that posed as a file, and listed an
 
 With a node paused, three of eight erasures took about 48 s in place of 5 s, all after the batch had ended. Twelve tries with more logging did not repeat that, but showed that a fence's 250 submits at once were refused for lack of CPU. They now go 25 at a time. That this was the cause is a guess.
 
+## Answers that expired behind a quota
+
+At first the layer's own jobs were admitted like any of the tenant's, and the manual said that a batch's end waits for the quota. That was thought to cost only time.
+The tester showed that it loses data. Accepted jobs keep a tenant over its quota for as long as its backlog lasts, and meanwhile retention takes the answers.
+
+| with `retention_s = 120`, one run each | before | after |
+| --- | --- | --- |
+| A batch of 100 lines expires over its quota | 16 of 63 answers lost | none of 70 lost |
+| All 8 lines are answered, and other jobs keep the tenant over its quota | `failed`, with no output | `completed`, with all 8 |
+
+Everything that can refuse the feeder was then listed.
+
+| refusal | now |
+| --- | --- |
+| The quota | The leader applies it only to a job or an append that may use tokens, whoever sends it. An upload and a new batch ask for it themselves. |
+| A spent budget | It never applied to steps with a fixed `output`. It holds lines until the window ends, and the output is then written. In one run, all 39 answers that the budget paid for were in it. |
+| The room for background jobs, and a leader's spare CPU | Either can be lacking for hours. The record, gates, fences and output have a hidden tag that passes both. |
+| A process's memory of recent refusals | It is kept by sender, and jobs with that tag are a sender of their own. |
+| A full disk, a congested log, a process whose reads are at risk | These still refuse. The copy itself needs the disk and the reads. |
+
+Letting every job that calls no model pass the limits on room and CPU was ruled out, since any tenant could then fill the memory. No client can give the tag. The feeder ends each such job as soon as it is saved, and a record needs a switch, which is admitted like any background job.
+
 ## What it costs
 
 Three nodes with two partitions, the official client and a model server that answers at once all shared two cores. Each figure is from one run.
@@ -71,5 +93,5 @@ Through nginx, an upload of 83 MB succeeded while a node was killed, in both of 
 ## What is left
 
 - A line that a quota or budget refuses holds up the lines after it.
-- A batch cannot end, or be erased, while its tenant is over its quota, since its notes and output are jobs too.
+- Answers are copied only at a batch's end. They are lost if the cluster is down, has no disk or serves no reads from the end of the window until they expire, which is at least 15 minutes later under the default retention.
 - Lists and the feed show the layer's own jobs, most of them as cancelled.

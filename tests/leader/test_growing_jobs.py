@@ -14,7 +14,7 @@ from keelhaul.jobs.ledger import Ledger, held_bytes, is_waiting, open_steps
 from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Appended
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.request import BOOKKEEPING_TAG, StepRequest
 from keelhaul.peers.requests import Accept, AddSteps
 
 LIMIT = 2_000_000
@@ -32,13 +32,14 @@ class Sessions(LoneLeader):
         self.ledger = self.replica.shards[0].ledger
         self.most_bytes = 0
 
-    async def begin(self, tenant, priority="normal"):
+    async def begin(self, tenant, priority="normal", tags=()):
         """None if it is refused."""
         record = self.record(
             TEXT, 1, tenant, StepRequest(output="hi"), open=True, priority=priority
         )
         is_background = priority == "background"
         record = replace(record, timeout_s=9e5, open_steps=1, is_background=is_background)
+        record = replace(record, tags=tags)
         return record if await self._is_taken(Accept(0, record, False)) else None
 
     async def fill(self, tenants, priority="normal"):
@@ -92,6 +93,17 @@ async def test_sessions_that_outgrow_a_limit_all_finish(sessions, monkeypatch, l
     assert len(jobs) > 50
     assert not await sessions.take_turns(jobs, steps=4)
     assert sessions.most_bytes < 1.35 * LIMIT
+
+
+async def test_only_the_disk_holds_bookkeeping_back(sessions, monkeypatch):
+    monkeypatch.setattr(controller, "_BACKGROUND_BYTES", LIMIT)
+    await sessions.fill("a", "background")
+    monkeypatch.setattr(controller.Controller, "is_refusing", True)
+    assert not await sessions.begin("b", "background")
+    record = await sessions.begin("a", "background", (BOOKKEEPING_TAG,))
+    assert record and await sessions.append(record)
+    sessions.disk_trouble = "The disks are full."
+    assert not await sessions.begin("a", "background", (BOOKKEEPING_TAG,))
 
 
 async def test_sessions_that_outgrow_the_limit_on_packed_text_all_finish(sessions, monkeypatch):

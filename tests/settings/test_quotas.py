@@ -39,9 +39,11 @@ def answer(body):
 
 
 def is_refused(machines, machine):
-    """The job that this tries uses no token."""
-    probe = {"input": "x", "steps": [{"output": "y"}], "tenant": "acme"}
+    """The job that this tries uses no token, since its model's step is skipped."""
+    skipped = {"skip_if": {"step": "given", "starts_with": "y", "use": "given"}}
+    probe = {"input": "x", "steps": [{"name": "given", "output": "y"}, skipped], "tenant": "acme"}
     status, reply = machines.call(machine, "/v1/jobs", probe)
+    assert status != 422, reply
     return (status, reply.get("code")) == (429, "quota_exceeded")
 
 

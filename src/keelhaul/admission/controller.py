@@ -140,6 +140,14 @@ def _may_grow(held: float, used: float, part: float) -> bool:
 
 
 _NEW_JOB = Demand()
+_TOO_MUCH_TEXT = "Too much text is already in flight."
+
+
+def bookkeeping_refusal(storage: Storage) -> Refusal | None:
+    """Such a job saves answers that would expire, so it waits for no backlog and no spare CPU."""
+    if storage.trouble:
+        return Refusal(storage.trouble, 10.0)
+    return Refusal(_TOO_MUCH_TEXT, 2.0) if storage.is_congested else None
 
 
 class Controller:
@@ -198,7 +206,7 @@ class Controller:
             return Refusal(storage.trouble, 10.0)
         is_new = demand.standing is None
         if storage.is_congested or (is_new and storage.packed_bytes >= _PACKED_BYTES):
-            return Refusal("Too much text is already in flight.", 2.0)
+            return Refusal(_TOO_MUCH_TEXT, 2.0)
         held, used, most_held = (n / _BACKGROUND_BYTES for n in (own_bytes, all_bytes, most_bytes))
         if (tenant, True) in self._yielding_s:
             demand = demand._replace(yields=True)
@@ -271,7 +279,7 @@ class Controller:
             if held < _LITTLE and total and little < _KEPT_FOR_LITTLE:
                 return None
         if storage.is_congested or not demand.fits(0.0, used):
-            return Refusal("Too much text is already in flight.", 2.0)
+            return Refusal(_TOO_MUCH_TEXT, 2.0)
         return Refusal("Too much text of this tenant's is in flight.", 2.0, over_share=True)
 
     def _cpu_refusal(self, tenant: str, demand: Demand) -> Refusal | None:

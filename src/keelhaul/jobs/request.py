@@ -33,6 +33,8 @@ LONGEST_DEFAULT_S = 6 * 3600.0
 BACKGROUND_TIMEOUT_S = 86_400.0
 DEFAULT_TENANT = "default"
 DEFAULT_KIND = "step"
+# For a small job by which Keelhaul itself sees accepted work to its end. No client can give it.
+BOOKKEEPING_TAG = "\0bookkeeping"
 
 Label = Annotated[str, Meta(max_length=MAX_LABEL_CHARS)]
 Tag = Annotated[str, Meta(min_length=1, max_length=MAX_TAG_CHARS)]
@@ -142,6 +144,11 @@ class StepShownImages(StepRequest, frozen=True):
 
     It has no field of its own, so it is stored and shown as the step that the client sent.
     """
+
+
+def may_use_tokens(steps: Sequence[StepRequest]) -> bool:
+    """A tool's result counts, since it is sent only for a model to read."""
+    return any(step.output is None or step.tool_call_id is not None for step in steps)
 
 
 class _Named(Protocol):

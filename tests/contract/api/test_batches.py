@@ -293,17 +293,38 @@ def test_a_batch_that_waits_for_its_turn_can_be_cancelled(site):
         assert {ended(client, each).status for each in some} == {"cancelled"}
 
 
-def test_a_tenant_that_is_over_its_quota_can_still_cancel(tmp_path):
+def test_a_quota_holds_back_neither_a_batchs_end_nor_its_erasure(tmp_path):
     with Site(tmp_path, answer=grader, models=MODELS) as site:
         site.form(["n1"], tenants=(Tenant("acme", tokens_per_minute=90),))
-        client = at(site).with_options(max_retries=0)
-        file = upload(at(site), line("slow", "Hang."))
-        batch = begin(at(site), file)
-        assert within(30, lambda: site.send("Why?", ACME)[1].get("code") == "quota_exceeded")
-        assert refusal(upload, client, line("a"))[0] == refusal(begin, client, file)[0] == 429
-        assert client.batches.cancel(batch.id).status == "cancelling"
-        site.apply(tenants=())
-        assert codes(client, ended(client, batch)) == [("slow", "batch_cancelled")]
+        client = at(site)
+        begin(client, upload(client, line("slow", "Hang."), tags="pupil"))
+        file = upload(client, b"\n".join([line("quick"), line("slow", "Hang.")]))
+        batch = begin(client, file)
+        assert has_counted(client, batch, 1)
+
+        def is_over():
+            return site.send("Why?", ACME)[1].get("code") == "quota_exceeded"
+
+        assert within(30, is_over)
+        hasty = client.with_options(max_retries=0)
+        assert refusal(upload, hasty, line("a"))[0] == refusal(begin, hasty, file)[0] == 429
+        client.batches.cancel(batch.id)
+        batch = ended(client, batch)
+        assert answers(client, batch) == [("quick", "Graded quick")]
+        assert codes(client, batch) == [("slow", "batch_cancelled")]
+        erase(site, "n1", "pupil")
+        assert jobs(site, "tag=pupil") == []
+
+        def post(path, **body):
+            return site.call("n1", f"/v1/jobs{path}", body, headers=bearer(ACME))
+
+        # Only steps that call no model get past the quota.
+        given, asked = {"output": "Hello."}, {"instruction": "Go on."}
+        assert post("", input="Why?", steps=[given, asked])[0] == 429
+        steps = f"/{post('', input='Why?', steps=[given], open=True)[1]['id']}/steps"
+        assert post(steps, after=1, steps=[given])[0] < 300
+        assert post(steps, after=2, steps=[given, asked])[1]["code"] == "quota_exceeded"
+        assert is_over()
 
 
 @pytest.mark.heavy

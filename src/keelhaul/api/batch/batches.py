@@ -30,7 +30,7 @@ from keelhaul.api.session_headers import tags_of
 from keelhaul.api.submitting import all_rounds
 from keelhaul.jobs.problem import Problem, in_doubt, invalid, not_ended
 from keelhaul.jobs.repeated_requests import digest_body
-from keelhaul.jobs.request import DEFAULT_TENANT, MAX_TIMEOUT_S, Label
+from keelhaul.jobs.request import BOOKKEEPING_TAG, DEFAULT_TENANT, MAX_TIMEOUT_S, Label
 from keelhaul.jobs.sessions import is_session_tag
 from keelhaul.jobs.view import JobError, JobSummary
 
@@ -126,14 +126,16 @@ async def create(call: Call) -> web.Response:
             if problem.status >= 500 or not (job_id := key and await store.find(str(key), digest)):
                 raise
         if not job_id:
+            call.service.check_quota(head.tenant)
             tags = tuple(dict.fromkeys([*tags, *[t for t in head.tags if not is_session_tag(t)]]))
             own_key, expires_at = f"\nbatch\n{secrets.token_hex(16)}", time.time() + window_s
+            # The switch has no `BOOKKEEPING_TAG`, so that load can refuse a new batch.
             switch = note(SWITCH_WORKFLOW, tags, open=True, timeout_s=window_s)
             switch_id = await store.put(f"{own_key} switch", switch)
             wanted = asked.input_file_id, asked.endpoint, asked.metadata, head.metadata.lines
             record = note(
                 WORKFLOW,
-                (TAG, use_tag(asked.input_file_id), *tags),
+                (TAG, BOOKKEEPING_TAG, use_tag(asked.input_file_id), *tags),
                 steps=(Progress().as_step(),),
                 open=True,
                 timeout_s=MAX_TIMEOUT_S,

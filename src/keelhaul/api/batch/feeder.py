@@ -26,7 +26,7 @@ from keelhaul.api.call import Shared
 from keelhaul.eventloop.cpu_queue import BYTE_S, Payer
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.request import BOOKKEEPING_TAG, JobRequest
 from keelhaul.jobs.sessions import is_session_tag
 from keelhaul.jobs.view import JobError
 
@@ -216,7 +216,7 @@ class _Feeder:
         if (stop := await self._record.stop(self._store)) == "erased":
             raise Problem(404, "not_found", "Part of the batch was erased.")
         if stop is not None and self._stop is None:
-            # A quota may hold the fence up, but not the first of these.
+            # A full disk may hold the fence up, but not the first of these.
             await self._store.cancel_tag(self._id)
             self._reach = await self._fences.stop_lines()
             await self._store.cancel_tag(self._id)
@@ -248,7 +248,8 @@ class _Feeder:
         if (noted := (await Record.read(self._store, self._job_id)).progress).ending is not None:
             return noted
         await self._read_switch()
-        writers = [FileWriter(self._store, key, self._tags) for key in self._fences.file_keys(copy)]
+        tags = *self._tags, BOOKKEEPING_TAG
+        writers = [FileWriter(self._store, key, tags) for key in self._fences.file_keys(copy)]
         errors, output = writers
         counts = [0, 0]
         for some in _in_groups(self._lines):

@@ -2,7 +2,7 @@
 
 The **record** holds what was asked, and gains a step for each note of progress. It is cancelled
 once the batch needs no more work. The **switch** ends when the batch is cancelled or expires.
-That is a job of its own because a cancel, unlike an append, is never refused for load or quota.
+That is a job of its own because a cancel, unlike an append, is never refused for lack of disk.
 """
 
 from dataclasses import dataclass

@@ -14,7 +14,7 @@ import msgspec
 from keelhaul.api.service import Service
 from keelhaul.eventloop.request_context import PATIENCE_S, RELAY_S, RequestContext
 from keelhaul.jobs.problem import FIND_ONLY, TURNED_AWAY, Problem
-from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.request import BOOKKEEPING_TAG, JobRequest, StepRequest
 from keelhaul.jobs.view import JobError, JobSummary, ListedStatus, Rendered
 
 _T = TypeVar("_T")
@@ -152,14 +152,15 @@ class Store:
             return await self.submit_once(key, note("", (), body_digest=digest), FIND_ONLY)
         except Problem as problem:
             # Each of these says that no job has the key.
-            if problem.code not in ("key_ended", "busy", "quota_exceeded"):
+            if problem.code not in ("key_ended", "busy"):
                 raise
         return None
 
     async def take(self, key: str, owner: str) -> bool:
         """Uses the key up with an empty job. False if another owner or a real job has had it."""
+        mark = note(_MARK, (BOOKKEEPING_TAG,), owner, body_digest=owner.encode())
         try:
-            job_id = await self.put(key, note(_MARK, (), owner, body_digest=owner.encode()))
+            job_id = await self.put(key, mark)
         except Problem as problem:
             if problem.code not in ("key_reused", "key_ended"):
                 raise

@@ -11,7 +11,7 @@ from typing import Literal, NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.admission.controller import Controller, Demand, Storage
+from keelhaul.admission.controller import Controller, Demand, Storage, bookkeeping_refusal
 from keelhaul.consensus.limits import TICK_S
 from keelhaul.consensus.replica import Replica
 from keelhaul.eventloop.soon import once_a_turn
@@ -52,6 +52,7 @@ from keelhaul.jobs.records import (
     Place,
     Verdict,
 )
+from keelhaul.jobs.request import BOOKKEEPING_TAG
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.sizes import MAX_OBJECT_BYTES, too_many_values
 from keelhaul.jobs.spans import Unsettled
@@ -423,7 +424,8 @@ class LeaderRequests:
         if isinstance(request, AddSteps):
             if isinstance(request.record, Answered):
                 return self._answer_calls(request.record, job)
-            return self._append(request.record, history_of(job) if isinstance(job, Row) else job)
+            history = history_of(job) if isinstance(job, Row) else job
+            return self._append(request.record, history, may_use_tokens=request.may_use_tokens)
         if isinstance(request, Cancel):
             await self._cancel(request, term)
         elif not isinstance(job, Row):
@@ -450,7 +452,9 @@ class LeaderRequests:
             await asyncio.sleep(TICK_S)
             self._check(request.shard, term, NOT_LEADER)
 
-    def _append(self, record: Appended, history: list[Entry]) -> Problem | None:
+    def _append(
+        self, record: Appended, history: list[Entry], *, may_use_tokens: bool
+    ) -> Problem | None:
         """Propose the record, unless it repeats an earlier one or is refused."""
         steps = open_steps(history)
         for earlier in () if 0 < steps <= record.after else appends(history):
@@ -464,7 +468,7 @@ class LeaderRequests:
             appended = sum([each.object_bytes for each in (*appends(history), record)])
             if job.record.object_bytes + appended > MAX_OBJECT_BYTES:
                 return too_many_values()
-            if (problem := self._refusal_to_grow(job, record)) is not None:
+            if problem := self._refusal_to_grow(job, record, may_use_tokens=may_use_tokens):
                 return problem
         if not self._leader.append(self._now(), job, record):
             return conflict(f"The job has {steps} steps, not {record.after}.")
@@ -476,15 +480,17 @@ class LeaderRequests:
         is_next = isinstance(history, History) and len(history.answers) == record.after
         if job is None or job.ending or not is_next:
             return conflict("The job has changed.")
-        if (problem := self._refusal_to_grow(job, record)) is None:
+        if (problem := self._refusal_to_grow(job, record, may_use_tokens=True)) is None:
             self._leader.add_to(self._now(), job, record)
         return problem
 
-    def _refusal_to_grow(self, job: LiveJob, record: Addition) -> Problem | None:
+    def _refusal_to_grow(
+        self, job: LiveJob, record: Addition, *, may_use_tokens: bool
+    ) -> Problem | None:
         if job.request_bytes + unpacked_bytes(record) > MAX_JOB_BYTES:
             limit = f"{MAX_JOB_BYTES >> 20} MiB"
             return Problem(413, "too_large", f"The job would pass the size limit of {limit}.")
-        if (problem := self._quota_refusal(job.record.tenant)) is not None:
+        if may_use_tokens and (problem := self._quota_refusal(job.record.tenant)):
             return problem
         if refusal := self._append_refusal(job, record):
             tenant, is_background = job.record.tenant, job.record.is_background
@@ -551,7 +557,7 @@ class LeaderRequests:
         return found
 
     def _new_job_refusal(self, request: Accept) -> Refusal | Problem | None:
-        if (problem := self._quota_refusal(request.record.tenant)) is not None:
+        if request.may_use_tokens and (problem := self._quota_refusal(request.record.tenant)):
             return problem
         if self._trouble is None:
             self._trouble = self._disk_trouble()
@@ -586,6 +592,8 @@ class LeaderRequests:
         storage = Storage(disk_trouble, self._replica.congested, packed_bytes)
         if not job.is_background:
             return self._admission.refusal(job.tenant, storage, demand)
+        if BOOKKEEPING_TAG in job.tags:
+            return bookkeeping_refusal(storage)
         held = [shard.ledger.background_bytes for shard in shards]
         own_bytes = sum([by_tenant[job.tenant] for by_tenant in held])
         all_bytes = sum([by_tenant.total() for by_tenant in held])

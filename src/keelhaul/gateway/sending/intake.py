@@ -19,7 +19,7 @@ from keelhaul.admission.load import AIM_S
 from keelhaul.admission.refusal import BACKED_UP, Refusal
 from keelhaul.eventloop.lately import Lately
 from keelhaul.jobs.problem import Problem, busy, invalid
-from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+from keelhaul.jobs.request import BOOKKEEPING_TAG, DEFAULT_TENANT, JobRequest
 
 _T = TypeVar("_T")
 
@@ -51,7 +51,7 @@ def sender_of(request: JobRequest) -> str:
     """Whose share a job takes. A flood of one sort must not get its tenant's others refused."""
     tenant = request.tenant or DEFAULT_TENANT
     if request.is_background:
-        return f"{tenant}\0background"
+        return tenant + (BOOKKEEPING_TAG if BOOKKEEPING_TAG in request.tags else "\0background")
     return tenant + _BEGUN if request.continues_a_session else tenant
 
 

@@ -15,7 +15,7 @@ from keelhaul.jobs.history import JobState
 from keelhaul.jobs.packing import pack_with_turns
 from keelhaul.jobs.problem import FIND_ONLY, LACKS_TURNS, OUTGROWN, Problem, key_ended, key_reused
 from keelhaul.jobs.records import Accepted, Call, Claim, generation_of_id
-from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest, may_use_tokens
 from keelhaul.jobs.sessions import session_key
 from keelhaul.jobs.sizes import MAX_OBJECT_BYTES, object_bytes, too_many_values
 from keelhaul.jobs.view import Rendered
@@ -45,7 +45,10 @@ async def submit(
     """
     body, turns = pack_with_turns(request, may_omit=True)
     record, own_ids = _record(key_hash, request, body), set[str]()
-    accept = Accept(0, record, keyed, affinity(request), follows, turns=turns)
+    may_use = may_use_tokens(request.steps)
+    accept = Accept(
+        0, record, keyed, affinity(request), follows, turns=turns, may_use_tokens=may_use
+    )
     if continues is not None:
         claim = Claim(request.body_digest or b"", continues)
         accept = replace(accept, record=replace(record, body=b""), claim=claim, turns=[])

@@ -39,6 +39,7 @@ from keelhaul.jobs.request import (
     MAX_STEPS_IN_ALL,
     AllowedAppend,
     JobRequest,
+    may_use_tokens,
 )
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.sizes import object_bytes
@@ -198,7 +199,8 @@ class Front:
         async with in_time() as context:
             record = await self._checked_at_once(job, append)
             record = record or _checked_append(await self._read(job), append)
-            add_steps = AddSteps(self._shard(job), job.key_hash, job.job_id, record)
+            may_use = may_use_tokens(append.steps)
+            add_steps = AddSteps(self._shard(job), job.key_hash, job.job_id, record, may_use)
             return await self._change(job, add_steps, context)
 
     async def _checked_at_once(self, job: Read, append: AllowedAppend) -> Appended | None:
