@@ -3,7 +3,7 @@
 ## The problem
 
 On [separate machines](one-pool-on-separate-machines.md#the-walls-that-stand), leaders ran for half of the time and waited for a core for the other half. Jobs were refused while leaders used 0.42 of a core, and 3,824 streams broke when the first partition changed its leader twice.
-All figures below are from four cores of one machine that other work shared. **None of this has run on separate machines.**
+All figures below are from four cores of one machine that other work shared. [A later entry](slow-leaders-on-separate-machines.md) has the run on separate machines.
 
 ## Calls that are under way outlast a doubt about the keys
 
@@ -68,7 +68,7 @@ Not built: keeping followers off some cores needs no privilege, but leaves those
 | Two busy loops | 1 | 80 | none of 827 | none of 1,217 |
 | Two busy loops | 3 | 80 | 30 of 827 | none of 1,217 |
 
-So that target holds at this size. The first row shows that it owes nothing to the changes above.
+So that target holds at this size, though [not on 12 machines](slow-leaders-on-separate-machines.md). The first row shows that it owes nothing to the changes above.
 
 ## What was left
 

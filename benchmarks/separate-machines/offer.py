@@ -62,9 +62,10 @@ def counters(rows, intervals):
     return {"counts": np.array(list(arrays)), "sample": sample} | arrays
 
 
-async def read_unfinished(plan, job_ids):
+async def read_unfinished(plan, job_ids, may_have_expired):
     """Counts what the cluster says of the jobs that had not ended when their clients left."""
     nodes, found = Nodes(plan), Counter()
+    missing = "expired or LOST" if may_have_expired else "LOST"
 
     async def read_some():
         while job_ids:
@@ -77,7 +78,7 @@ async def read_unfinished(plan, job_ids):
                     continue
                 if reply.status in (200, 404):
                     job = decode_job(body) if reply.ok else None
-                    state = (job.error.code if job.error else job.status) if job else "LOST"
+                    state = (job.error.code if job.error else job.status) if job else missing
                     break
             found[f"unfinished, and then {state}"] += 1
 
@@ -121,7 +122,8 @@ def main(config, result, urls, traffic, start_at, **fields):
 
         for _ in run.ticks(INTERVAL_S):
             save()
-        save(**asyncio.run(read_unfinished(plan, run.notes().unfinished)))
+        may_have_expired = run.elapsed_s > config.cluster.retention_s
+        save(**asyncio.run(read_unfinished(plan, run.notes().unfinished, may_have_expired)))
 
 
 if __name__ == "__main__":
