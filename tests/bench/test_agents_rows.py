@@ -88,3 +88,13 @@ def test_only_the_earlier_time_out_fails_a_long_stream(time_outs, fate):
     arrival = Arrival("long", work, 0.0, is_measured=True)
     Engine(world, [arrival], create_router(0), time_outs).run()
     assert arrival.fate is fate
+
+
+@pytest.mark.slow
+def test_undated_sessions_leave_a_model_that_they_would_slow_too_much():
+    world = agent_world(116, 4)
+    world = replace(world, load=0.8, habits=replace(world.habits, slack=2.0, session_ids=0))
+    found = AgentTrial(world, ("sessions",), length=0.5).run("ours")
+    # A router that ignores what a turn costs the other streams has half of them late.
+    assert found.late < 0.3
+    assert found.step_shares[-1] > 0.5

@@ -12,6 +12,7 @@ from keelhaul.routing.queueing.pacing import Pacing
 from keelhaul.routing.queueing.preferences import RUN_TIMES
 from keelhaul.routing.server_choice.fitting import asked_of
 from keelhaul.routing.server_choice.memory_fit import slots_worth
+from keelhaul.routing.server_choice.preview import REREADING_FACTOR
 from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics import probability
 
@@ -65,7 +66,7 @@ class Planner(Pacing):
         if is_normal:
             step.companions = self._opinions.companions(step, best, partner, choices)
         if is_normal and not step.options:
-            haste = utility.haste(best.confidence, seconds) / _calls_valued_as_whole(step.job)
+            haste = utility.haste(best.confidence, seconds) / _overvalued(step.job)
             self.prices.note_haste(best.model, haste, best.seconds)
         return best
 
@@ -156,10 +157,8 @@ class Planner(Pacing):
         if step.comparison is not None:
             time_cost += self._opinions.time_cost(step, self._step_tokens)
         utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
-        # A conversation counts as the root of its turns in jobs, which is between one and all.
-        # journal/turns-stand-aside.md has what that costs the other jobs.
-        if (turns := step.job.turns) > 1:
-            markup = _calls_valued_as_whole(step.job) / math.sqrt(turns)
+        if is_turn := step.job.turns > 1:
+            markup = _overvalued(step.job)
             rent = RENT * markup
         else:
             markup, rent = self._markup(step.job), RENT
@@ -174,15 +173,29 @@ class Planner(Pacing):
                 held_s *= slots_worth(step, choice.model, seconds)
             choice.cost = price * (held_s + choice.stall_s) + time_cost * (seconds + choice.wait_s)
             choice.cost += choice.fee + rent * choice.crowding
+            if is_turn and choice.model.roomiest:
+                choice.cost += markup * self.prices.haste(choice.model) * _delay_caused_s(choice)
         return utility
 
 
-def _calls_valued_as_whole(job: RoutedJob) -> float:
-    """How many of its conversation's calls `ExpectedUtility` takes each for a whole job.
+def _overvalued(job: RoutedJob) -> float:
+    """The factor between a call's worth in `ExpectedUtility` and its worth to the pool.
 
-    A session's forecast has its later calls in it, so each of those is already valued as a part.
+    A conversation counts as the root of its turns in jobs (journal/turns-stand-aside.md). But each
+    call is valued as a whole job, unless its forecast has the later calls in it.
     """
-    return 1.0 if job.forecast.later else job.turns
+    return (1.0 if job.forecast.later else job.turns) / math.sqrt(job.turns)
+
+
+def _delay_caused_s(choice: Choice) -> float:
+    """What the other streams on its server would lose, in all.
+
+    Long prompts slow a server while most of its slots are free, so slots do not show this. Each
+    request causes about as much delay as it suffers, and holds the others up while it is read.
+    """
+    speed = choice.model.speed
+    suffered_s = choice.seconds * (1 - speed.least_token_s / speed.token_s)
+    return suffered_s + choice.stall_s / REREADING_FACTOR
 
 
 def _pick(

@@ -19,6 +19,9 @@ QUALITY_LATE_WORTH = 0.3
 # more. Somebody is watching a live one. journal/near-the-bound.md has what else was tried.
 RUN_TIMES, QUALITY_RUN_TIMES = 3.5, 14.0
 GRACE_S, LIVE_GRACE_S = 10.0, 2.0
+# A conversation's waits add up, so it gets that allowance only once, and this for its other turns.
+# See journal/late-sessions.md.
+TURN_RUN_TIMES = 2.8
 
 
 def time_cost(job: RoutedJob, token_s: float, mean_tokens: float) -> float:
@@ -38,13 +41,16 @@ def undated_s(job: RoutedJob, choices: Sequence[Choice]) -> float:
     notices if it takes several times as long as it must, on the slowest model that may run it.
     """
     tokens, idle_s = job.done_tokens + job.path_tokens, 0.0
-    for choice in choices:
-        speed = choice.model.speed
-        reading_s = choice.seconds - choice.tokens * speed.token_s
-        idle_s = max(idle_s, reading_s + tokens * choice.stretch * speed.least_token_s)
+    readings_s = [each.seconds - each.tokens * each.model.speed.token_s for each in choices]
+    if job.prefix is not None and job.prefix.conversation.turns:
+        # Nobody allows for the time that another model would need to read the earlier turns.
+        readings_s = [min(readings_s)] * len(choices)
+    for choice, reading_s in zip(choices, readings_s, strict=True):
+        idle_s = max(idle_s, reading_s + tokens * choice.stretch * choice.model.speed.least_token_s)
     if job.task.request.prefer == "quality":
         return DEFAULT_DEADLINE_S + QUALITY_RUN_TIMES * idle_s
-    return (LIVE_GRACE_S if job.task.is_live else GRACE_S) + RUN_TIMES * idle_s
+    lone_s = (LIVE_GRACE_S if job.task.is_live else GRACE_S) + RUN_TIMES * idle_s
+    return lone_s + (1 - 1 / job.turns) * (TURN_RUN_TIMES * idle_s - lone_s)
 
 
 def late_worth(job: RoutedJob) -> float:
