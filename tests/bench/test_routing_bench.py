@@ -65,6 +65,16 @@ def test_a_lone_job_takes_the_time_that_the_world_says():
     assert decode_s < arrival.took_s < decode_s + 0.25 * len(arrival.task.results)
 
 
+@pytest.mark.parametrize("is_fixed", [False, True])
+def test_only_the_earlier_time_out_fails_a_job_that_makes_progress(is_fixed, monkeypatch):
+    monkeypatch.setattr("keelhaul.jobs.request.DEFAULT_TIMEOUT_S", 1.0)
+    engine = short().set_up("strongest-free")
+    arrival = next(iter(engine.arrivals.values()))
+    engine.arrivals, engine.has_fixed_time_outs = {arrival.task.id: arrival}, is_fixed
+    engine.run(until=400)
+    assert arrival.fate is Fate.FAILED if is_fixed else arrival.took_s > 2
+
+
 def test_cells_that_split_a_server_never_pass_its_slots():
     found = short(cells=5, load=2.6).run("shortest-queue")
     assert found.most_past_slots == 0

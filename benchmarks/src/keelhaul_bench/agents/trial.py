@@ -52,7 +52,7 @@ class AgentTrial:
             made: object = create_router(self.seed)
         elif is_from_git(router):
             made = releases.released(commit := releases.commit_of(router), self.seed)
-            if not hasattr(releases.load(commit).jobs.request.JobRequest, "longest_s"):
+            if releases.has_fixed_time_outs(commit):
                 time_outs = TimeOuts.FROM_ACCEPTANCE
         elif is_rule(router):
             time_outs = TimeOuts.NONE

@@ -9,7 +9,6 @@ from typing import Any
 
 from keelhaul.backends.grading import QUESTION, RUBRIC
 from keelhaul.config.schema import Model
-from keelhaul.jobs.request import DEFAULT_TIMEOUT_S
 from keelhaul.jobs.result import SKIPPED
 from keelhaul.routing.interface import (
     TICK_S,
@@ -63,6 +62,10 @@ class Engine:
         self.side_requests = 0
         # Of the requests that were answered.
         self.prompt_tokens = self.cached_tokens = 0
+        # As up to 0.7.0, where progress did not put off the default time-out.
+        self.has_fixed_time_outs = False
+        # By job: when a request of its own last ended.
+        self._answered_at: dict[str, float] = {}
         self._labels = 0
         self._rng = random.Random(0)
         self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
@@ -135,11 +138,7 @@ class Engine:
             self._end(arrival, Fate.REFUSED)
         else:
             self.at(self.now + COMMIT_S, self._advance, arrival)
-            self.at(
-                self.now + (arrival.task.request.timeout_s or DEFAULT_TIMEOUT_S),
-                self._time_out,
-                arrival,
-            )
+            self.at(self.now + arrival.task.request.time_limits_s[0], self._time_out, arrival)
         self._perform(router)
 
     def _advance(self, arrival: Arrival) -> None:
@@ -181,11 +180,21 @@ class Engine:
         self._perform(router)
 
     def _time_out(self, arrival: Arrival) -> None:
-        if not arrival.fate:
-            router = self.routers[arrival.cell]
-            router.drop(self.now, arrival.task)
-            self._perform(router)
-            self._end(arrival, Fate.FAILED)
+        """Fails the job if its time is up, or else looks again when it will be."""
+        if arrival.fate:
+            return
+        task = arrival.task
+        own = [each for each in self._open if each.task.id == task.id and not each.is_side]
+        heard = [each.last_heard_at or 0.0 for each in own]
+        due_at = max([self._answered_at.get(task.id, 0.0), *heard]) + task.request.time_limits_s[0]
+        due_at = min(due_at, task.accepted_at + task.request.longest_s)
+        if self.now < due_at and not self.has_fixed_time_outs:
+            self.at(due_at, self._time_out, arrival)
+            return
+        router = self.routers[arrival.cell]
+        router.drop(self.now, task)
+        self._perform(router)
+        self._end(arrival, Fate.FAILED)
 
     def _end(self, arrival: Arrival, fate: Fate) -> None:
         arrival.fate = fate
@@ -262,6 +271,7 @@ class Engine:
         is_grade = bool(self.case.judge and attempt.graded)
         if request.step == len(arrival.task.results) and not is_grade:
             arrival.drafts[text], arrival.author = outcome, server.model_index
+            self._answered_at[arrival.task.id] = self.now
         self.prompt_tokens += request.prompt_tokens
         self.cached_tokens += request.cached_tokens
         attempt.streamed_chars, attempt.last_heard_at = len(text), self.now

@@ -148,6 +148,11 @@ class Recent(Released):
         return types.JobRequest(**fields | {"steps": steps})
 
 
+def has_fixed_time_outs(commit: str) -> bool:
+    """Whether its nodes counted the default time-out from acceptance, and not from progress."""
+    return not hasattr(load(commit).jobs.request.JobRequest, "longest_s")
+
+
 def released(commit: str, seed: int) -> Released:
     has_sessions = "session" in load(commit).jobs.request.JobRequest.__struct_fields__
     return (Recent if has_sessions else Released)(commit, seed)

@@ -50,6 +50,8 @@ class Trial:
             )
         arrivals = schedule(pool.ground, case, pool.capacity, self.seed)
         engine = Engine(pool.ground, case, arrivals, pool.counts)
+        if is_from_git(router):
+            engine.has_fixed_time_outs = releases.has_fixed_time_outs(releases.commit_of(router))
         seeds = [1000 * self.seed + cell for cell in range(pool.cells)]
         engine.assign([self._router(router, engine, seed) for seed in seeds])
         return engine
