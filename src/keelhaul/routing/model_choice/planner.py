@@ -182,9 +182,12 @@ def _overvalued(job: RoutedJob) -> float:
     """The factor between a call's worth in `ExpectedUtility` and its worth to the pool.
 
     A conversation counts as the root of its turns in jobs (journal/turns-stand-aside.md). But each
-    call is valued as a whole job, unless its forecast has the later calls in it.
+    call is valued as a whole job, together with those later calls that its forecast has in it.
     """
-    return (1.0 if job.forecast.later else job.turns) / math.sqrt(job.turns)
+    wholes = turns = job.turns
+    if turns > 1 and job.forecast.later and job.prefix is not None:
+        wholes = max((1 + job.prefix.conversation.turns_left) / (1 + sum(job.forecast.later)), 1.0)
+    return wholes / math.sqrt(turns)
 
 
 def _delay_caused_s(choice: Choice) -> float:
