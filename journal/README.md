@@ -27,6 +27,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Conversations and KV memory](kv-memory.md)
 - [How near the router is to the bound, on agents' traffic](near-the-bound.md)
 - [A turn stands aside, and what a session is worth](turns-stand-aside.md)
+- [Why sessions ended late](late-sessions.md)
 - [A price for a standing queue](standing-queue.md)
 - [Silence is not a fault](silence.md)
 - [Hundreds of models or adapters](many-models.md)

@@ -204,6 +204,7 @@ class NodeService(Generic[_Worker]):
             follows=follows,
             own=worker.profile,
             session=past,
+            models=self.config.models,
         )
         is_taken = partial(submission.is_taken, worker, context, key_hash, past)
         funds, refusal = worker.funds, None

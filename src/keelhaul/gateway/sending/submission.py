@@ -1,16 +1,18 @@
 """A new job's way to its leader, from whichever process took the request."""
 
 import asyncio
+from collections.abc import Sequence
 from typing import Any, cast
 
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.config.schema import Model
 from keelhaul.eventloop.request_context import RequestContext
 from keelhaul.gateway.caller import RETRY_S
 from keelhaul.gateway.naming import Named, key_hash_of_id, new_job_id
 from keelhaul.gateway.sending.earlier_sessions import Partitions, SessionPast
-from keelhaul.jobs.affinity import affinity
+from keelhaul.gateway.sending.homes import home_of
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.packing import pack_with_turns
 from keelhaul.jobs.problem import FIND_ONLY, LACKS_TURNS, OUTGROWN, Problem, key_ended, key_reused
@@ -38,6 +40,7 @@ async def submit(
     own: Profile | None = None,
     session: SessionPast | None = None,
     continues: str | None = None,
+    models: Sequence[Model] = (),
 ) -> tuple[Rendered, bool]:
     """The key hash's job, and whether this call created it. `own` is this process.
 
@@ -47,7 +50,7 @@ async def submit(
     record, own_ids = _record(key_hash, request, body), set[str]()
     may_use = may_use_tokens(request.steps)
     accept = Accept(
-        0, record, keyed, affinity(request), follows, turns=turns, may_use_tokens=may_use
+        0, record, keyed, home_of(request, models), follows, turns=turns, may_use_tokens=may_use
     )
     if continues is not None:
         claim = Claim(request.body_digest or b"", continues)
