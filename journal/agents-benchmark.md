@@ -135,3 +135,27 @@ Tuning worlds 4 to 6 ran side by side with `keelhaul bench cluster agents --meas
 | 1,231 short jobs | 17.2, 17.9, 17.5 | 17.5, 17.1, 17.2 |
 
 The gain over all is real but small, and sessions pay far more for it than on the virtual clock. The likely cause is that a conversation now bids as one job, and so gives way first. [A later ablation](turns-stand-aside.md#what-a-session-is-worth) confirmed that. The miss rate counts a session of fifty turns like one chat, which may be the wrong weight for a router whose main work is agents.
+
+## After sessions got a larger bid
+
+The same three worlds ran on `6da77925`, which has the bids of `e32cc077`, and on `0aefbc15`, where [a session is worth more](turns-stand-aside.md#what-a-session-is-worth). Later changes to the router are not in it.
+There were three rounds with one seed. To save time, the two commits ran side by side in each round, and not in turn. Together they used about 4 of the machine's 32 cores.
+Each commit's answers were all checked, about 16,600 in a round. No call was refused or failed, and no stream or reservation was left over.
+
+| missed, percent | `6da77925` | `0aefbc15` |
+| --- | --- | --- |
+| All 2,393 jobs | 14.6, 14.2, 14.1 | 14.3, 14.5, 14.4 |
+| **132 sessions** | 10.6, 11.4, 11.4 | **9.1, 10.6, 6.8** |
+| 1,030 reasoning jobs | 12.2, 12.0, 12.4 | 11.7, 11.8, 10.8 |
+| 1,231 short jobs | 17.0, 16.4, 15.8 | 17.0, 17.1, 18.2 |
+
+| sessions missed | `6da77925` | `0aefbc15` |
+| --- | --- | --- |
+| Of 26 in world 4 | 6, 8, 7 | 8, 8, 5 |
+| Of 26 in world 5 | 2, 1, 2 | 2, 1, 2 |
+| Of 80 in world 6 | 6, 6, 6 | 2, 5, 2 |
+
+Sessions missed less in each round, but by only 2, 1 and 6 sessions, and all of the gain is in world 6. They are not back at the 6 to 7% of `26c6031d`. Short jobs pay about a point for it.
+In world 4, the first text at p99 also came later: after 255 to 262 s, against 213 to 233 s.
+
+**The gain is no larger than the difference between two sets of runs of the same bids.** The old bids missed 13 to 15% of sessions in the section above, and about 11% here. So do not read the fall from 13 to 15% as the change's gain.
