@@ -190,6 +190,14 @@ async def test_hung_servers_count_as_out(api, cause, severity):
     assert [each["severity"] for each in found if each["kind"] == "servers_suspect"] == [severity]
 
 
+@pytest.mark.parametrize(("state", "severity"), [("down", "page"), ("unknown", "ticket")])
+async def test_a_server_that_its_new_holder_has_yet_to_check_is_not_out(api, state, severity):
+    server = ServerLoad(SERVERS[0], "small", state, 0, 0)
+    api.service.worker_reports = [report("a", [server, *HEALTHY[1:]]), report("c")]
+    found = (await api.ask("GET", "/v1/status")).data["alerts"]
+    assert [each["severity"] for each in found if each["kind"] == f"servers_{state}"] == [severity]
+
+
 async def test_each_partitions_jobs_count_once_from_the_replica_that_saw_most(api):
     def saw(*accepted):
         return {n: Counters(count, elections_won=count // 10) for n, count in enumerate(accepted)}

@@ -190,6 +190,20 @@ async def test_a_lost_upload_is_made_again_from_a_peer_without_its_deleted_jobs(
     assert lost.stored() == leader.kept and not leader.ledger.uploads.count_erasures()
 
 
+async def test_an_operator_may_mend_an_upload_while_the_patrol_waits_to(lost):
+    uploader = lost.leader.uploader
+    require_alone = uploader.claim.require_alone
+    lost.spoil(None, "1")
+
+    async def mend_meanwhile():
+        uploader.claim.require_alone = require_alone
+        assert (await lost.mend()).remade == 1
+
+    uploader.claim.require_alone = mend_meanwhile
+    await lost.leader.run(uploader.patrol)
+    assert lost.stored() == lost.leader.kept
+
+
 async def test_a_node_with_the_old_index_open_finds_the_new_one(lost, monkeypatch):
     archive, last = lost.leader.archive, lost.leader.kept[9]
     lister = Bucket(lambda: lost.store)

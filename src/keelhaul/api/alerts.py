@@ -18,7 +18,8 @@ from keelhaul.telemetry.counters import Counters
 
 _SERVERS_OUT_SHARE = 0.2
 # A suspect server is still `up`, but its latest requests have all failed. Hung ones are out.
-_NOT_OUT = ("draining", "suspect")
+# An unknown one has just passed to another process, and is `down` in seconds if it is dead.
+_NOT_OUT = ("draining", "suspect", "unknown")
 _LATE_SHARE = 0.1
 _FAILED_SHARE = 0.02
 _REFUSED_SHARE = 0.01

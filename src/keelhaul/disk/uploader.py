@@ -197,6 +197,9 @@ class Uploader:
         while self._lost and self._now() >= self._rests_until:
             # A new leader's wait is no part of the try, and must not lengthen the rest after it.
             await self.claim.require_alone()
+            if not self._lost:
+                # An operator has mended the last one meanwhile.
+                break
             began, first = self._now(), next(iter(self._lost))
             self._lost[first] = self._lost.pop(first)
             try:
