@@ -219,3 +219,47 @@ Two things cost tokens and break no promise. Three of eight chats with no key ra
 - A batch that expires, one that waits for a quota or a budget, and a death during an upload.
 - Reasoning between `<think>` tags, TLS, and real model servers.
 - Writes that were left unsynced by an earlier process. The tool takes a disk as synced when its node starts.
+
+## A fifth check, of batches, inherited conversations and lent sockets
+
+A fifth tester (a model) took up what the fourth had left. It used the same toy servers, with scripts of its own that were not kept.
+The nodes were unchanged processes on three cores of a machine whose load average was 35 to 75, so no timing was judged. Each row is one run on `2538fea0`, unless it says otherwise.
+
+### What it found
+
+| find | cause | outcome |
+| --- | --- | --- |
+| A batch lost answers that had been charged, if its tenant stayed over its quota until the lines' jobs expired. With `retention_s = 120`, one batch lost 16 of 63 and then 8 of 62. Another had all its answers, and ended as `failed` with no output. With no quota, nothing was lost. Under the default retention, this needed a day's backlog. | The batch's notes, fences and output are jobs, and the quota refused them although they use no tokens. | Fixed in `04a32e9c`, and both cases then passed. A cancel and an erasure no longer wait for the quota. Jobs and appends that could reach a model still got 429. |
+| A stream is not continued if its text contains `think>`. Of 79 such streams whose server broke off, 77 failed. Without that word, none of 85 did. | It is a deliberate guard, which the manual left out. | The manual now lists it. |
+| A batch's lines do not run in order: one of 400 reached a server 182 places early. After fail-overs, `request_counts` stood at 4,979 when about 15,000 of 20,000 lines were done. | Lines are only submitted in order, and the feeder counts them in order. A new leader also queues its shards one after another. | The manual now says so. |
+
+With `reasoning_tag = "think"` and answers that mention the tags, three streams also failed because a server "did not show that it can continue". None gave wrong text, and the cause was not sought.
+
+### What held
+
+| what was tried | size |
+| --- | --- |
+| Files with other line endings, byte-order marks and encodings, JSON arrays, pretty printing, and wrong or extra fields. Each gave the clean result or an error. | 35 files. |
+| A batch that waited for a quota, two that waited for a spent budget and were cancelled, and two that expired. The budget held, and output could be read until 2 s before its `expires_at`. | Two runs. |
+| Each node killed during an upload. The file was whole or not listed. Erasure by tag went on through kills of one node and of all, and left no text on any disk. Another tenant's batch with the same tag was unharmed. | Two runs, the second on `04a32e9c`. |
+| In the same runs, unfinished batches through a stop and a crash of every node, a `repartition`, and `recover` from two backups. | 5,400 lines. |
+| One batch through nine faults, beside normal chats. Each line had one job and came once, in order, with its own answer. | 20,000 lines. |
+| Batches through power losses and full disks, of one node and of all. | 3,164 lines. |
+| The official SDK with 12 batches at once, pages of lists, and deletion while paging. Lines with tool calls and reasoning. | One run. |
+| Conversations that grew over 11 faults, while their first, last or all turns were deleted. One run then had two emptied nodes and a `recover`, and one had `retention_s = 150`. Every kept job read back whole, and erased text left every disk. | Two runs of 36 conversations. |
+| That new leaders really added to stored text. After three kills, a first message was stored twice, against four or five times on `6da77925`. | Six conversations each. |
+| Streams that were continued after reasoning in either field or between tags, also where the template opens the block. | 487 streams, 112 joins after reasoning. |
+| Up to four of eight servers hung, while only one could continue a text. No stream failed. | 120 streams on four executors, 37 joins. |
+| Long streams on lent sockets, with stalled readers, removed keys, planned stops, and servers that died or hung. No text was repeated, dropped or misdirected. Six streams got the documented `stream_superseded`, the four that were timed just after their own node's pause. | Two runs, 290 streams. |
+| Keyed streams that gained and lost readers, ended in a tool call, or were erased midway. | 197 readers. |
+| **The default run's 15 faults on the final source, `bc733a90`.** All 23 checks passed. | 1,883 jobs, 33 joins. |
+
+Three alarms were the scripts' own faults. They expected stored reasoning that no client had asked for, took second drafts for lost answers, and miscounted an output file's pieces.
+The fix changed the probe in `test_quotas.py`, since a job that can reach no model now passes a quota. The new probe still uses no tokens and still must get 429, so the test is as strict.
+
+### What was not tried
+
+- Batches with a bucket, at their limit of 50,000 lines, or with the room for background jobs full.
+- An outage that spans a batch's expiry, and a tag that is erased while its upload is still arriving.
+- `recover` from histories that diverged after each had added to the same conversation.
+- Real model servers and TLS.
