@@ -93,3 +93,5 @@ One router's share of the slots may have been full, or admission may be at fault
 
 - A limit on rounds is judged by the mean of 16 seeds, and not by one (`469d9e63`). With a router that expects every allowed round, the first four seeds add 0.05 to 0.10 to the misses, against a bound of 0.03. The test now takes about 85 s of CPU.
 - A job can no longer pose as a file, so its test stopped reaching the guard that keeps a job's ids within its tenant (`2d325e0c`). A job can still pose as a batch, which needs no tag. A new test does that, and fails without the guard.
+
+The quota tests' probe, `is_refused`, was changed later and read separately. A quota now lets through a job that can use no token, so the probe gained a model's step that is always skipped. It still uses no token, meets the same check at the leader, and has the same limits and timing.
