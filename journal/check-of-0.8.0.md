@@ -252,7 +252,7 @@ With `reasoning_tag = "think"` and answers that mention the tags, three streams 
 | Up to four of eight servers hung, while only one could continue a text. No stream failed. | 120 streams on four executors, 37 joins. |
 | Long streams on lent sockets, with stalled readers, removed keys, planned stops, and servers that died or hung. No text was repeated, dropped or misdirected. Six streams got the documented `stream_superseded`, the four that were timed just after their own node's pause. | Two runs, 290 streams. |
 | Keyed streams that gained and lost readers, ended in a tool call, or were erased midway. | 197 readers. |
-| **The default run's 15 faults on the final source, `bc733a90`.** All 23 checks passed. | 1,883 jobs, 33 joins. |
+| The default run's 15 faults on `bc733a90`, and again with `--bucket` on the final source, `96ae6a47`. All 23 checks passed both times. | 1,883 and 1,662 jobs, 70 joins. |
 
 Three alarms were the scripts' own faults. They expected stored reasoning that no client had asked for, took second drafts for lost answers, and miscounted an output file's pieces.
 The fix changed the probe in `test_quotas.py`, since a job that can reach no model now passes a quota. The new probe still uses no tokens and still must get 429, so the test is as strict.
