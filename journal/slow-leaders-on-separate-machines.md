@@ -92,10 +92,57 @@ The two rules that move a lead did not apply, or applied late. The runs did not 
 - **Both need peers that have not been starved lately,** and a spell is remembered for minutes. On loaded nodes, followers wait for a core too.
 
 The rule to try next: a leader that has limited jobs for its own lateness for a few seconds hands over to a node whose leaders are not limiting theirs.
-That would move leads just when a cluster is full, so it needs the simulator and the overload tests first. It was not built.
+That would move leads just when a cluster is full, so it needs the simulator and the overload tests first. [A patch](#a-leader-that-limits-jobs-hands-over) tries a form of it.
 
 **More partitions made `real` worse.** With 16 in place of 12, it refused 8.4% with all up and 14.7% with five cut off, though hosts also stole more. A leader's CPU fell only from 0.68 to 0.56 of a core, and followers took 6 more cores in all.
 After the cut, the dealer shared a robbed node with three other leaders, and the leases on the keys lapsed twice. 40 streams ended in `outcome_unknown`, and 20 in `stream_superseded` though no runner had failed. We did not trace those.
+
+## A leader that limits jobs hands over
+
+[This patch](refusing-leaders-hand-over.patch) is not in the product, since it has not run on separate machines. It adds one rule about who should lead, and three fields to a heartbeat. Votes, logs and the hand-over itself are unchanged.
+
+- **A leader is behind** once it has limited jobs for its own lateness for 3 s, with under 0.77 of a core. It reports the share of a core that it got.
+- **Every other node estimates the share that a leader would get there.** That is the least of three: the share of its timers that are prompt, twice the idle share of its cores, and the share that its host does not steal.
+- **The lead moves** if half of the peers offer 1.3 times as much. It stays if one of those was itself behind lately, since the estimates have then proved wrong.
+- **It returns home** after two minutes at the soonest, and only once that node offers 1.3 times what it had.
+
+### What it gains alone
+
+Three fresh nodes do not show the wall: the rule for starved leaders moved the lead within 4 s, in both runs in which jobs were refused. So we first stopped both followers in spells for 3 s, which they remember as starvation.
+About 4 s later we began to stop the leader for 62% of the time, in spells of 60 ms on average. The nodes had one partition and 130 jobs a second. They shared three cores with the clients, the servers and other work. The builds took turns, and the patched one logged its estimates.
+
+| three runs each | without | with the patch |
+| --- | --- | --- |
+| The lead moved after | not within 20 s | 4.9, 5.2 and 5.0 s, and only once |
+| Refused in the first 10 s, of 1,307 | 590, 706, 587 | 241, 282, 149 |
+| Refused in the next 10 s, of 1,258 | 557, 739, 369 | **13, 0, 0** |
+
+So one run still missed the target of none, and we did not trace its 13 refusals. A fourth run, which ignored idle time, moved the lead after 5.3 s and refused none after 10 s.
+With all three nodes stopped for half of the time, no lead moved in 20 s. That was one run as built, and one that ignored idle time.
+
+On the virtual clock the lead moves once, and jobs are limited for under 4 s. It stays under a flood, and when all nodes are busy or about as slow.
+
+### What failed
+
+Each guard was taken out in turn, on the virtual clock.
+
+| without | result |
+| --- | --- |
+| The wait before a lead returns home | It went to and fro: 66 moves in 150 s, against 1. |
+| Doubting the estimates after a move that gained nothing | Five slow nodes that looked sound passed it on 10 times in 30 s, against once. |
+| Idle time | Busy nodes with prompt timers moved it twice for nothing. |
+| The need for half of the peers | One peer of four that looked a little better drew it. |
+
+Two rules were set aside on paper. Asking whether a node's own leaders limit jobs says nothing about a node that leads none. The kernel's ratio of running to waiting is about 0.3 on the followers above, so no node would seem to have room.
+
+### Limits, and what has yet to be run
+
+- **A CPU that is merely slower is not seen.** The first leader in the table of causes had 0.77 of a core, and would stay. That needs a measure of speed, such as the time of a fixed loop.
+- If the estimates are wrong for good, the lead can still move once in two minutes. After a move that gained nothing, this rule moves that lead no further for those two minutes.
+- Nodes know nothing of other partitions' moves, and idle time is read only every 3 s. Several leads may move at once, and only the usual placement spreads them.
+- **Not run:** separate machines, several partitions, stolen time, a container's quota, the fault simulator, the overload tests and the fault tests under load. The first question is whether loaded followers' timers are prompt enough for the rule to apply. Just before the move here, they offered only 0.3 to 0.4.
+- Its 13 tests pass. So do those of who leads, of lagging, slow and quiet nodes and of admission, and 11 of the 14 in `test_slow_machines.py`. The other three were not run, nor was most of the remaining suite.
+- The patch leaves the changelog and the known issues to be changed when it is applied.
 
 ## The wall behind it: seven nodes are full
 
