@@ -140,7 +140,7 @@ Two rules were set aside on paper. Asking whether a node's own leaders limit job
 - **A CPU that is merely slower is not seen.** The first leader in the table of causes had 0.77 of a core, and would stay. That needs a measure of speed, such as the time of a fixed loop.
 - If the estimates are wrong for good, the lead can still move once in two minutes. After a move that gained nothing, this rule moves that lead no further for those two minutes.
 - Nodes know nothing of other partitions' moves, and idle time is read only every 3 s. Several leads may move at once, and only the usual placement spreads them.
-- **Not run:** separate machines, several partitions, stolen time, a container's quota, the fault simulator, the overload tests and the fault tests under load. The first question is whether loaded followers' timers are prompt enough for the rule to apply. Just before the move here, they offered only 0.3 to 0.4.
+- **Not run:** separate machines, several partitions, stolen time, a container's quota, the fault simulator, the overload tests and the fault tests under load. The first question is whether loaded followers' timers are prompt enough for the rule to apply. Just before the move here, they offered only 0.3 to 0.5.
 - Its 13 tests pass. So do those of who leads, of lagging, slow and quiet nodes and of admission, and 11 of the 14 in `test_slow_machines.py`. The other three were not run, nor was most of the remaining suite.
 - The patch leaves the changelog and the known issues to be changed when it is applied.
 
