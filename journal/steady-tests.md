@@ -56,9 +56,10 @@ Over 16 seeds the mean was 0.011 before that change and 0.014 after, with a stan
 
 **A port that was claimed on one address and used on all.** One test did so.
 
-**Two more real bugs, each seen once in a full run on a crowded machine.**
+**Three more real bugs, each seen once in a full run on a crowded machine.**
 A leader's patrol of the bucket waited for its claim, and then took the first lost upload, which `mend-bucket` had meanwhile mended. The node crashed. It now looks again after the wait.
 And a rolling restart paged for a server that was `unknown`: its new holder had yet to check it. Such a server no longer counts as out, since a dead one is `down` within seconds.
+Another rolling restart paged because a ready node "reaches no majority". A status asks for health and for reports side by side, so the likely cause is that the two straddled the node's start or stop. When they disagree so, it now looks again for up to a second.
 
 ## Where the time goes
 

@@ -175,6 +175,15 @@ async def test_a_node_that_cannot_save_is_no_part_of_a_majority(
     assert [each["kind"] for each in found if "majority" in each["kind"]] == expected
 
 
+async def test_reports_from_before_the_node_was_ready_raise_no_page(api):
+    whole = [report(name) for name in "abc"]
+    states = [NodeState(name, "up") for name in "abc"]
+    api.service.health = AsyncMock(return_value=ClusterHealth(None, states, []))
+    api.service.reports = AsyncMock(side_effect=[whole[:1], whole])
+    status = (await api.ask("GET", "/v1/status")).data
+    assert status["majority"] and not [a for a in status["alerts"] if "majority" in a["kind"]]
+
+
 @pytest.mark.parametrize(("on_time", "overdue", "pages"), [(0, 3, 1), (920, 80, 0), (920, 150, 1)])
 async def test_unfinished_jobs_are_late_too_but_only_once(api, on_time, overdue, pages):
     recent = Counters(jobs_completed=on_time and 1000, jobs_on_time=on_time)

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 
 from aiohttp import web
 
@@ -10,13 +11,16 @@ from keelhaul.api.alerts import find_alerts
 from keelhaul.api.call import Call
 from keelhaul.api.last_minute import machines_lacking, recent_s, recent_total
 from keelhaul.api.parsing import decode_query
-from keelhaul.api.service import NodeState, Service, WorkerReport
+from keelhaul.api.service import ClusterHealth, NodeState, Service, WorkerReport
 from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool, ReadyQuery, Runner
 from keelhaul.api.totals import model_totals, node_total, server_totals
 from keelhaul.jobs.full_disks import stops_only_new_jobs
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.telemetry.bucket import bucket_total
 from keelhaul.telemetry.counters import BUCKETS_S
+
+# Other nodes' processes connect within this time of a node's becoming ready.
+_AGREEING_S = 1.0
 
 
 async def alive(call: Call) -> web.Response:
@@ -59,7 +63,7 @@ async def status(call: Call) -> web.Response:
 
 async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
     """The cluster as this node sees it, and the reports that this rests on."""
-    health, reports = await asyncio.gather(service.health(), _reports_if_any(service))
+    health, reports = await _health_and_reports(service)
     states = health.nodes
     # An operator needs the status most when the majority is gone.
     if not (majority := _is_majority(states, reports)):
@@ -96,6 +100,18 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
     summary.alerts = find_alerts(service.config, summary, reports)
     summary.warnings = [alert.message for alert in summary.alerts]
     return summary, reports
+
+
+async def _health_and_reports(service: Service) -> tuple[ClusterHealth, list[WorkerReport]]:
+    """The two can straddle a start or a stop, so a ready node with no majority looks again."""
+    until = asyncio.get_running_loop().time() + _AGREEING_S
+    health, reports = await asyncio.gather(service.health(), _reports_if_any(service))
+    with suppress(TimeoutError):
+        async with asyncio.timeout_at(until):
+            while health.unready is None and not _is_majority(health.nodes, reports):
+                await asyncio.sleep(_AGREEING_S / 5)
+                health, reports = await asyncio.gather(service.health(), _reports_if_any(service))
+    return health, reports
 
 
 def _is_majority(nodes: list[NodeState], reports: list[WorkerReport]) -> bool:
