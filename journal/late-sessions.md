@@ -84,3 +84,14 @@ With 50 adapters on three real nodes, 1% of calls loaded one in each of three ru
 
 **The older rows' engine ended a job 900 s after its acceptance,** where a node counts from its last progress. It now does as a node does, except for releases up to 0.7.0.
 At the size `tiny`, `no-scores` then had no failed job, against 0.4%, and went from 1.024 to 1.016 ± 0.015 of 0.7.0's misses. So the engine was a third of the gap. Its worst world is still at 1.15. The other older rows were not run again.
+
+## On real processes, no gain
+
+`keelhaul bench cluster agents` ran open worlds 4 to 6 with `--measure 80`, three times for each commit, in turn. Every answer passed its check. The host was quiet only for the first pair.
+
+| percent missed | `6da77925` | `96ae6a47` |
+| --- | --- | --- |
+| All 2,393 jobs | 14.9, 14.8, 14.3 | 14.0, 15.3, 14.4 |
+| 132 sessions | 12.1, 11.4, 10.6 | 12.9, 12.1, 15.2 |
+
+At `0aefbc15`, before this entry's changes, sessions had missed 9.1, 10.6 and 6.8%. So in this mix the changes cost sessions, as they did in the open mixes on the virtual clock. The cause has not been traced.

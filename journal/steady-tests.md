@@ -61,6 +61,8 @@ A leader's patrol of the bucket waited for its claim, and then took the first lo
 And a rolling restart paged for a server that was `unknown`: its new holder had yet to check it. Such a server no longer counts as out, since a dead one is `down` within seconds.
 Another rolling restart paged because a ready node "reaches no majority". A status asks for health and for reports side by side, so the likely cause is that the two straddled the node's start or stop. When they disagree so, it now looks again for up to a second.
 
+**A race at the end of a drain.** A stopping node ended its chats 10 ms after it gave up their steps. In 2 of 64 runs the step's new text came first, and the chat ended in `stream_superseded` in place of `outcome_unknown`. The chats now end first.
+
 ## Where the time goes
 
 | phase | seconds, on a shared machine | cores in use by the tests |

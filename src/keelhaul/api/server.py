@@ -113,10 +113,11 @@ class ApiServer:
         self.shared.stop_began.set()
         self._listener.close()
         self._key_watch.cancel()
+        # At once, or a chat would see its step start again elsewhere, and blame that.
+        self._end_waits()
         # Lets requests that have already arrived reach their handlers.
         await asyncio.sleep(0.01)
-        for call in self.shared.waiting:
-            call.interrupt(unavailable("This node is stopping."))
+        self._end_waits()
         await self._end_arrivals()
         self._server.pre_shutdown()
         # aiohttp waits this long twice: before it cancels a handler, and after.
@@ -126,6 +127,10 @@ class ApiServer:
         timer.cancel()
         self.shared.forwarder.close()
         await self.shared.schemas.aclose()
+
+    def _end_waits(self) -> None:
+        for call in self.shared.waiting:
+            call.interrupt(unavailable("This node is stopping."))
 
     def _end_requests(self) -> None:
         for limit in self.shared.time_limits:
