@@ -100,6 +100,7 @@ Some first guesses were wrong:
 
 ### Dealing slots
 
+- The dealer takes one holder for each 2,048 slots, and more while they are short of CPU or memory.
 - Holders are on at least three machines, so that the loss of one restarts about a third of the steps. That needs a model with two servers, and 8 slots of the scarcest model for each holder. Where there are runners, only their machines count.
 - A process that keeps a partition runs no jobs if its machine has a spare worker, even when the others are full. No such process runs any once the other executors number five or more, and at least half as many as those that keep a partition.
 - Runners come first. Each gets slots if that leaves every holder 4 slots of the scarcest model, and with enough runners the nodes run no jobs.

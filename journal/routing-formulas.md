@@ -83,6 +83,26 @@ the jobs that it admitted in its first 40 s was late.
 
 [The manual](../docs/routing.md) gives the outline. These details matter only to someone who changes the code.
 
+### Choosing a model
+
+A step goes to the model for which this value is highest:
+
+    P(job right) × the job's worth by then − price × seconds − time cost × (wait + seconds)
+
+A job that is right and on time is worth 1, and its `prefer` option sets the rest. Below, `t` is the job's run time, and `T` is that of the pool's mean job.
+
+| `prefer` | a second costs | a late right answer is worth |
+| --- | --- | --- |
+| `balanced` | 0.02 / max(deadline, t) | 0.05 |
+| `speed` | 0.68 / min(T, 3 t) | 0.05 |
+| `quality` | an eighth of `balanced` | 0.3 |
+
+A job with no deadline aims at 3.5 times its run time on an idle server of the slowest model, plus 10 s (2 s for a live job). With `prefer: "quality"` it aims at 14 times that plus 60 s.
+The turns of a long conversation aim at about 2.8 times their run time.
+
+Audits and tries of little-known models take under 2% of a model's requests after a first 200. A model becomes `degraded` after 30 to 200 scores or comparisons.
+A label fades over its tenant's next 50,000 labels. Routers exchange what they learn each second.
+
 ### Prediction
 
     log length = w·x + the job's own effect
