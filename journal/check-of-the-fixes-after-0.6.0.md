@@ -1,7 +1,7 @@
 # The promise check of the first fixes after 0.6.0, and its leads
 
 An independent tester (a model) ran `keelhaul chaos stories` on 608e6445, and checked each record again with its own checker of the
-brief's five promises. No run lost a job or gave a wrong answer.
+product's five main promises. No run lost a job or gave a wrong answer.
 
 | plan (seed) | result |
 | --- | --- |

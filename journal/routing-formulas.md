@@ -102,6 +102,7 @@ The turns of a long conversation aim at about 2.8 times their run time.
 
 Audits and tries of little-known models take under 2% of a model's requests after a first 200. A model becomes `degraded` after 30 to 200 scores or comparisons.
 A label fades over its tenant's next 50,000 labels. Routers exchange what they learn each second.
+A model's gauges are read once it has had a request of over 3,000 tokens.
 
 ### Prediction
 
@@ -193,6 +194,7 @@ A loop counts for the rounds that the tenant's loops of that workflow and kind h
 ### The judge, and several routers
 
 A judge's grades go ahead of its own steps, and are read as scores with `d` = 1.5 until agreement or feedback corrects that. A decoy is the output with its last number changed, or else the job's own input as the reply.
+If a judge likes about 30 of a tenant's decoys as much as real outputs, the router stops using it for that tenant, and retests it on one output in 200.
 
 A new router starts from the others' speeds and prices. Where more than twelve routers hold slots, each hears only a sample of the others.
 

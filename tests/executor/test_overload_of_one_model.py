@@ -1,8 +1,7 @@
 """In a lasting overload of jobs that are bound to one model, the excess gets `busy`.
 
-The brief: "Under overload, new jobs are refused with an explicit busy reply". docs/routing.md: a
-new job gets `busy` when the work that is due before it would make it late, and "the queues that
-count are those of the models which the job's bounds, prompt and trial leave it".
+docs/routing.md: a new job gets `busy` when the work that is due before it would make it late,
+"counting only the models that the job may use".
 
 All jobs here are alike, so no long tail excuses admitting one that will be late.
 """
