@@ -4,14 +4,21 @@
 
 In a trial of 0.7.0, a candidate that always said "No idea" looked as good as the old model. The judge graded none of the trial's outputs and no stream, no report showed a score, and 16 of 20 sessions fell into both arms.
 
-## What was chosen
+## Which jobs are scored
 
-The process that takes a job draws whether it is sampled. Only a sampled job's scores count in reports, because the router has other outputs graded when it doubts them, and their mean would be too low.
+The process that takes a job draws whether it is sampled. Only a sampled job's answer counts in reports, because the router has other outputs graded when it doubts them, and their mean would be too low.
 A quarter of a trial's jobs are sampled, and as many of the rest, so a trial of 1% adds grades for half a percent of all jobs. A session's arm comes from a keyed hash of its id, so nothing is stored.
 
-| when to grade | outcome |
-| --- | --- |
-| After the commit | It would delay nobody. But the router would have to keep a step that has ended, and the score would need a record and a row of its own, like a verdict. It was not built. |
-| Before the commit, as for any other grade | Chosen. The score is then part of the step, and reaches reports with the job's other facts. A sampled step waits for one short request, unless its deadline is near. A live stream's text has gone out by then. |
+## When the judge is asked
 
-Outside the trial, a low grade may lead to a second attempt, as any grade may. So a sampled job there can be a little better than one that was not sampled.
+| option | outcome |
+| --- | --- |
+| Before each step's commit, as for any other grade | Built first, since the score was then part of the step and needed no record. But every step of a sampled job waited for the judge. And outside the trial a low grade could lead to a second attempt, which flattered that arm. |
+| After the commit, with the score kept like a verdict | The score would name its job. Erasure, recovery and backups would each have had to know of a third row for one job. |
+| After the commit, with a score that names no job | Chosen. Its row holds a tenant, a workflow, a trial and a number, and expires like any other. |
+
+The executor acts when it hears that a job's last output is committed. If that output has a score already, it sends the score to its leader. Otherwise it asks the judge first, on a task of its own that outlasts the job.
+So a job costs one grade and not one for each step, and being sampled changes nothing about how it is routed.
+
+Such a grade gets the judge's next free slot, as any grade does, since prices keep a strong model full. No more of them wait than the judge has slots, and none lasts over 10 s.
+A score is sent once. A fail-over or a stop therefore loses the scores that were under way, which makes the sample smaller but counts nothing twice.

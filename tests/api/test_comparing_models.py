@@ -11,7 +11,7 @@ from support.scripted_server import reply
 from support.site import ACME, Site
 
 from keelhaul.jobs.aggregates import aggregate, report_row
-from keelhaul.jobs.records import Counted, Facts
+from keelhaul.jobs.records import Counted, Facts, Score
 from keelhaul.jobs.trials import Trial
 
 GOOD, POOR = "The counter never grows, so the test stays true.", "No idea, ask someone else."
@@ -73,7 +73,7 @@ def test_a_session_stays_in_one_arm(tmp_path):
 
 
 def test_a_mean_score_comes_with_its_standard_error():
-    facts = [Facts("", 1, True, {}, score=score) for score in (0.2, 0.4, 0.9, None)]
+    facts = [Facts("", 1, True, {})] * 4 + [Score(score, "", "") for score in (0.2, 0.4, 0.9)]
     (sums,) = aggregate(Counted(1, 0.0, "acme", each) for each in facts).values()
     row = report_row("", sums)
     assert (row.ended, row.scored, row.mean_score, row.score_error) == (4, 3, 0.5, 0.2082)

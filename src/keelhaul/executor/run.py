@@ -222,6 +222,16 @@ class RunningJob:
         """For a router to learn from."""
         return Task(self.id, self.request, self.accepted_at, self.progress)
 
+    def answer(self) -> tuple[Branch, StepResult] | None:
+        """A model's output that ends the job, on a branch of its own that may outlast the job."""
+        written = [(step, result) for step, result in self.progress.outputs.items() if result.model]
+        shown = [each for each in written if index_of(each[0]) == self.request.output_index]
+        if not written:
+            return None
+        step, result = (shown or written)[-1]
+        branch = Branch(self.id, self.request, self.accepted_at, self.progress, step, run=self)
+        return branch, result
+
     @property
     def most_branches(self) -> int:
         size = max(self.request_bytes + self.shown_bytes, 1)
@@ -287,7 +297,7 @@ class RunningJob:
         if last and not acceptance(self.history).open_steps:
             repacked = repack_history([*self.history, Entry(0, 0.0, record)])
             results = *self.progress.outputs.values(), result
-            outputs = [(each.model, each.output_tokens, each.quality_score) for each in results]
+            outputs = [(each.model, each.output_tokens) for each in results]
             summary = Summary(repacked or b"", untimed_facts(self.request, outputs))
         took_s = None if self.progress.is_chain else _took_s(result)
         counts = result.model, result.output_tokens

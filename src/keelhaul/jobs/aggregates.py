@@ -7,7 +7,7 @@ from typing import Literal
 
 import msgspec
 
-from keelhaul.jobs.records import Counted, Facts, Verdict
+from keelhaul.jobs.records import Counted, Facts, Score, Verdict
 from keelhaul.jobs.row import Row
 
 # Jobs are summed by the tick in which they ended, on their shard's clock.
@@ -35,7 +35,7 @@ class ReportRow(msgspec.Struct):
     p99_s: float
     # Committed output, by model.
     tokens: dict[str, int]
-    # Of the jobs that were sampled while there was a trial: how many got a score, the mean of
+    # Of the answers that were sampled while there was a trial: how many got a score, the mean of
     # those scores, and that mean's standard error.
     scored: int = 0
     mean_score: float | None = None
@@ -53,16 +53,17 @@ def aggregate(rows: Iterable[Row | Counted]) -> dict[Group, Sums]:
             sums["on_time"] += facts.on_time
             sums["seconds"] += facts.milliseconds / 1000
             sums[f"bin {int(math.log(max(facts.milliseconds, 1), _BIN_RATIO))}"] += 1
-            if facts.score is not None:
-                sums["scored"] += 1
-                sums["score"] += facts.score
-                sums["score squared"] += facts.score**2
             for model, tokens in facts.tokens.items():
                 sums[f"tokens {model}"] += tokens
         elif isinstance(facts, Verdict) and facts.ended_s is not None:
             sums = groups[int(facts.ended_s // TICK_S), row.tenant, facts.workflow, facts.trial]
             sums["labelled"] += 1
             sums["correct"] += facts.correct
+        elif isinstance(facts, Score):
+            sums = groups[int(row.ended_s // TICK_S), row.tenant, facts.workflow, facts.trial]
+            sums["scored"] += 1
+            sums["score"] += facts.score
+            sums["score squared"] += facts.score**2
     return groups
 
 

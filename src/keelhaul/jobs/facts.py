@@ -3,7 +3,6 @@
 import math
 from collections.abc import Sequence
 from contextlib import suppress
-from statistics import fmean
 
 import msgspec
 import zstandard
@@ -65,16 +64,14 @@ def place_of(row: Row) -> Place | None:
     return first.record.place if first and isinstance(first.record, Accepted) else None
 
 
-def untimed_facts(request: JobRequest, outputs: Sequence[tuple[str, int, float | None]]) -> Facts:
-    """The part that an executor knows. Each output is a model's name, its tokens and its score."""
+def untimed_facts(request: JobRequest, outputs: Sequence[tuple[str, int]]) -> Facts:
+    """The part that an executor knows. Each output is a model's name and its tokens."""
     tokens: dict[str, int] = {}
-    for model, count, _ in outputs:
+    for model, count in outputs:
         if model:
             tokens[model] = tokens.get(model, 0) + count
-    # The router has other outputs graded when it doubts them, so those are no fair sample.
-    scores = request.is_sampled and [score for _, _, score in outputs if score is not None]
-    trial, score = request.trial.name if request.trial else "", fmean(scores) if scores else None
-    return Facts(request.workflow or "", 0, False, tokens, trial, score=score)
+    trial = request.trial.name if request.trial else ""
+    return Facts(request.workflow or "", 0, False, tokens, trial)
 
 
 def late_background_s(history: list[Entry]) -> float:

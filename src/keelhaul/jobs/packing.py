@@ -338,11 +338,11 @@ def unpack_result(body: bytes) -> StepResult:
     return replace(result, tool_calls=msgspec.convert(result.tool_calls, tuple[ToolCall, ...]))
 
 
-def counts_of(body: bytes) -> tuple[str, int, float | None]:
-    """A packed result's model, tokens and score, without the cost of unpacking the rest."""
+def counts_of(body: bytes) -> tuple[str, int]:
+    """A packed result's model and tokens, without the cost of unpacking the rest."""
     encoded = expand(body)
     result = _decode_start(encoded) if encoded.startswith(b"[") else format_1.decode_result(encoded)
-    return result.model, result.output_tokens, result.quality_score
+    return result.model, result.output_tokens
 
 
 def pack_history(history: list[Entry]) -> bytes:

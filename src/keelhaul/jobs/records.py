@@ -269,8 +269,6 @@ class Facts(_Record, frozen=True, tag=1):
     # False for a background job, of which lists still need the workflow. Its `milliseconds` say how
     # late it was.
     is_reported: bool = True
-    # The mean of its steps' scores, if it `is_sampled` and has any.
-    score: float | None = None
 
 
 class Summary(_Record, frozen=True):
@@ -301,21 +299,29 @@ class Claim(_Record, frozen=True, tag=3):
     job_id: str
 
 
+class Score(_Record, frozen=True, tag=4):
+    """That of a sampled job's answer. It names no job, so it need not be erased with one."""
+
+    score: float
+    workflow: str
+    trial: str
+
+
 class Counted(_Record, frozen=True):
     """What reports go on counting of a deleted job's or verdict's row."""
 
     index: int
     ended_s: float
     tenant: str
-    facts: Facts | Verdict | Claim | None
+    facts: Facts | Verdict | Claim | Score | None
 
 
 class Labelled(_Record, frozen=True, tag=8):
-    """A row never changes, so a job's verdict gets a row and a key hash of its own."""
+    """A row never changes, so a job's verdict or score gets a row and a key hash of its own."""
 
     key_hash: bytes
     tenant: str
-    verdict: Verdict
+    verdict: Verdict | Score
 
 
 class Claimed(_Record, frozen=True, tag=42):

@@ -1,10 +1,10 @@
-"""An ended job, a deletion, a verdict, a claim or a part of shared text, as archives keep it."""
+"""An ended job, a deletion, a verdict, a score, a claim or a part of text, as archives keep it."""
 
 import enum
 
 import msgspec
 
-from keelhaul.jobs.records import Claim, Counted, Facts, Verdict
+from keelhaul.jobs.records import Claim, Counted, Facts, Score, Verdict
 from keelhaul.jobs.view import JobSummary, Status
 
 # In place of the records of a row that no node could read. The rest is what its index knew,
@@ -34,8 +34,8 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     key_hash: bytes
     # On the shard's own clock, which is not a wall clock.
     ended_s: float
-    # The job's records. A verdict or a claim has none, nor has a deletion, which erases the key
-    # hash's other rows.
+    # The job's records. A verdict, score or claim has none, nor has a deletion, which erases the
+    # key hash's other rows.
     records: bytes = b""
     # For listings.
     job_id: str = ""
@@ -43,7 +43,7 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     failed: bool = False
     created_at: float = 0.0
     # For reports. Disk format 1 stored none; see `facts.with_facts`.
-    facts: Facts | Verdict | Claim | None = None
+    facts: Facts | Verdict | Claim | Score | None = None
     tags: tuple[str, ...] = ()
     # Of the row that a deletion erases.
     counted: Counted | None = None

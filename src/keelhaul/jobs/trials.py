@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-# Of a trial's jobs. Each may cost a judge's request for every step.
+# Of a trial's jobs. Each may cost a judge's request.
 _SAMPLED_SHARE = 0.25
 
 

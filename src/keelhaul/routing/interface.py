@@ -337,6 +337,14 @@ class Commit:
 
 
 @dataclass(slots=True)
+class Graded:
+    """The outcome of `Router.grade`, if there is one."""
+
+    task: Task
+    grade: float
+
+
+@dataclass(slots=True)
 class SpendRetry:
     """Replicate the task's `crashes` and `memo`, and that an attempt failed. Nothing waits."""
 
@@ -378,7 +386,7 @@ class ReadGauges:
     server: str
 
 
-Action = Send | Close | FreeSlot | Commit | SpendRetry | Fail | Move | Probe | ReadGauges
+Action = Send | Close | FreeSlot | Commit | Graded | SpendRetry | Fail | Move | Probe | ReadGauges
 
 
 class Gauges(msgspec.Struct):
@@ -524,6 +532,9 @@ class Router(Protocol):
     def probed(self, now: float, server: str, alive: bool) -> None: ...
 
     def gauged(self, now: float, server: str, gauges: Gauges) -> None: ...
+
+    def grade(self, now: float, task: Task, result: StepResult) -> None:
+        """Ask any judge about the committed result of the task's step. Nothing waits for that."""
 
     def feedback(self, now: float, task: Task, correct: bool) -> None:
         """A label for a completed job. `task` is rebuilt from its stored record."""

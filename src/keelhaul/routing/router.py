@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from keelhaul.config.schema import Model, TenantModels
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
+from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.step_ids import NO_STEP, index_of, item_of
 from keelhaul.money.funds import Funds
 from keelhaul.routing import kv_memory
@@ -354,6 +355,12 @@ class PolicyRouter:
             self.state.unmeasured.pop(known.model, None)
             if gauges.kv_tokens != size:
                 kv_memory.measure(self.state, known.model)
+
+    def grade(self, now: float, task: Task, result: StepResult) -> None:
+        if self.state.has_judges and not self._dispatcher.economizes:
+            job = RoutedJob(task, self.state.predictor.forecast(task), [0.0], self.state.permits)
+            step = Step(job, task.index, task.inputs.step, now, task.inputs.prompt_chars(), 0.0)
+            self._dispatcher.grading.grade_committed(now, step, result)
 
     def feedback(self, now: float, task: Task, correct: bool) -> None:
         whole = task if task.request.session is None else with_earlier_calls(task)

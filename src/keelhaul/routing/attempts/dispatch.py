@@ -96,9 +96,7 @@ class Dispatcher:
         return choices
 
     def hold_for_judge(self, now: float, run: Run, completion: Completion) -> bool:
-        is_sampled = run.task.request.is_sampled and not self.economizes
-        is_wanted = is_sampled or self._may_repeat(run.step)
-        if not (is_wanted and self.grading.hold(now, run, completion)):
+        if not (self._may_repeat(run.step) and self.grading.hold(now, run, completion)):
             return False
         self.withdraw(run.step)
         return True

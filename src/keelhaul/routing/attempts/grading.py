@@ -1,7 +1,7 @@
 """With `quality = "judge"`, holds an output back while a model of the pool grades it.
 
 The judge's request runs on a copy of the step, as a side request does. Whatever befalls it costs
-only the grade.
+only the grade. An answer that is graded only for a trial's report is committed first.
 """
 
 import math
@@ -10,15 +10,17 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from keelhaul.jobs.result import StepResult
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.attempts.starting_over import may_be_chat
-from keelhaul.routing.interface import Completion
+from keelhaul.routing.interface import Completion, Graded
 from keelhaul.routing.pool.grades import decoy_for, grade_in
 from keelhaul.routing.pool.kept_slot import KeptSlot
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Choice, Run, Step
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.state import RouterState
+from keelhaul.routing.statistics.probability import Prospect
 
 # What the judge's prompt adds to the step's prompt and output.
 RUBRIC_CHARS = 400
@@ -31,6 +33,8 @@ FIRST_GRADES = 30
 PATIENCE = 3.0
 # In a stop, a chat keeps this many times the predicted time of what a low grade would lead to.
 CHAT_MARGIN = 1.5
+# The grade of a committed answer is awaited for this long, or for `quality_timeout_s` if longer.
+COMMITTED_S = 10.0
 
 # Gets the time, and an output that was held with the time when it ended.
 TakeOutput = Callable[[float, Run, Completion, float], None]
@@ -38,7 +42,9 @@ TakeOutput = Callable[[float, Run, Completion, float], None]
 
 @dataclass(slots=True)
 class _Held:
-    run: Run
+    # None for an output that is committed already.
+    run: Run | None
+    model: ModelState
     output: Completion
     ended_at: float
     until: float
@@ -120,11 +126,30 @@ class Grading:
         if (spare_s := (job.due_at - now - later_s) / 2) < delay_s:
             return False
         until = now + min(max(model.config.quality_timeout_s, PATIENCE * delay_s), spare_s)
-        # It writes one token, but counts for as many as could be written in its time.
-        choice = Choice(judge, run.choice.prospect, 1.0, seconds / judge.speed.token_s, seconds, 1)
-        self.held[step] = _Held(run, output, now, until, reserve_s, choice, decoy)
+        choice = _choice(judge, run.choice.prospect, seconds)
+        self.held[step] = _Held(run, model, output, now, until, reserve_s, choice, decoy)
         self._ask(now, step)
         return True
+
+    def grade_committed(self, now: float, step: Step, result: StepResult) -> None:
+        """`step` is made for this, since the job has ended."""
+        job, chars = step.job, _chars(step, len(result.output))
+        bases = {each.name: each.base or each.name for each in job.permits.models}
+        model = next((m for m in self._state.models if m.name == bases.get(result.model)), None)
+        # Its record does not say whether a failure was a server's crash.
+        may_crash = any(each.outcome == "failed" for each in result.routing)
+        if model is None or may_crash or (judge := self._judge(step, model, chars)) is None:
+            return
+        has_room = len(self._waiting.get(judge, ())) < judge.slots
+        if not (has_room and judge.reputation.is_trusted(job.tenant)) or self.ends_at < math.inf:
+            return
+        output = Completion(result.output, "stop", result.output_tokens)
+        output = replace(output, tool_calls=result.tool_calls)
+        prospects = self._state.predictor.quality.prospects(job.forecast, step.index, [judge])
+        choice = _choice(judge, prospects[judge], _seconds(judge, chars))
+        until = now + max(model.config.quality_timeout_s, COMMITTED_S)
+        self.held[step] = _Held(None, model, output, now, until, 0.0, choice, None)
+        self._ask(now, step)
 
     def fill(self, now: float, judge: ModelState) -> None:
         waiting, kept = self._waiting.get(judge), self._kept.get(judge)
@@ -133,7 +158,7 @@ class Grading:
             shown = held.output if held.grade is None or held.decoy is None else held.decoy
             chars = _chars(step, len(shown.text))
             # The settings may have changed while it waited.
-            if self._judge(step, held.run.choice.model, chars) is judge:
+            if self._judge(step, held.model, chars) is judge:
                 server = kept.server if kept else None
                 held.request = self._sides.grade(now, step, held.choice, shown, chars, server)
             if held.request is None:
@@ -161,9 +186,10 @@ class Grading:
     def tick(self, now: float) -> None:
         for step, held in list(self.held.items()):
             has_failed = held.request is not None and not held.request.live
+            is_needless = held.run is None and self.ends_at < math.inf
             if (has_failed or now >= held.until) and step in self.held:
                 self._end(now, step)
-            elif now + held.reserve_s >= self.ends_at and step in self.held:
+            elif (is_needless or now + held.reserve_s >= self.ends_at) and step in self.held:
                 self._end(now, step, is_cut_short=True)
         self._return_unneeded_slots()
         for judge in self._kept:
@@ -213,9 +239,12 @@ class Grading:
             judge.reputation.note_request(gave_grade=False)
             if now >= held.until:
                 judge.reputation.note_time((now - held.request.started_at) / held.choice.seconds)
-        run.judge, run.judged_s = judge.name, now - held.ended_at
         grade = held.grade if judge.reputation.is_trusted(step.job.tenant) else None
-        self._take(now, run, replace(held.output, quality_score=grade), held.ended_at)
+        if run is not None:
+            run.judge, run.judged_s = judge.name, now - held.ended_at
+            self._take(now, run, replace(held.output, quality_score=grade), held.ended_at)
+        elif grade is not None:
+            self._state.actions.append(Graded(step.job.task, grade))
 
     def _judge(self, step: Step, model: ModelState, chars: int) -> ModelState | None:
         """The model's judge, if that works, may see the step, and can read all of it."""
@@ -235,12 +264,15 @@ class Grading:
 
 
 def _wants_grade(run: Run, judge: ModelState) -> bool:
-    if run.task.request.is_sampled:
-        return judge.reputation.is_trusted(run.step.job.tenant)
     is_first = run.choice.model.scale.total < FIRST_GRADES
     return run.choice.judge is not None or (
         is_first and judge.reputation.is_trusted(run.step.job.tenant)
     )
+
+
+def _choice(judge: ModelState, prospect: Prospect, seconds: float) -> Choice:
+    """A grade is one token, but counts for as many as could be written in its time."""
+    return Choice(judge, prospect, 1.0, seconds / judge.speed.token_s, seconds, 1)
 
 
 def _seconds(judge: ModelState, chars: int) -> float:
