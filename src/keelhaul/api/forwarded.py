@@ -77,7 +77,7 @@ async def embed(call: Call) -> web.Response:
     if items > MAX_INPUTS:
         raise invalid(f"`input` has {items:,} items, and the limit is {MAX_INPUTS:,}.")
     answered, usage = await _forward(call, asked, "embeddings", items, sum(map(_chars, inputs)))
-    reply = {"object": "list", "model": asked.model, "data": answered.members["data"]}
+    reply = {"object": "list", "model": asked.model, "data": answered.items}
     return replies.json(reply | {"usage": usage})
 
 
@@ -86,8 +86,7 @@ async def rerank(call: Call) -> web.Response:
     # The model reads the query once with each document.
     chars = sum(map(len, asked.documents)) + len(asked.query) * len(asked.documents)
     answered, usage = await _forward(call, asked, "rerank", len(asked.documents), chars)
-    results = answered.members["results"]
-    return replies.json({"model": asked.model, "results": results, "usage": usage})
+    return replies.json({"model": asked.model, "results": answered.items, "usage": usage})
 
 
 async def _forward(

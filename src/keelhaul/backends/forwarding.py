@@ -31,6 +31,7 @@ _TIMEOUT_S, _CHAR_S = 30.0, 1e-4
 # After a failure a server is tried last for this long, which doubles up to the most.
 _FIRST_REST_S, _LONGEST_REST_S = 1.0, 30.0
 _SILENT = "the server does not list its models"
+_decode_index, _decode_score = msgspec.json.Decoder(int).decode, msgspec.json.Decoder(float).decode
 
 
 class Forwarded(NamedTuple):
@@ -42,9 +43,12 @@ class Forwarded(NamedTuple):
     chars: int
 
 
+# A vector or a score with its index. Its members stay encoded, since they are only passed on.
+Item = dict[str, msgspec.Raw]
+
+
 class Answered(NamedTuple):
-    # The reply's members, still encoded.
-    members: dict[str, msgspec.Raw]
+    items: list[Item]
     prompt_tokens: int | None
 
 
@@ -52,20 +56,10 @@ class NoSlotError(Exception):
     """Every server has as many of this process's requests as the model's `slots` allows."""
 
 
-class _Vector(msgspec.Struct, gc=False):
-    index: int
-    embedding: msgspec.Raw
-
-
-class _Score(msgspec.Struct, gc=False):
-    index: int
-    relevance_score: float
-
-
 class _Reply(msgspec.Struct):
     model: str | None = None
-    data: list[_Vector] | None = None
-    results: list[_Score] | None = None
+    data: list[Item] | None = None
+    results: list[Item] | None = None
     usage: dict[str, object] | None = None
 
 
@@ -172,13 +166,13 @@ class Forwarder:
             raise AttemptError(fault, "the server gave no answer", str(error)) from None
         if status != 200:
             raise status_error(status, content)
-        reply = _checked(content, model, request)
+        reply, items = _checked(content, model, request)
         known = None, "", model.asked_for, f"{model.asked_for}:latest", pool.model_id
         if reply.model not in known and "changing_ids" not in model.vouched_for:
             raise AttemptError(Fault.WRONG_MODEL, "the reply names another model", str(reply.model))
         usage = reply.usage or {}
         tokens = count(usage.get("prompt_tokens")) or count(usage.get("total_tokens"))
-        return Answered(msgspec.json.decode(content, type=dict[str, msgspec.Raw]), tokens)
+        return Answered(items, tokens)
 
     async def _require_same_model(self, pool: _Pool, url: str, model: Model) -> None:
         """Two models' vectors cannot be compared, and some servers answer to any model's name."""
@@ -217,23 +211,21 @@ def _wake_next(pool: _Pool) -> None:
         turn.set_result(None)
 
 
-def _checked(content: bytes, model: Model, request: Forwarded) -> _Reply:
+def _checked(content: bytes, model: Model, request: Forwarded) -> tuple[_Reply, list[Item]]:
     """A vector or a score that went to the wrong input would be a wrong answer."""
     try:
         reply = msgspec.json.decode(content, type=_Reply)
-    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        items = (reply.data if model.serves == "embeddings" else reply.results) or []
+        places = [_decode_index(each["index"]) for each in items]
+        if model.serves == "embeddings":
+            # The shortest that is no `null` or `[]`.
+            answers = sum(len(each["embedding"]) > len("null") for each in items)
+        else:
+            answers = len([_decode_score(each["relevance_score"]) for each in items])
+    except (msgspec.DecodeError, KeyError, ValueError, RecursionError) as error:
         raise AttemptError(Fault.UNUSABLE, "the reply has another shape", str(error)) from None
-    inputs = set(range(request.items))
-    if model.serves == "embeddings":
-        vectors = reply.data or []
-        # The shortest that is no `null` or `[]`.
-        places = [each.index for each in vectors if len(each.embedding) > len("null")]
-        is_whole = len(places) == len(vectors) == request.items
-    else:
-        places, wanted = [each.index for each in reply.results or ()], request.fields.get("top_n")
-        is_whole = len(places) >= min(
-            request.items, wanted if isinstance(wanted, int) else math.inf
-        )
-    if not is_whole or len(inputs.intersection(places)) != len(places):
+    top_n = request.fields.get("top_n")
+    is_whole = answers >= min(request.items, top_n if isinstance(top_n, int) else math.inf)
+    if not is_whole or len(set(range(request.items)).intersection(places)) != len(places):
         raise AttemptError(Fault.UNUSABLE, "the reply does not answer each input once")
-    return reply
+    return reply, items
