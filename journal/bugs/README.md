@@ -975,7 +975,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B173](B173-check-passed-a-schema-without-a-verdict.md): `keelhaul check` called a file valid without a verdict on its schemas
 - [B174](B174-a-pause-in-an-only-slot.md): a request that pauses in an only slot is closed after 30 s (open)
 - [B175](B175-follower-with-a-wrong-prefix.md): the status did not name a follower with a mistyped prefix in `archive.url`
-- [B176](B176-more-time-outs-name-no-budget.md): a batch's and a graph's time-outs named no budget (partly open)
+- [B176](B176-more-time-outs-name-no-budget.md): a batch's and a graph's time-outs named no budget
 - [B177](B177-a-spent-quota-was-open-after-a-restart.md): a spent quota admitted jobs just after a restart
 - [B178](B178-a-time-out-in-a-restart-names-no-budget.md): a job that times out during a restart named no budget
 - [B180](B180-a-stop-lost-outputs-that-queued-for-a-grade.md): a planned stop lost outputs that queued for a grade

@@ -167,11 +167,10 @@ def test_a_batch_with_one_cut_off_times_out_at_over_ten_thousand_a_second(partit
     assert not partition.replica.shards[0].ledger.live
 
 
-@pytest.mark.parametrize("count", [300, pytest.param(1500, marks=open_bug("B176", "name nothing"))])
-def test_the_time_outs_of_a_batch_that_never_started_name_its_obstacle(partition, count):
+def test_the_time_outs_of_a_batch_that_never_started_name_its_obstacle(partition):
     partition.leader.find_obstacle = lambda history: "No money."
     for _ in range(2):
-        jobs = submit(partition, count, timeout_s=5)
+        jobs = submit(partition, 1500, timeout_s=5)
         partition.run(7)
         messages = {partition.state(job).error.message for job in jobs}
         assert messages == {"The job did not end within 5 s. No money."}, "some name nothing"

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from keelhaul.backends.billing import most_prompt_tokens
-from keelhaul.config.schema import Config, Cost, Model
+from keelhaul.config.schema import Config, Cost, Model, Tenant
 from keelhaul.gateway.sending import budget_check
 from keelhaul.gateway.sending.budget_check import BudgetObstacles, budget_obstacle, budget_refusal
 from keelhaul.jobs.ledger import History
@@ -77,8 +77,8 @@ def test_any_step_of_a_graph_that_could_start_waits_for_money(done, waits):
     assert ("budget" in budget_obstacle(history, config, funds)) == waits
 
 
-@pytest.mark.parametrize(("each_s", "named"), [(0.0001, 400), (0.03, 4), (0.8, 1)])
-def test_a_process_spends_little_time_at_once_on_pricing_time_outs(monkeypatch, each_s, named):
+@pytest.mark.parametrize(("each_s", "priced"), [(0.0001, 500), (0.03, 4), (0.8, 1)])
+def test_a_process_spends_little_time_at_once_on_pricing_time_outs(monkeypatch, each_s, priced):
     """C195. Only building a prompt takes time here."""
     clock = SimpleNamespace(now=0.0)
     clock.monotonic = clock.thread_time = lambda: clock.now
@@ -94,5 +94,21 @@ def test_a_process_spends_little_time_at_once_on_pricing_time_outs(monkeypatch, 
     body = pack_request(JobRequest("Why?", (StepRequest(),)))
     history = History.of([Entry(1, 0, Accepted(bytes(16), "job", "t", 0, body))])
     for _ in range(2):
-        assert sum("budget" in obstacles.find(history, config) for _ in range(400)) == named
+        causes = [obstacles.find(history, config) for _ in range(700)]
+        assert sum(cause.startswith("Too little is left") for cause in causes) == priced
+        assert all("model paid" in cause and "`budget_per_day`" in cause for cause in causes)
         clock.now += 0.6
+
+
+@pytest.mark.parametrize(
+    ("tenant", "spent", "is_named"), [("t", 0.9, True), ("t", 0.1, False), ("thrifty", 1, False)]
+)
+def test_a_job_that_is_not_priced_hears_only_of_low_budgets_that_it_may_use(
+    tenant, spent, is_named
+):
+    """B176."""
+    models = Model("free"), Model("paid", cost=Cost(3.0, 15.0), budget_per_day=1.0)
+    config = Config((), models, tenants=(Tenant("thrifty", models=("free",)),))
+    funds = Funds(most_prompt_tokens)
+    funds.balances = {"paid": Balance(UNITS, int(spent * UNITS))}
+    assert ("model paid" in budget_check.low_budgets(tenant, config, funds)) == is_named

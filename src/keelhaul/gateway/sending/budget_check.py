@@ -5,10 +5,11 @@ import time
 from collections.abc import Container
 
 from keelhaul.admission.refusal import Refusal
-from keelhaul.config.schema import Config, Model
+from keelhaul.config.schema import Config, Model, with_adapters_filled_in
 from keelhaul.jobs.graph import Graph
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.inputs import Inputs
+from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.messages import CHARS_PER_TOKEN
 from keelhaul.jobs.prompt_size import PromptSize, estimate_tokens
 from keelhaul.jobs.records import Entry
@@ -26,6 +27,8 @@ _BUDGET_UNHEARD = (
 # A process prices timed-out jobs for only this much CPU time in each period, or time-outs and
 # heartbeats would be late. Sizes are no guide, since a prompt may quote its input many times.
 _PRICING_S, _PERIOD_S = 0.1, 0.5
+# And for only this many jobs, or the last time-outs of a large batch would be late.
+_MOST_PRICED = 500
 
 
 class BudgetObstacles:
@@ -33,21 +36,46 @@ class BudgetObstacles:
 
     def __init__(self, funds: Funds) -> None:
         self._funds = funds
-        self._spent_s, self._period_ends_at = 0.0, -math.inf
+        self._spent_s, self._priced, self._period_ends_at = 0.0, 0, -math.inf
+        # By tenant: what its jobs that could not be priced in this period are told.
+        self._unpriced: dict[str, str] = {}
 
     def find(self, history: list[Entry], config: Config) -> str:
-        """As `budget_obstacle`, but empty if there is no time for it."""
+        """As `budget_obstacle`, or as `low_budgets` if that would take too long."""
         now = time.monotonic()
         if now >= self._period_ends_at:
-            self._spent_s, self._period_ends_at = 0.0, now + _PERIOD_S
-        if self._spent_s >= _PRICING_S:
-            return ""
+            self._spent_s, self._priced, self._period_ends_at = 0.0, 0, now + _PERIOD_S
+            self._unpriced.clear()
+        job, has_time = acceptance(history), self._spent_s < _PRICING_S
+        # Text that a job shares with others would have to be read from the disk.
+        if not has_time or self._priced >= _MOST_PRICED or job.place is not None:
+            if job.tenant not in self._unpriced:
+                self._unpriced[job.tenant] = low_budgets(job.tenant, config, self._funds)
+            return self._unpriced[job.tenant]
+        self._priced += 1
         began_s = time.thread_time()
         obstacle = budget_obstacle(history, config, self._funds)
         self._spent_s += time.thread_time() - began_s
         # A period does not pass while jobs are priced, or slow ones would each begin the next.
         self._period_ends_at += time.monotonic() - now
         return obstacle
+
+
+def low_budgets(tenant: str, config: Config, funds: Funds) -> str:
+    """Names the budgets that may have held up a job of this tenant, without reading the job."""
+    listed = config.models_of(tenant)
+    low = [
+        model.base or model.name
+        for model in with_adapters_filled_in(config.models)
+        if model.cost is not None
+        and (listed is None or model.name in listed)
+        and 2 * (balance := funds.of(model).for_tenant(tenant)).unspent <= balance.budget
+    ]
+    names = " or ".join(dict.fromkeys(low))
+    return names and (
+        f"If it needed model {names}, too little may have been left of the budget "
+        "(`budget_per_day`)."
+    )
 
 
 def budget_obstacle(history: list[Entry], config: Config, funds: Funds) -> str:
