@@ -1,6 +1,7 @@
 """What someone who looks into a customer's job does with the dashboard, in a real browser."""
 
 import asyncio
+import re
 
 import msgspec
 from playwright.async_api import expect
@@ -17,6 +18,17 @@ from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import Vitals
 
 pytestmark = needs_chromium
+
+
+async def test_the_list_asks_for_the_late_or_wrong_jobs_of_a_past_time():
+    async with dashboard() as (api, page):
+        await page.goto(api.url)
+        await page.fill("#filter-before", "2026-03-03T12:00")
+        for outcome, wanted in ("late", "late=true"), ("wrong", "correct=false"):
+            query = re.compile(rf"/v1/jobs\?.*{wanted}&created_before=\d+")
+            async with page.expect_response(query) as listed:
+                await page.select_option("#filter-outcome", outcome)
+            assert (await listed.value).status == 200
 
 
 async def test_the_list_pages_filters_and_keeps_its_place():
