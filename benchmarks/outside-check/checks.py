@@ -14,6 +14,8 @@ LEAST_THOUGHTS = 12
 # The times that the manual gives deleted text to leave the log and the archive, and some slack.
 ERASED_S, ERASED_FROM_ARCHIVE_S = 140, 10
 CRASHES = "kill", "kill-worker", "kill-all", "wipe", "restore", "power-loss", "power-loss-all"
+# A session's clock stops in these, and a session may be over after this long with no call.
+OUTAGES, SESSION_IDLE_S = ("kill-all", "stop-all", "power-loss-all", "upgrade"), 300
 # Each list's path, and which jobs it should hold.
 LISTS = {
     "/v1/jobs?limit=500": lambda read: True,
@@ -295,6 +297,37 @@ def tenants_have_their_own_salts(record):
     }
     if not len(pairs) == len(dict(pairs)) == len({salt for _, salt in pairs}):
         yield f"{sorted(pairs)}"
+    # Earlier releases sent none, and a paid model gets none.
+    upgraded = max((f["began"] for f in record.of["fault"] if f["name"] == "upgrade"), default=0)
+    for each in record.of["began"]:
+        is_due = each["server"] != "paid" and each["at"] > upgraded + 30 * bool(upgraded)
+        if each["who"] and is_due and not each["salt"]:
+            yield f"{each['server']} got a request of {each['who']} with no salt"
+
+
+@check
+def sessions_keep_one_deadline(record):
+    sessions, reads = collections.defaultdict(list), collections.defaultdict(list)
+    for call in record.of["call"]:
+        sessions[call["tenant"], call["headers"].get("Keelhaul-Session")].append(call)
+    for job, call in record.call_of.items():
+        if read := record.last.get(job):
+            session = call["headers"].get("Keelhaul-Session")
+            reads[call["tenant"], session].append(read)
+            if read["session"] != session:
+                yield f"{job} shows the session {read['session']}"
+    for name, found in reads.items():
+        first, calls = sessions[name][0], len(sessions[name])
+        if not (whole_s := float(first["headers"].get("Keelhaul-Deadline", 0))) or calls > 256:
+            continue
+        # It began between its first call and the first job that is known.
+        began = min(read["created_at"] for read in found)
+        for read in (each for each in found if each["created_at"] < first["at"] + SESSION_IDLE_S):
+            now, left_s = read["created_at"], read["deadline_s"] or 0
+            outages = [f for f in record.faults_near(began, now, 0) if f["name"] in OUTAGES]
+            stopped_s = sum(f["at"] - f["began"] for f in outages)
+            if not first["at"] - 1 <= now + left_s - whole_s <= began + stopped_s + 1:
+                yield f"{read['job']} had {left_s:.1f} s left, {now - began:.1f} s into its session"
 
 
 def tokens_of(served):
@@ -351,6 +384,12 @@ def usage_counts_nothing_twice(record):
         may_lose = any(f["name"] in (*CRASHES, "upgrade") for f in record.of["fault"])
         if counted > known + len(in_doubt - answered) or (counted < known and not may_lose):
             yield f"it has {counted} answers, and the clients saw {known}"
+        for name, own in ("prompt_tokens",) * 2, ("output_tokens", "completion_tokens"):
+            tokens = sum(row[name] for row in usage["rows"])
+            # A continued answer also counts what a server wrote before it died, and never logged.
+            served = sum(each[own] for each in record.of["served"] if each["limit"] != 1)
+            if tokens > served + sum(each["stem"] for each in record.of["began"]) // 15:
+                yield f"it has {tokens} {name}, and the servers counted {served}"
         cost = sum(row["cost"] + row["discarded_cost"] for row in usage["rows"])
         if cost > billed(record) + 1e-6:
             yield f"it has a cost of {cost:.3f}, and the provider billed {billed(record):.3f}"
@@ -362,6 +401,7 @@ def nothing_stays_reserved(record):
         yield from (
             f"{each}" for each in pool["servers"] if each["running"] or each["reserved_tokens"]
         )
+    yield from (f"{each}" for each in record.of["silent"] if each["reserved_tokens"])
 
 
 @check
@@ -397,7 +437,8 @@ def commands_work_and_nothing_is_logged_as_a_bug(record):
     )
     failing = {fault["target"] for fault in record.of["fault"] if fault["name"] == "failing-disk"}
     for each in record.of["logged"]:
-        if not (each["machine"] in failing and '"logger":"keelhaul.disk.' in each["line"]):
+        is_of_its_disk = each["machine"] in failing and '"logger":"keelhaul.disk.' in each["line"]
+        if each["leaks"] or not is_of_its_disk:
             yield f"{each['machine']}: {each['line']}"
     yield from (each["error"] for each in record.of["aborted"])
 

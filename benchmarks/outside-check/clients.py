@@ -36,6 +36,7 @@ def summary(job):
     ]
     fields = {"version": job["version"], "state": job["status"], "error": job["error"]}
     fields |= {"correct": job["correct"], "is_late": "late_s" in job and not job["error"]}
+    fields |= {name: job.get(name) for name in ("session", "deadline_s", "created_at")}
     if "request" in job:
         fields["input"] = toy.digest(*request_texts(job["request"]))
     return {"steps": steps, **fields}

@@ -195,6 +195,14 @@ class Cluster:
                         raise RuntimeError(f"{machine} did not become ready: {reason}")
                     await asyncio.sleep(0.2)
 
+    async def pool(self, machine):
+        headers = {"Authorization": f"Bearer {key_of('operator')}"}
+        async with (
+            aiohttp.ClientSession(headers=headers, raise_for_status=True) as http,
+            http.get(f"{self.url(machine)}/v1/pool") as reply,
+        ):
+            return await reply.json()
+
     async def command(self, *argv):
         """Runs an operator's command, and gives its exit code and output."""
         urls = ",".join(map(self.url, self.nodes))

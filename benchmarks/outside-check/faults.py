@@ -59,6 +59,24 @@ class Faults:
 
     kill_server, pause_server = kill, pause
 
+    async def silence(self, server, number):
+        """Reads the pool while the server has been silent for over 5 s."""
+        self.processes[server].signal_all(number)
+        await asyncio.sleep(5)
+        url = f"http://127.0.0.1:{self.cluster.server_port(server)}/v1"
+        for machine in self.cluster.machines:
+            pool = await self.cluster.pool(machine)
+            (load,) = (each for each in pool["servers"] if each["url"] == url)
+            self.record("silent", machine=machine, **load)
+
+    async def lose_server(self, server):
+        await self.silence(server, signal.SIGKILL)
+        self.cluster.start(server)
+
+    async def hang_server(self, server):
+        await self.silence(server, signal.SIGSTOP)
+        self.processes[server].signal_all(signal.SIGCONT)
+
     async def refuse_all(self, _):
         """Every server refuses work, and one recovers well before the others."""
         first, *others = self.random.sample(self.cluster.servers, len(self.cluster.servers))

@@ -83,6 +83,8 @@ class Load:
             secrets.token_hex(6),
         )
         session = {"Keelhaul-Session": tag} if self.chance(0.5) else {}
+        if session and int(tag, 16) % 2:
+            session["Keelhaul-Deadline"] = "600"
         is_chain = protocol == "responses" and self.chance(0.6) and not self.options.upgrade_from
         is_keyed, has_tools = self.chance(0.8 if session else 0.3), self.chance(0.8)
         turns, answers, deletions = [], [], []

@@ -58,6 +58,8 @@ def ignore_the_quota(record):
     refused = (each for each in record.of["try"] if "quota_exceeded" in (each["error"] or ""))
     for each in refused:
         each["is_whole"] = True
+    # The calls that were refused would have been served too.
+    record.of["served"] += [each for each in record.of["served"] if each["who"] == "limited"]
 
 
 def refuse_a_call(record):
@@ -131,11 +133,29 @@ PLANTS = {
         checks.tenants_have_their_own_salts,
         lambda r: [began.update(salt="same") for began in r.of["began"]],
     ),
+    "no salt is sent": (
+        checks.tenants_have_their_own_salts,
+        lambda r: [began.update(salt=None) for began in r.of["began"]],
+    ),
+    "each call gets its session's whole time": (
+        checks.sessions_keep_one_deadline,
+        lambda r: [read.update(deadline_s=600) for read in r.last.values()],
+    ),
     "the quota is ignored": (checks.the_quota_holds_and_counts_once, ignore_the_quota),
     "the budget is overspent": (checks.the_budget_holds, lambda r: r.options.update(budget=0.1)),
     "usage counts twice": (
         checks.usage_counts_nothing_twice,
         lambda r: r.of["usage"][0]["rows"].extend(list(r.of["usage"][0]["rows"])),
+    ),
+    "usage counts tokens twice": (
+        checks.usage_counts_nothing_twice,
+        lambda r: [
+            row.update(output_tokens=2 * row["output_tokens"]) for row in r.of["usage"][0]["rows"]
+        ],
+    ),
+    "a dead server keeps its tokens": (
+        checks.nothing_stays_reserved,
+        lambda r: r.of["silent"][0].update(reserved_tokens=9),
     ),
     "tokens stay reserved": (
         checks.nothing_stays_reserved,

@@ -25,7 +25,7 @@ from load import Load
 
 FAULTS = (
     "kill,kill-server,pause,stop,cut,kill-worker,pause-server,wipe,mute,repartition,"
-    "pause-worker,deafen,restore,cut-link,kill-all"
+    "pause-worker,deafen,restore,cut-link,kill-all,lose-server,hang-server"
 )
 
 
@@ -42,7 +42,7 @@ def parse_options():
     option("--upgrade-from", help="an earlier release's program, to run until the fault `upgrade`")
     option("--port", type=int, default=18000, help="the first of 200 ports")
     option("--seed", type=int, default=1, help="of the load and the faults, but not their timing")
-    option("--faults", default=FAULTS, help="methods of faults.py, in order")
+    option("--faults", default=FAULTS, help="methods of faults.py in order; a+b is both at once")
     option("--disks", choices=DISKS, default="plain", help="which faults the disks can have")
     option("--gap", type=float, default=6, help="seconds of load before and after each fault")
     option("--settle", type=float, default=0, help="seconds to wait before the disks are searched")
@@ -84,7 +84,7 @@ class Run:
             group.create_task(self.load.run())
             for name in filter(None, options.faults.split(",")):
                 await asyncio.sleep(options.gap)
-                await self.faults.run(name)
+                await asyncio.gather(*map(self.faults.run, name.split("+")))
             await asyncio.sleep(options.gap)
             self.load.is_over = True
         await self.wait_for_the_last_jobs()
@@ -145,8 +145,9 @@ class Run:
     def read_logs(self):
         for log in self.options.out.glob("[nr][0-9].log"):
             for line in log.read_text().splitlines():
-                if re.search(r'"level":"error"|Traceback|u[0-9a-f]{60}|outside-check-key', line):
-                    self.record("logged", machine=log.stem, line=line[-600:])
+                leaks = bool(re.search(r"u[0-9a-f]{60}|outside-check-key", line))
+                if leaks or re.search(r'"level":"error"|Traceback', line):
+                    self.record("logged", machine=log.stem, line=line[-600:], leaks=leaks)
 
 
 async def make_record(options):
