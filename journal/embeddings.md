@@ -15,6 +15,11 @@ The price is that it does not outlast its node: the client must repeat it.
 | 32 | 0.73 to 0.93 ms | 3.12 to 3.66 ms |
 | 2,048 | 164 to 204 ms | 329 to 362 ms |
 
+## Which model a server runs
+
+The first version took the id that all *reachable* servers listed, if none listed the configured one. An independent tester (a model) had the right servers down at a process's first request, and that process then gave another model's vectors for good.
+Now every server must answer before such an id is taken, and the configured id wins as soon as any server lists it. So a pool with no alias and a dead server gets 503 after a restart, with a message that names `model`.
+
 ## On a real llama.cpp
 
 With SmolLM2-135M and `--embeddings`, the vectors through a node equalled the server's own, and `keelhaul usage` had the server's counts.

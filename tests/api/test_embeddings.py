@@ -51,7 +51,13 @@ def pool(tmp_path_factory):
     def embeddings(name, *servers, **fields):
         return model(name, *servers, serves="embeddings", **fields)
 
-    released = threading.Event()
+    def returning():
+        return listing("returning") if returned.is_set() else refusal(503, "Loading.")
+
+    def once_returned(request):
+        return embedder()(request) if returned.is_set() else refusal(503, "Loading.")
+
+    released, returned = threading.Event(), threading.Event()
     with Site(tmp_path_factory.mktemp("site"), keys=(*KEYS, FRUGAL)) as site:
         servers = [
             server("embed", lambda request: refusal(500, "Broken.")),
@@ -60,18 +66,22 @@ def pool(tmp_path_factory):
             server("embed", embedder()),
         ]
         slow = [server("slow", embedder(released=released)) for _ in range(2)]
+        wrong = server("another", embedder(mark=0.25))
         ranker = server("ranker", lambda request: reply(200, {"results": RESULTS}))
         models = (
             *site.models,
             embeddings("embed", *servers),
             embeddings("unnamed", *[server("file.gguf", embedder()) for _ in range(2)]),
             embeddings("mixed", *[server(f"{n}.gguf", embedder()) for n in range(2)]),
+            embeddings("returning", wrong, provider(site, None, returning, once_returned)),
             embeddings("slow", *slow, slots=2),
             model("ranker", ranker, serves="rerank"),
         )
         tenants = Tenant("zeta", models=("only",)), Tenant("frugal", tokens_per_minute=3)
         site.form(["n1"], models=models, tenants=tenants)
-        yield SimpleNamespace(site=site, servers=servers, slow=slow, released=released)
+        yield SimpleNamespace(
+            site=site, servers=servers, slow=slow, released=released, returned=returned
+        )
         released.set()
 
 
@@ -95,6 +105,14 @@ def test_vectors_come_only_from_a_sound_server_of_the_right_model(pool):
 def test_servers_that_list_another_id_are_used_only_if_they_agree(pool):
     assert [embed(pool, model="unnamed")[0] for _ in range(4)] == [200] * 4
     assert [embed(pool, model="mixed")[0] for _ in range(4)] == [503] * 4
+
+
+def test_a_wrong_server_is_not_taken_for_the_model_while_the_right_one_is_down(pool):
+    assert [embed(pool, model="returning")[0] for _ in range(2)] == [503] * 2
+    pool.returned.set()
+    assert within(40, lambda: embed(pool, model="returning")[0] == 200)
+    replies = [embed(pool, model="returning")[1] for _ in range(6)]
+    assert [each["data"][0]["embedding"] for each in replies] == [[1.0, 0.5]] * 6
 
 
 def test_rerank(pool):

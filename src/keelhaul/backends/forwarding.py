@@ -31,6 +31,9 @@ _TIMEOUT_S, _CHAR_S = 30.0, 1e-4
 # After a failure a server is tried last for this long, which doubles up to the most.
 _FIRST_REST_S, _LONGEST_REST_S = 1.0, 30.0
 _SILENT = "the server does not list its models"
+_OTHER_ID = (
+    "its servers run different models, or some are down and the rest do not list the id in `model`"
+)
 _decode_index, _decode_score = msgspec.json.Decoder(int).decode, msgspec.json.Decoder(float).decode
 
 
@@ -177,18 +180,18 @@ class Forwarder:
     async def _require_same_model(self, pool: _Pool, url: str, model: Model) -> None:
         """Two models' vectors cannot be compared, and some servers answer to any model's name."""
         own = await self._listed_id(url, model)
-        if pool.model_id is None and own != model.asked_for:
-            # llama.cpp lists its file unless it has an alias, which will do if all list the same.
-            alive = await asyncio.gather(*[self._listings.probe(s, model) for s in model.servers])
-            ids = {self._id_on(s, model) for s, up in zip(model.servers, alive, strict=True) if up}
-            if len(ids) == 1:
-                pool.model_id = pool.model_id or ids.pop()
-        elif pool.model_id is None and self._listings.has_answered(url):
+        if own == model.asked_for and self._listings.has_answered(url):
             pool.model_id = own
+        elif own != model.asked_for and pool.model_id is None:
+            # llama.cpp lists its file unless it has an alias, which will do if all list the same.
+            # A server that is down may be the only one that runs the right model.
+            alive = await asyncio.gather(*[self._listings.probe(s, model) for s in model.servers])
+            if all(alive) and {self._id_on(each, model) for each in model.servers} == {own}:
+                pool.model_id = pool.model_id or own
         if own != (pool.model_id or model.asked_for):
             if not self._listings.has_answered(url):
                 raise AttemptError(Fault.UNREACHABLE, _SILENT)
-            raise AttemptError(Fault.WRONG_MODEL, "its servers run different models", own)
+            raise AttemptError(Fault.WRONG_MODEL, _OTHER_ID, own)
 
     async def _listed_id(self, url: str, model: Model) -> str:
         known: asyncio.Future[None] = self._connections.loop.create_future()
