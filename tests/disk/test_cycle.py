@@ -47,11 +47,12 @@ def lengths_under_ms(nodes, partitions, rates):
 @pytest.mark.parametrize(
     ("nodes", "partitions", "rate", "length_ms"),
     [
-        (3, 1, 800, 3.125),
-        (3, 1, 2000, 12.5),
+        (3, 1, 1800, 3.125),
+        (3, 1, 4000, 12.5),
         (12, 1, 500, 12.5),
-        (12, 1, 2500, 50),
-        (12, 16, 125, 50),
+        (12, 1, 2500, 25),
+        (12, 1, 4000, 50),
+        (12, 16, 250, 50),
     ],
 )
 def test_it_follows_the_size_and_load_of_the_cluster(nodes, partitions, rate, length_ms):
@@ -60,8 +61,8 @@ def test_it_follows_the_size_and_load_of_the_cluster(nodes, partitions, rate, le
 
 def test_a_burst_doubles_it_only_once_and_a_lull_shortens_it_at_once():
     assert lengths_under_ms(3, 1, [100_000, 0]) == [3.125, 6.25, 3.125]
-    assert lengths_under_ms(12, 1, [2500] * 6 + [10])[-2:] == [50, 12.5]
+    assert lengths_under_ms(12, 1, [4000] * 6 + [10])[-2:] == [50, 12.5]
 
 
 def test_a_load_near_a_threshold_does_not_make_it_flap():
-    assert set(lengths_under_ms(12, 1, [1800, 1400] * 10)[8:]) == {50}
+    assert set(lengths_under_ms(12, 1, [4000, 3200] * 10)[8:]) == {50}

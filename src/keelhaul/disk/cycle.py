@@ -16,7 +16,7 @@ _LONGEST_S = 2 * CYCLE_S
 _MEASURED_S = 0.5
 # The load asks for this much for each entry that the cluster's nodes together apply in a second.
 # It doubles a cycle on reaching twice its length, and halves it below this share of its length.
-_LENGTH_S_AN_ENTRY, _SHORTENS_BELOW = 2.5e-6, 0.7
+_LENGTH_S_AN_ENTRY, _SHORTENS_BELOW = 1.1e-6, 0.7
 _LONGEST_FOR_LOAD_S = 4 * CYCLE_S
 # For processes that run late. It is reached well before admission refuses jobs.
 _MOST_STRETCH, _LATE_AT_LONGEST_S = 3, AIM_S / 2
