@@ -233,7 +233,7 @@ async def test_text_gathers_for_longer_only_while_cpu_is_short(monkeypatch):
         now_s, cpu_s, is_late = now_s + 1, cpu_s + share, now_s == 4
         watched._relay_later()
         periods_ms.append(round(1000 * watched.period_s))
-    assert periods_ms == [45, 85, 85, 45, 85, 45]
+    assert periods_ms == [45, 80, 80, 45, 80, 45]
 
 
 @pytest.mark.parametrize("paced_from", [0, 1000])

@@ -22,7 +22,7 @@ MOST_IN_A_GROUP = 256
 # Smooth text is given up before second attempts or jobs are. So past the first share of a core, it
 # gathers for longer, until the process is back under the second.
 _BUSY, _RELIEVED, _MEASURED_S = 0.5, 0.3, 1.0
-_BUSY_GATHER_S = 0.085
+_BUSY_GATHER_S = 0.08
 
 
 class Relays:
