@@ -200,6 +200,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Keeping conversations at home](keeping-conversations-home.md)
 - [Leaders first, and lateness that is not load](leaders-first.md)
 - [Slow leaders on separate machines](slow-leaders-on-separate-machines.md)
+- [Leads follow room](leads-follow-room.md)
 - [The figures of release 0.3.0](performance-of-0.3.0.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [What a flat profile costs, and what was left to take](cold-caches.md)

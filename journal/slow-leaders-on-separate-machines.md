@@ -99,7 +99,7 @@ After the cut, the dealer shared a robbed node with three other leaders, and the
 
 ## A leader that limits jobs hands over
 
-[This patch](refusing-leaders-hand-over.patch) is not in the product, since it has not run on separate machines. It adds one rule about who should lead, and three fields to a heartbeat. Votes, logs and the hand-over itself are unchanged.
+This was the first form of the rule, and was kept as a patch. [The product has a later form](leads-follow-room.md).
 
 - **A leader is behind** once it has limited jobs for its own lateness for 3 s, with under 0.77 of a core. It reports the share of a core that it got.
 - **Every other node estimates the share that a leader would get there.** That is the least of three: the share of its timers that are prompt, twice the idle share of its cores, and the share that its host does not steal.
@@ -142,7 +142,6 @@ Two rules were set aside on paper. Asking whether a node's own leaders limit job
 - Nodes know nothing of other partitions' moves, and idle time is read only every 3 s. Several leads may move at once, and only the usual placement spreads them.
 - **Not run:** separate machines, several partitions, stolen time, a container's quota, the fault simulator, the overload tests and the fault tests under load. The first question is whether loaded followers' timers are prompt enough for the rule to apply. Just before the move here, they offered only 0.3 to 0.5.
 - Its 13 tests pass. So do those of who leads, of lagging, slow and quiet nodes and of admission, and 11 of the 14 in `test_slow_machines.py`. The other three were not run, nor was most of the remaining suite.
-- The patch leaves the changelog and the known issues to be changed when it is applied.
 
 ## The wall behind it: seven nodes are full
 

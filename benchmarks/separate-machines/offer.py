@@ -20,6 +20,7 @@ from keelhaul.sim.load.ledger import Event
 from keelhaul.sim.load.nodes import Nodes
 from keelhaul.sim.load.run import LoadPlan, LoadRun
 from keelhaul.sim.load.verdict import decode_job
+from keelhaul.sim.servers.record import digest
 
 INTERVAL_S = 10
 # Each bucket is 2% wider than the last.
@@ -62,14 +63,16 @@ def counters(rows, intervals):
     return {"counts": np.array(list(arrays)), "sample": sample} | arrays
 
 
-async def read_unfinished(plan, job_ids, may_have_expired):
-    """Counts what the cluster says of the jobs that had not ended when their clients left."""
+async def read_back(plan, notes, may_have_expired):
+    """Counts what the cluster says of the listed chats, and of jobs whose end no client saw."""
     nodes, found = Nodes(plan), Counter()
+    answers = dict.fromkeys(notes.unfinished, "") | notes.chats
     missing = "expired or LOST" if may_have_expired else "LOST"
 
     async def read_some():
-        while job_ids:
-            path, state = f"/v1/jobs/{job_ids.pop()}", "unread"
+        while answers:
+            job_id, answer = answers.popitem()
+            path, state = f"/v1/jobs/{job_id}", "unread"
             for _ in range(5):
                 try:
                     async with asyncio.timeout(5), nodes.next().request("GET", path) as reply:
@@ -79,8 +82,10 @@ async def read_unfinished(plan, job_ids, may_have_expired):
                 if reply.status in (200, 404):
                     job = decode_job(body) if reply.ok else None
                     state = (job.error.code if job.error else job.status) if job else missing
+                    if job and answer and digest(job.output or "") != answer:
+                        state += " with ANOTHER OUTPUT"
                     break
-            found[f"unfinished, and then {state}"] += 1
+            found[f"{'answered' if answer else 'unfinished'}, and then {state}"] += 1
 
     await asyncio.gather(*(read_some() for _ in range(READS_AT_ONCE)))
     await nodes.close()
@@ -95,6 +100,7 @@ async def read_unfinished(plan, job_ids, may_have_expired):
 @click.option("--rate", "jobs_per_s", type=float, required=True, help="Offers a second.")
 @click.option("--duration", "duration_s", type=int, required=True)
 @click.option("--drain", "drain_s", default=920.0, help="The longest wait after the last offer.")
+@click.option("--read-chats", "lists_chats", is_flag=True, help="Read every chat at the end.")
 @click.option("--seed", type=int, required=True, help="Give each run another.")
 @click.option(
     "--start-at", default=0.0, help="A Unix time. Runs should be a multiple of 10 s apart."
@@ -123,7 +129,7 @@ def main(config, result, urls, traffic, start_at, **fields):
         for _ in run.ticks(INTERVAL_S):
             save()
         may_have_expired = run.elapsed_s > config.cluster.retention_s
-        save(**asyncio.run(read_unfinished(plan, run.notes().unfinished, may_have_expired)))
+        save(**asyncio.run(read_back(plan, run.notes(), may_have_expired)))
 
 
 if __name__ == "__main__":

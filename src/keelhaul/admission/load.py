@@ -37,7 +37,7 @@ class LoadSignal:
         # The same with no cap, except that a single pause does not raise it past the cap.
         self.turn_s = 0.0
         self._lag = self._last_late_s = 0.0
-        self._caught_up_share = 1.0
+        self.caught_up_share = 1.0
 
     @property
     def timers_backlog_s(self) -> float:
@@ -45,7 +45,7 @@ class LoadSignal:
 
         A process whose host stops it in spells catches up between them, and a full one never does.
         """
-        return self.timers_late_s * max(1 - self._caught_up_share / _ROOMY_SHARE, 0.0)
+        return self.timers_late_s * max(1 - self.caught_up_share / _ROOMY_SHARE, 0.0)
 
     @property
     def backlog_s(self) -> float:
@@ -57,7 +57,7 @@ class LoadSignal:
         self._lag += _SMOOTHING * (lag - self._lag)
         self.timers_late_s += _SMOOTHING * (min(late_s, MOST_LATE_S) - self.timers_late_s)
         weight = 1 - math.exp(-(LOAD_TICK_S + late_s) / _ROOM_AVERAGED_S)
-        self._caught_up_share += weight * ((late_s < _PROMPT_S) - self._caught_up_share)
+        self.caught_up_share += weight * ((late_s < _PROMPT_S) - self.caught_up_share)
         lasting_s, self._last_late_s = min(late_s, max(self._last_late_s, MOST_LATE_S)), late_s
         self.turn_s += _SMOOTHING * (lasting_s - self.turn_s)
         late_s = min(max(late_s, AIM_S * lag / _AIMED_LAG), MOST_LATE_S)

@@ -72,7 +72,7 @@ class Customer:
         agents: Agents | None = None,
     ) -> None:
         self._agents, self._read_again_share = agents, plan.read_again
-        self._keyed_chats = plan.keyed_chats
+        self._keyed_chats, self._lists_chats = plan.keyed_chats, plan.lists_chats
         self._read_again_s = _READ_AGAIN_S / plan.speed
         self._feed, self._labelled, self._is_patient = feed, plan.labelled, plan.background
         # A batch is submitted a few jobs at a time, however far that falls behind its rate.
@@ -252,6 +252,8 @@ class Customer:
             event, chat, _ = await self._submit(_CHATS, body, _EVENTS_TIMEOUT, read)
         finally:
             after_s = self._since(due_s)
+            for each in streams if self._lists_chats else ():
+                self._list(each, is_answer=each is chat and each.error is None)
             if not streams:
                 note(event, due_s, after_s)
             elif event is Event.BUSY and not self._keyed_chats:
@@ -276,6 +278,12 @@ class Customer:
             self._ledger.notes.count("a chat's stream broke, and its repeat was a new job")
             self._ledger.notes.unfinished.append(broken)
         return chat
+
+    def _list(self, chat: SeenChat, *, is_answer: bool) -> None:
+        if chat.id:
+            self._ledger.notes.chats[chat.id] = digest("".join(chat.pieces)) if is_answer else ""
+        else:
+            self._ledger.notes.count("a chat's stream broke before it gave its id")
 
     async def _watch(
         self, job: SeenJob, home: NodeLink | None, input_digest: str, due_s: float

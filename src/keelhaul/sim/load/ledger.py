@@ -70,6 +70,8 @@ class Notes(msgspec.Struct):
     repeated_chars: int = 0
     # The ids of the acknowledged jobs whose end no client saw.
     unfinished: list[str] = []
+    # By a chat's id: the digest of its answer, or "" if no client got that.
+    chats: dict[str, str] = {}
 
     def count_in_trial(self, trial: str | None, **counts: int) -> None:
         totals = self.trials.setdefault(trial or "", {})
@@ -139,6 +141,7 @@ def read_notes(folder: Path) -> Notes:
         notes.prompt_chars += part.prompt_chars
         notes.repeated_chars += part.repeated_chars
         notes.unfinished += part.unfinished
+        notes.chats |= part.chats
         for trial, counts in part.trials.items():
             notes.count_in_trial(trial, **counts)
     return notes

@@ -83,6 +83,8 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     keyed_chats: bool = True
     # The share of ended jobs that are read once more, some seconds later.
     read_again: float = 0.0
+    # Whether the notes list every chat that was acknowledged, so that all can be read afterwards.
+    lists_chats: bool = False
 
     def world(self) -> World:
         return WORLDS[self.world_name].faster(self.speed)
