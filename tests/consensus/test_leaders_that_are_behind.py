@@ -155,6 +155,20 @@ def test_the_node_that_would_fill_a_vacancy_does_not_race_the_one_with_room(size
             cluster.replica(old).means = Means(behind_ago_s=60.0)
 
 
+def test_a_lead_that_has_just_moved_does_not_go_on_to_its_home():
+    cluster = Script(3, shards=1)
+    cluster.replica(0).able = False
+    assert cluster.within(5, lambda: cluster.leader() in (1, 2))
+    old = cluster.leader()
+    cluster.replica(3 - old).means = Means(core_share=1.0)
+    cluster.replica(old).means = Means(core_share=0.5, behind_ago_s=0.0)
+    cluster.replica(0).able = True
+    cluster.wait(5)
+    assert cluster.leader() == 3 - old
+    cluster.replica(old).means = Means(behind_ago_s=31.0)
+    assert cluster.within(5, lambda: cluster.leader() == 0)
+
+
 def test_a_leader_that_dies_while_it_is_behind_is_replaced_as_quickly_as_any():
     def fail_over_s(means):
         cluster = Script(3)
