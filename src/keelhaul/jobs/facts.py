@@ -89,12 +89,15 @@ def was_late(row: Row) -> bool:
     return bool((history := readable_history(row)) and late_background_s(history))
 
 
+def background_facts(workflow: str, late_ms: int = 0) -> Facts:
+    """Reports leave such a job out, and lists need to know only whether it was late."""
+    return Facts(workflow, late_ms, False, {}, is_reported=False)
+
+
 def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts:
     """Add the part that depends on the shard's clock."""
     if accepted.is_background:
-        # Reports leave it out, and lists need to know only whether it was late.
-        milliseconds = math.ceil(1000 * late_background_s(history))
-        return Facts(facts.workflow, milliseconds, False, {}, is_reported=False)
+        return background_facts(facts.workflow, math.ceil(1000 * late_background_s(history)))
     deadline_s = accepted.deadline_s or unpack_head(accepted.body).time_limits_s[1]
     on_time = not late_s(history, deadline_s) and not isinstance(history[-1].record, Failed)
     ended_s = history[-1].time_s

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.blanking import BLANK, blanked, is_blank
 from keelhaul.jobs.earlier_releases import EarlierReleases, SavedSessions
-from keelhaul.jobs.facts import facts_of, timed, with_facts, workflow_of
+from keelhaul.jobs.facts import background_facts, facts_of, timed, with_facts, workflow_of
 from keelhaul.jobs.growth_order import GrowthOrder
 from keelhaul.jobs.lateness import due_from_s
 from keelhaul.jobs.latest_parts import PartName
@@ -102,6 +102,7 @@ class History(list[Entry]):
         "_workflow",
         "answers",
         "appends",
+        "background_bytes",
         "is_background",
         "is_blank",
         "may_grow",
@@ -114,6 +115,8 @@ class History(list[Entry]):
         self.append(first)
         self.nonce, self.size = job.nonce, ENTRY_OVERHEAD_BYTES + len(job.body)
         self.is_background = job.is_background
+        # Its part of `Ledger.background_bytes`.
+        self.background_bytes = 0
         # Whether it was submitted open, or has since waited for the results of tools or had some.
         self.may_grow = job.open_steps > 0
         self.answers: tuple[Answered, ...] = ()
@@ -193,7 +196,7 @@ class Ledger:
         for history in self.live.values():
             self._index_call(history)
             if history.is_background:
-                self._count_background(history, history, 1)
+                self._count_background(history, history)
         self.growth_order = GrowthOrder()
         for history in sorted([h for h in self.live.values() if h.may_grow], key=due_from_s):
             self._count_growth(acceptance(history), history)
@@ -225,7 +228,7 @@ class Ledger:
         )
 
     def apply_all(self, after: int, entries: list[Entry]) -> None:
-        """As `apply` for each in turn, with a short cut for a plain job's next step."""
+        """As `apply` for each in turn, with short cuts for a plain job's next step or failure."""
         live = self.live
         for index, entry in enumerate(entries, after + 1):
             record = entry.record
@@ -244,6 +247,14 @@ class Ledger:
                 else:
                     history.size += (size := ENTRY_OVERHEAD_BYTES + len(record.body))
                     self.live_bytes += size
+            elif (
+                type(record) is Failed
+                and (history := live.get(record.key_hash)) is not None
+                and record.nonce == history.nonce
+                and not history.may_grow
+            ):
+                history.append(entry)
+                self._end(index, record.key_hash)
             else:
                 self.apply(index, entry)
 
@@ -265,7 +276,7 @@ class Ledger:
                 elif not record.has_scoped_key:
                     self.earlier_releases.live_jobs += 1
                 if record.is_background:
-                    self._count_background(begun, begun, 1)
+                    self._count_background(begun, begun)
                 if record.open_steps:
                     self._count_growth(record, begun)
                 if record.place is not None:
@@ -278,7 +289,7 @@ class Ledger:
             history.add(entry)
             self.live_bytes += entry.size
             if history.is_background:
-                self._count_background(history, [entry], 1)
+                self._count_background(history, [entry])
             if history.may_grow:
                 self._count_growth(acceptance(history), [entry] if was_counted else history)
             if ends_job(record):
@@ -321,14 +332,17 @@ class Ledger:
         self, term: int, time_s: float, record: Record | None, summary: Summary | None = None
     ) -> Entry:
         """Makes a leader's next entry. If the record will end a job, the entry carries its row."""
-        entry = Entry(term, time_s, record)
         if not isinstance(record, _MAY_END) or not getattr(record, "last", True):
-            return entry
+            return Entry(term, time_s, record)
         history = self.live.get(record.key_hash)
         # The nonce ties the entry to this job, whose history can only grow.
         if not history or record.nonce != history.nonce:
-            return entry
-        whole, accepted = [*history, entry], acceptance(history)
+            return Entry(term, time_s, record)
+        accepted = acceptance(history)
+        if history.is_background and len(history) == 1 and type(record) is Failed:
+            # A whole batch may end at once, and with no output there is little to repack.
+            return Entry(term, time_s, record, b"", 1, background_facts(accepted.workflow or ""))
+        whole = [*history, Entry(term, time_s, record)]
         # An executor does not know which of its failed attempts were recorded.
         if summary is None or len(history) != len(history.done) + 1:
             repacked, facts = repack_history(whole), facts_of(accepted, whole)
@@ -440,7 +454,9 @@ class Ledger:
         elif not job.has_scoped_key:
             self.earlier_releases.note_end(end.time_s)
         if job.is_background:
-            self._count_background(history, history, -1)
+            self.background_packed_bytes -= history.size
+            if left := self.background_bytes.pop(job.tenant) - history.background_bytes:
+                self.background_bytes[job.tenant] = left
         if history.may_grow:
             self.growth_order.remove(key_hash)
         if job.place is not None:
@@ -483,14 +499,13 @@ class Ledger:
             if not self._live_calls[tag]:
                 del self._live_calls[tag]
 
-    def _count_background(self, history: History, entries: list[Entry], sign: int) -> None:
-        job, by_tenant = acceptance(history), self.background_bytes
+    def _count_background(self, history: History, entries: list[Entry]) -> None:
+        job = acceptance(history)
         for entry in entries:
             least = LEAST_BACKGROUND_BYTES if entry.record is job else 0
-            self.background_packed_bytes += sign * entry.size
-            by_tenant[job.tenant] += sign * max(held_bytes(entry.record), least)
-        if not by_tenant[job.tenant]:
-            del by_tenant[job.tenant]
+            self.background_packed_bytes += entry.size
+            self.background_bytes[job.tenant] += (held := max(held_bytes(entry.record), least))
+            history.background_bytes += held
 
     def _count_growth(self, job: Accepted, entries: list[Entry]) -> None:
         for entry in entries:

@@ -15,7 +15,7 @@ from keelhaul.jobs.records import Accepted
 
 # These bound a tick's length, however many jobs a new leader finds or time out at once.
 _INHERITED_A_TICK = 4000
-_TIMED_OUT_A_TICK = 2400
+_TIMED_OUT_A_TICK = 5000
 _SWEEP_S = 0.5
 
 
@@ -69,3 +69,7 @@ class BackgroundQueue:
         overdue = self._overdue[-_TIMED_OUT_A_TICK:]
         del self._overdue[-_TIMED_OUT_A_TICK:]
         return overdue
+
+    def put_back(self, overdue: list[bytes]) -> None:
+        """The next tick returns them again."""
+        self._overdue += overdue
