@@ -167,6 +167,19 @@ def test_a_batch_with_one_cut_off_times_out_at_over_ten_thousand_a_second(partit
     assert not partition.replica.shards[0].ledger.live
 
 
+def test_a_traced_batch_times_out_a_part_at_a_time_and_leaves_nothing_counted(partition):
+    submit(partition, 3000, timeout_s=5)
+    seen, ledger = [], partition.replica.shards[0].ledger
+    partition.leader.observe = lambda job, record: seen.append(record.code)
+    partition.run(4.9)
+    partition.now += 0.2
+    for ended in 2400, 3000:
+        partition.leader.tick(partition.now, 3600)
+        partition.pump()
+        assert seen == ["timed_out"] * ended
+    assert not (ledger.live_bytes or ledger.background_bytes or ledger.background_packed_bytes)
+
+
 def test_the_time_outs_of_a_batch_that_never_started_name_its_obstacle(partition):
     partition.leader.find_obstacle = lambda history: "No money."
     for _ in range(2):
@@ -214,6 +227,8 @@ def test_a_batch_times_out_unadopted_and_a_request_that_meets_one_finds_it_endin
     assert statuses(partition, jobs) == {"failed"} and not leader.jobs
     assert leader._counters.jobs_failed == {"timed_out": 10}
     assert (leader._counters.background_jobs_failed, leader.background_jobs_waiting) == (10, 0)
+    ledger = partition.replica.shards[0].ledger
+    assert not (ledger.live_bytes or ledger.background_bytes or ledger.background_packed_bytes)
 
 
 def test_a_job_that_only_a_busy_model_can_do_keeps_its_attempts_for_it(partition):

@@ -9,6 +9,7 @@ from functools import partial
 from keelhaul.consensus.encoding import pieces_of
 from keelhaul.consensus.messages import Batch
 from keelhaul.consensus.replica import Replica
+from keelhaul.disk.mass_endings import PUT_OFF_S, is_ending_a_batch
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.full_disks import NEARLY_FULL
 from keelhaul.storage.errors import is_lack_of_room
@@ -62,11 +63,12 @@ class Checkpoints:
         self._archived = [shard.head for shard in shards]
         waits = self._archived == before and any(s.ledger.rows_since(s.head) for s in shards)
         usual = min(_LEAST_GROWTH_BYTES + (24 if waits else 16) * live, _MOST_GROWTH_BYTES)
-        is_large = grown > self._stagger * max(usual, 3 * live)
+        may_wait = is_ending_a_batch(shards, now)
+        is_large = not may_wait and grown > self._stagger * max(usual, 3 * live)
         # Jobs that end leave the log no smaller, and fill the archive.
         needless = grown + self._taken_live_bytes - live
         frees_room = short_of_space and needless > max(_LEAST_GROWTH_BYTES // 4, live)
-        is_old = now - self._taken_at > self._stagger * _SEGMENT_S
+        is_old = now - self._taken_at > self._stagger * _SEGMENT_S + PUT_OFF_S * may_wait
         if now >= self._not_before and (is_large or frees_room or is_old or self.failure):
             self._not_before = math.inf
             # That takes several syncs, for which no append should wait.

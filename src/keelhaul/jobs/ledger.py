@@ -57,7 +57,7 @@ from keelhaul.jobs.uploads import Uploads
 
 # A smaller background job counts as this size, so that the limit on bytes also limits their number.
 LEAST_BACKGROUND_BYTES = 4096
-_INDEX = attrgetter("index")
+_INDEX, _ENDED_S = attrgetter("index"), attrgetter("ended_s")
 _ADDS_TO_A_HISTORY = StepDone, RetrySpent, Failed, Appended, Answered, Waiting, Unattended
 _MAY_END = StepDone, Failed, Appended
 # A time that is further ahead came from a clock that was wrong, and must not hold for good.
@@ -377,6 +377,10 @@ class Ledger:
 
     def rows_since(self, index: int) -> list[Row]:
         return self._rows[bisect_right(self._rows, index, key=_INDEX) :]
+
+    def count_rows_near(self, time_s: float, within_s: float) -> int:
+        first = bisect_right(self._rows, time_s - within_s, key=_ENDED_S)
+        return bisect_right(self._rows, time_s + within_s, key=_ENDED_S) - first
 
     def forget_rows(self, through: int) -> None:
         """Drop rows that the archive now has."""
