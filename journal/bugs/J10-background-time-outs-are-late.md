@@ -43,8 +43,21 @@ A request that meets it meanwhile finds it ending. The sweep also no longer look
 
 The prototype's third run ended in an error while other tests filled its cores. Its output was not kept.
 
-**What stays.** The pace is about 30,000 a second for each worker, so several full partitions on one worker with one cut-off are still late. So may be a batch that is traced, or whose jobs have begun.
-`test_the_full_partitions_of_one_worker_time_out_within_ten_seconds` is the expected failure. It has four full partitions in one process, with no disk, on a clock that follows their CPU time. Run to its end, the last job was 18 s late.
+**A fourth attempt,** after the test had failed once in six full runs of the suite. Release 0.7.0 was no quicker, so nothing had regressed.
+A profile showed two other threads taking the interpreter from the loop: the archive's, and a checkpoint's, since the test's cut-off comes two minutes after the start.
+The leader now fails up to 5,000 jobs a tick in one loop, and the ledger has a short cut for a failure. While 4,000 jobs have ended in the last 0.75 s, the archive and checkpoints wait, for at most 8 s (`disk/mass_endings.py`). A deletion or a lack of room ends that wait.
+
+| 200,000 jobs, one node on two cores of a busy machine | the last was late by, s | CPU of the loop, s | of other threads meanwhile, s |
+| --- | --- | --- | --- |
+| 0.7.0 | 9.3 | 6.5 | 4.0 |
+| Before | 9.3 | 6.6 | 4.0 |
+| The cheaper loop alone: 12 µs a job in one process, in place of 21 | 8.1, 7.5 | 5.2, 4.8 | 4.3, 3.9 |
+| With the wait too | 4.3 | 4.0 | 0 |
+
+Encoding a checkpoint into pieces of 64 KiB, in place of one for each job, gained nothing: 0.14 s for 80,000 jobs either way.
+
+**What stays.** The pace is about 50,000 a second for each worker, so several full partitions on one worker with one cut-off are still late. So may be a batch that is traced, or whose jobs have begun.
+`test_the_full_partitions_of_one_worker_time_out_within_ten_seconds` is the expected failure. It has four full partitions in one process, with no disk, on a clock that follows their CPU time. Before the fourth attempt, its last job was 18 s late.
 To end them all at one moment, a single record would have to stand for them, and reads, lists, the feed and deletions would each have to show jobs as ended before they have rows. That was not built.
 
 **Options.** One record for many jobs would not spare each replica the work of making their rows. Refusing a batch past about 100,000 jobs with one cut-off would keep
