@@ -9,6 +9,7 @@ from pathlib import Path
 
 from keelhaul.config.schema import Cluster, Config, Key
 from keelhaul.local.layout import lay_out
+from keelhaul.local.processes import KEELHAUL
 from keelhaul.sim.servers.pool import LocalPool
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul_chaos.checks import targets
@@ -99,7 +100,12 @@ def _config(scenario: Scenario, spec: PoolSpec) -> Config:
         scenario.nodes,
         spec.models(),
         cluster=Cluster(
-            secret=secrets.token_hex(16), retention_s=scenario.retention_s, workers=scenario.workers
+            secret=secrets.token_hex(16),
+            retention_s=scenario.retention_s,
+            workers=scenario.workers,
+            # Only a set value promises an exit within 30 s, even under a step that is very long.
+            # An earlier release makes that promise anyway, and may not know the field.
+            drain_s=Cluster().least_drain_s if scenario.first_command == KEELHAUL else None,
         ),
         keys=tuple(Key(token=secrets.token_hex(16), tenant=tenant) for tenant in tenants),
     )

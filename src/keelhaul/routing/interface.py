@@ -20,7 +20,7 @@ from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Crash
 from keelhaul.jobs.request import JobRequest
-from keelhaul.jobs.result import Hidden, StepResult
+from keelhaul.jobs.result import Decision, Hidden, StepResult
 from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of
 from keelhaul.money.funds import Funds
 from keelhaul.routing.model_ids import ModelIds
@@ -46,6 +46,13 @@ class Search(msgspec.Struct, frozen=True):
     is_over: bool = False
 
 
+class Ending(msgspec.Struct, frozen=True, gc=False):
+    """The rest of an output that is finished, and whose text is a stem."""
+
+    output: "Completion"
+    attempt: Decision
+
+
 class Stem(msgspec.Struct, frozen=True, gc=False):
     """The start of a step's output, which a client may have seen. It ends between tokens."""
 
@@ -58,6 +65,8 @@ class Stem(msgspec.Struct, frozen=True, gc=False):
     search: Search | None = None
     # All the reasoning that led to the text.
     reasoning: str = ""
+    # Set if the text is whole, and has moved only to get its judge's grade.
+    ending: Ending | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -93,7 +102,8 @@ class Task:
     is_background: bool = field(init=False)
     # Set by the driver once it has passed on text of a live step. No other attempt may then win.
     streaming: "Attempt | None" = field(default=None, kw_only=True)
-    # Set by the driver before `advance`: the step's text from an earlier executor.
+    # Set by the driver before `advance`: the step's text from an earlier executor. The router sets
+    # it for an output that the next executor should grade.
     stem: Stem | None = field(default=None, kw_only=True)
     # Set by the router once the current step has an output, which it may hold for a grade or a
     # better one. The output is lost if the task is dropped. See also `Router.settle_held`.
@@ -494,8 +504,9 @@ class Router(Protocol):
     def settle_held(self, now: float) -> None:
         """No step can start, so outputs wait for a grade only if a slot was kept for it.
 
-        One that needs a second attempt ceases to count for `Task.has_output`, so that its step can
-        start again elsewhere. If its job has no time for that, it is committed.
+        One that needs a second attempt, or a grade from another router, ceases to count for
+        `Task.has_output`, so that its step can move. If its job has no time for that, it is
+        committed.
         """
 
     def preempt(self, now: float, attempt: Attempt) -> None:

@@ -250,7 +250,8 @@ class PolicyRouter:
             blame.suspect(now, job.step, Loss(now, age_s, streamed_chars, alone))
         if self.state.paid:
             self._dispatcher.paid.note_step(job.step)
-        self._dispatcher.start(now, job.step)
+        if task.stem is None or not self._dispatcher.adopt(now, job.step, task.stem):
+            self._dispatcher.start(now, job.step)
 
     def drop(self, now: float, task: Task) -> None:
         self._observe_passed(task)
@@ -287,7 +288,7 @@ class PolicyRouter:
         may_be_graded = model.judge is not None and not run.is_side
         if run.graded is not None:
             self._dispatcher.grading.finished(now, run, completion)
-        elif not (may_be_graded and self._dispatcher.hold_for_judge(now, run, completion)):
+        elif not (may_be_graded and self._dispatcher.hold_for_judge(now, run, completion, now)):
             self._take(now, run, completion, now)
         self._dispatcher.refill(now, model)
 

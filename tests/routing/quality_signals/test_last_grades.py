@@ -105,17 +105,24 @@ def slow_grades(**fields):
 
 
 def graded(tasks):
-    return sum(task.results[0].routing[0].quality_score is not None for task in tasks)
+    return sum(r.routing[0].quality_score is not None for task in tasks for r in task.results)
+
+
+def is_settled(task, stop):
+    """With no slots, an ungraded output is ready to move. With no other router, it is committed."""
+    if task.results:
+        return stop is pause or graded([task])
+    return stop is lose_slots and task.stem.ending and not task.has_output
 
 
 @pytest.mark.parametrize("stop", [lose_slots, pause])
 @pytest.mark.parametrize(("left_s", "counts"), [(1, {0}), (5, {1, 2, 3}), (10, {4})])
-def test_a_stop_grades_what_it_has_time_for_and_commits_the_rest(stop, left_s, counts):
+def test_a_stop_grades_what_it_has_time_for_and_lets_go_of_the_rest(stop, left_s, counts):
     pool, tasks = slow_grades()
     stop(pool)
     pool.router.end_grades_by(pool.now + left_s)
     pool.run(max(left_s, 3) + 0.2)
-    assert all(task.results for task in tasks)
+    assert all(is_settled(task, stop) for task in tasks)
     assert graded(tasks) in counts
     assert not pool.router.kept_slots()
 
@@ -128,7 +135,7 @@ def test_a_stop_does_not_wait_for_a_judge_that_hangs():
     pool.servers["large-0"].hung = True
     pool.router.end_grades_by(pool.now + 0.5)
     pool.run(0.7)
-    assert all(task.results for task in tasks)
+    assert all(is_settled(task, lose_slots) for task in tasks)
 
 
 @pytest.mark.parametrize(("left_s", "count"), [(10, 0), (26, 4)])
@@ -137,6 +144,7 @@ def test_a_chat_is_graded_only_if_its_step_could_start_again_within_the_stop(lef
     lose_slots(pool)
     pool.router.end_grades_by(pool.now + left_s)
     pool.run(left_s)
+    assert all(task.results for task in tasks)
     assert graded(tasks) == count
 
 
@@ -145,4 +153,5 @@ def test_a_chat_whose_node_may_stop_unheard_of_joins_no_long_queue(messages, cou
     pool, tasks = slow_grades(messages=messages)
     lose_slots(pool)
     pool.run(10)
+    assert all(is_settled(task, lose_slots) for task in tasks)
     assert graded(tasks) in counts

@@ -114,7 +114,7 @@ def recovers_unaided(history: History) -> Iterator[Violation]:
 
 
 def exits_cleanly(history: History) -> Iterator[Violation]:
-    """SIGTERM ends a node or a runner with code 0, within 30 s."""
+    """With a `drain_s` of 26, SIGTERM ends a node or a runner with code 0, within 30 s."""
     for fault in history.timeline.faults:
         for node, code in zip(
             chain(fault.stopped, repeat("a runner")), fault.exit_codes, strict=False

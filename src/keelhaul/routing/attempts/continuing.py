@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from keelhaul.routing.attempts import requests
 from keelhaul.routing.interface import Failure, Fault, Search, Stem
+from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.step_history import Continuation
 from keelhaul.routing.pool.work import Run, Step
@@ -67,14 +68,21 @@ def _unpin(state: RouterState, now: float, run: Run, problem: tuple[str, str]) -
 
 def inherit(state: RouterState, step: Step, stem: Stem) -> None:
     """The text is from the step's last executor, or from a watcher if that was lost."""
+    if stem.ending is None and (model := writer_of(state, step, stem)):
+        search = stem.search or Search()
+        unable = {server for server in model.servers if server.url in search.ruled_out}
+        step.history.avoided.update(dict.fromkeys(unable, math.inf))
+        step.history.continuation = Continuation(
+            stem, model, step.ready_at, unable, problem=search.problem
+        )
+
+
+def writer_of(state: RouterState, step: Step, stem: Stem) -> ModelState | None:
+    """The model that wrote the stem, or whose adapter did, if the step may still use that."""
     for model in fitting.permitted_models(step.job, step.index, state.models):
         if stem.model in (each.name for each in fitting.variants(step, model)):
-            search = stem.search or Search()
-            unable = {server for server in model.servers if server.url in search.ruled_out}
-            step.history.avoided.update(dict.fromkeys(unable, math.inf))
-            step.history.continuation = Continuation(
-                stem, model, step.ready_at, unable, problem=search.problem
-            )
+            return model
+    return None
 
 
 def after_giving_way(now: float, step: Step) -> None:

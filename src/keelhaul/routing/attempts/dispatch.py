@@ -15,13 +15,14 @@ from keelhaul.routing.attempts import (
     record,
     requests,
     starting_over,
+    ungraded,
     vetting,
 )
 from keelhaul.routing.attempts.grading import Grading, TakeOutput
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
 from keelhaul.routing.culprits import works_on_step
-from keelhaul.routing.interface import TICK_S, Commit, Completion, Fail, Move, SpendRetry
+from keelhaul.routing.interface import TICK_S, Commit, Completion, Fail, Move, SpendRetry, Stem
 from keelhaul.routing.model_choice.paid import PaidModels
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
@@ -67,7 +68,7 @@ class Dispatcher:
         self.paid = PaidModels(state, policy)
         self.room = Room(state, self.preempt)
         self.sides = SideRequests(state, self.room)
-        self.grading = Grading(state, self.sides, take)
+        self.grading, self._take = Grading(state, self.sides, take), take
         self._postponed: list[tuple[float, int, Ticket]] = []
         # Models whose free slots a waiting step has declined since the last tick.
         self._spurned: set[ModelState] = set()
@@ -95,10 +96,22 @@ class Dispatcher:
             self.grading.offer(step, choices)
         return choices
 
-    def hold_for_judge(self, now: float, run: Run, completion: Completion) -> bool:
-        if not (self._may_repeat(run.step) and self.grading.hold(now, run, completion)):
+    def hold_for_judge(self, now: float, run: Run, output: Completion, ended_at: float) -> bool:
+        if not (self._may_repeat(run.step) and self.grading.hold(now, run, output, ended_at)):
             return False
         self.withdraw(run.step)
+        return True
+
+    @works_on_step
+    def adopt(self, now: float, step: Step, stem: Stem) -> bool:
+        """Takes over an output that another router could not grade. False if the stem is none."""
+        if stem.ending is None or not (model := continuing.writer_of(self._state, step, stem)):
+            return False
+        (choice,) = self.choices(now, step, {model: model.config.context_tokens})
+        run, output, ended_at = ungraded.as_run(step, choice, stem, stem.ending)
+        step.job.task.stem, step.job.task.has_output = None, True
+        if not (model.judge and self.hold_for_judge(now, run, output, ended_at)):
+            self._take(now, run, output, ended_at)
         return True
 
     @works_on_step

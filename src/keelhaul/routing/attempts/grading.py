@@ -2,6 +2,7 @@
 
 The judge's request runs on a copy of the step, as a side request does. Whatever befalls it costs
 only the grade. An answer that is graded only for a trial's report is committed first.
+A router whose slots have moved may pass an output on instead (`ungraded.py`).
 """
 
 import math
@@ -11,8 +12,9 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from keelhaul.jobs.result import StepResult
+from keelhaul.routing.attempts import ungraded
 from keelhaul.routing.attempts.side_requests import SideRequests
-from keelhaul.routing.attempts.starting_over import may_be_chat
+from keelhaul.routing.attempts.starting_over import MOVING_S, may_be_chat
 from keelhaul.routing.interface import Completion, Graded
 from keelhaul.routing.pool.grades import decoy_for, grade_in
 from keelhaul.routing.pool.kept_slot import KeptSlot
@@ -62,6 +64,8 @@ class Grading:
     def __init__(self, state: RouterState, sides: SideRequests, take: TakeOutput) -> None:
         self._state, self._sides, self._take = state, sides, take
         self.held: dict[Step, _Held] = {}
+        # Those of them that wait for their jobs to move to a router that can grade them.
+        self._leaving: set[Step] = set()
         # By judge: those that wait for a slot, which they get before any step.
         self._waiting: dict[ModelState, dict[Step, _Held]] = {}
         self._kept: dict[ModelState, KeptSlot] = {}
@@ -91,10 +95,14 @@ class Grading:
             if judge is not None and judge.reputation.is_trusted(step.job.tenant):
                 choice.judge, choice.judging_s = judge, _seconds(judge, chars)
 
-    def hold(self, now: float, run: Run, output: Completion) -> bool:
+    def hold(self, now: float, run: Run, output: Completion, ended_at: float) -> bool:
         """False if the output is to go without a grade."""
+        held = now, run, output, ended_at
+        return self._hold_here(*held) or self._hold_to_leave(*held)
+
+    def _hold_here(self, now: float, run: Run, output: Completion, ended_at: float) -> bool:
         step, job, model = run.step, run.step.job, run.choice.model
-        chars = _chars(step, max(run.streamed_chars, len(output.text)))
+        chars = _output_chars(run, output)
         if (judge := self._judge(step, model, chars)) is None:
             return False
         decoy, share = None, TESTS if run.choice.judge is None else USED_TESTS
@@ -110,13 +118,8 @@ class Grading:
             seconds if decoy is None else 2 * min(seconds, PATIENCE * judge.speed.seconds(chars, 1))
         )
         delay_s += (wait_s := self._slot_wait_s(judge, seconds))
-        reserve_s = 0.0
-        if may_be_chat(job.task.request):
-            # A chat cannot leave its node, so the stop must outlast its step's starting over.
-            first_s = now - run.started_at
-            second_s = max(first_s, judge.speed.seconds(step.prompt_chars, output.output_tokens))
-            reserve_s = CHAT_MARGIN * (first_s + seconds + second_s)
-            # Its node may be another, whose stop this router would not hear of.
+        if reserve_s := _reserve_s(run, output, ended_at, judge):
+            # A chat's node may be another, whose stop this router would not hear of.
             is_blind = judge in self._kept and self.ends_at == math.inf
             if is_blind and wait_s > model.config.quality_timeout_s:
                 return False
@@ -127,8 +130,27 @@ class Grading:
             return False
         until = now + min(max(model.config.quality_timeout_s, PATIENCE * delay_s), spare_s)
         choice = _choice(judge, run.choice.prospect, seconds)
-        self.held[step] = _Held(run, model, output, now, until, reserve_s, choice, decoy)
+        self.held[step] = _Held(run, model, output, ended_at, until, reserve_s, choice, decoy)
         self._ask(now, step)
+        return True
+
+    def _hold_to_leave(self, now: float, run: Run, output: Completion, ended_at: float) -> bool:
+        """A move can lose the output, so none is risked with one that was paid for."""
+        job, model = run.step.job, run.choice.model
+        if self._state.servers or model.is_paid:
+            return False
+        judge = _judge_anywhere(run.step, model, _output_chars(run, output))
+        if judge is None or not (judge.is_elsewhere and _wants_grade(run, judge)):
+            return False
+        until = min(job.due_at, job.last_chance_at) - MOVING_S
+        if reserve_s := _reserve_s(run, output, ended_at, judge):
+            until = min(until, self.ends_at - reserve_s)
+        if now >= until:
+            return False
+        choice = _choice(judge, run.choice.prospect, 0.0)
+        self.held[run.step] = _Held(run, model, output, ended_at, until, reserve_s, choice, None)
+        self._leaving.add(run.step)
+        job.task.stem, job.task.has_output = ungraded.as_stem(run, output, ended_at), False
         return True
 
     def grade_committed(self, now: float, step: Step, result: StepResult) -> None:
@@ -189,6 +211,9 @@ class Grading:
             is_needless = held.run is None and self.ends_at < math.inf
             if (has_failed or now >= held.until) and step in self.held:
                 self._end(now, step)
+            elif step in self._leaving:
+                if self._state.servers:
+                    self._end(now, step, is_cut_short=True)
             elif (is_needless or now + held.reserve_s >= self.ends_at) and step in self.held:
                 self._end(now, step, is_cut_short=True)
         self._return_unneeded_slots()
@@ -198,11 +223,15 @@ class Grading:
     def end_waits(self, now: float) -> None:
         """Let go of the outputs whose judge has yet to get a slot, and has none kept."""
         for step, held in list(self.held.items()):
-            if held.request is None and held.choice.model not in self._kept and step in self.held:
-                self._end(now, step)
+            is_waiting = held.request is None and step in self.held and step not in self._leaving
+            if is_waiting and held.choice.model not in self._kept:
+                self._end(now, step, is_cut_short=True)
 
     def drop(self, now: float, step: Step) -> _Held:
         held = self.held.pop(step)
+        if step in self._leaving:
+            self._leaving.remove(step)
+            step.job.task.stem, step.job.task.has_output = None, True
         self._waiting.get(held.choice.model, {}).pop(step, None)
         if held.request is not None and held.request.live:
             self._sides.close(now, held.request)
@@ -219,7 +248,7 @@ class Grading:
     def _return_unneeded_slots(self) -> None:
         if not self._kept:
             return
-        needed = {held.choice.model for held in self.held.values()}
+        needed = {held.choice.model for s, held in self.held.items() if s not in self._leaving}
         for job in self._state.backlog.jobs.values():
             for run in job.step.runs if job.step and not job.keeps_first_output else ():
                 judge = self._judge(run.step, run.choice.model, _chars(run.step, 0))
@@ -233,8 +262,13 @@ class Grading:
         self.fill(now, held.choice.model)
 
     def _end(self, now: float, step: Step, *, is_cut_short: bool = False) -> None:
+        """One that is cut short by a move of slots or a stop may get its grade in another way."""
+        hold_again = self._hold_here if step in self._leaving else self._hold_to_leave
         held = self.drop(now, step)
         run, judge = held.run, held.choice.model
+        may_retry = is_cut_short and held.grade is None
+        if may_retry and run is not None and hold_again(now, run, held.output, held.ended_at):
+            return
         if held.request is not None and not is_cut_short:
             judge.reputation.note_request(gave_grade=False)
             if now >= held.until:
@@ -247,20 +281,26 @@ class Grading:
             self._state.actions.append(Graded(step.job.task, grade))
 
     def _judge(self, step: Step, model: ModelState, chars: int) -> ModelState | None:
-        """The model's judge, if that works, may see the step, and can read all of it."""
-        judge, job = model.judge, step.job
-        if judge is None or not (judge.slots or judge in self._kept) or job.task.is_background:
-            return None
-        if chars / judge.speed.prompt_chars_per_token >= judge.config.context_tokens:
-            return None
-        # A step that may have crashed a server is shown to no more of them than it must be.
-        if job.task.request.sends_images(step.request) or step.history.crashes:
-            return None
-        if job.permits.is_free(job.task.request, step.index):
-            return judge
-        # Leave to use one of its adapters is no leave to use the model itself.
-        is_permitted = any(each.name == judge.name for each in fitting.variants(step, judge))
-        return judge if is_permitted else None
+        """The model's judge, if this router can ask it about the step."""
+        has_slot = model.judge is not None and (model.judge.slots or model.judge in self._kept)
+        return _judge_anywhere(step, model, chars) if has_slot else None
+
+
+def _judge_anywhere(step: Step, model: ModelState, chars: int) -> ModelState | None:
+    """The model's judge, if that may see the step, and can read all of it."""
+    judge, job = model.judge, step.job
+    if judge is None or job.task.is_background:
+        return None
+    if chars / judge.speed.prompt_chars_per_token >= judge.config.context_tokens:
+        return None
+    # A step that may have crashed a server is shown to no more of them than it must be.
+    if job.task.request.sends_images(step.request) or step.history.crashes:
+        return None
+    if job.permits.is_free(job.task.request, step.index):
+        return judge
+    # Leave to use one of its adapters is no leave to use the model itself.
+    is_permitted = any(each.name == judge.name for each in fitting.variants(step, judge))
+    return judge if is_permitted else None
 
 
 def _wants_grade(run: Run, judge: ModelState) -> bool:
@@ -275,9 +315,23 @@ def _choice(judge: ModelState, prospect: Prospect, seconds: float) -> Choice:
     return Choice(judge, prospect, 1.0, seconds / judge.speed.token_s, seconds, 1)
 
 
+def _reserve_s(run: Run, output: Completion, ended_at: float, judge: ModelState) -> float:
+    """A chat cannot leave its node, so a stop must outlast its step's starting over."""
+    if not may_be_chat(run.task.request):
+        return 0.0
+    step, first_s = run.step, ended_at - run.started_at
+    grade_s = _seconds(judge, _output_chars(run, output))
+    second_s = max(first_s, judge.speed.seconds(step.prompt_chars, output.output_tokens))
+    return CHAT_MARGIN * (first_s + grade_s + second_s)
+
+
 def _seconds(judge: ModelState, chars: int) -> float:
     return judge.speed.seconds(chars, 1) * judge.reputation.slowness
 
 
 def _chars(step: Step, output_chars: int) -> int:
     return step.prompt_chars + output_chars + RUBRIC_CHARS
+
+
+def _output_chars(run: Run, output: Completion) -> int:
+    return _chars(run.step, max(run.streamed_chars, len(output.text)))

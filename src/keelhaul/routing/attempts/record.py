@@ -36,7 +36,7 @@ def widths(step: Step) -> tuple[float, ...]:
 def note_setback(now: float, run: Run, outcome: str) -> None:
     """Record an attempt that gave no usable output."""
     ended = run.step.history.ended
-    ended.append(_decision(run, now, outcome, None))
+    ended.append(decision(run, now, outcome, None))
     # The first attempt and the latest few are kept, since they say where the step began and how it
     # ended.
     del ended[1 : 1 - RECORDED_SETBACKS]
@@ -47,7 +47,7 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
     for draft in drafts:
         outcome = "committed" if draft is best else "outscored"
         score = draft.completion.quality_score
-        routing.append(_decision(draft.run, draft.ended_at, outcome, score, draft.group))
+        routing.append(decision(draft.run, draft.ended_at, outcome, score, draft.group))
     if step.history.ended:
         routing.sort(key=lambda decision: decision.started_s)
     queued_s = _round(routing[0].started_s - _round(step.ready_at - step.job.task.accepted_at))
@@ -76,7 +76,7 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
     )
 
 
-def _decision(
+def decision(
     run: Run, ended_at: float, outcome: str, score: float | None, answer: int = 0
 ) -> Decision:
     accepted_at = run.task.accepted_at
