@@ -75,7 +75,7 @@ def test_control_no_judge(tmp_path):
     ("stops", "slots"),
     [
         (True, 2),
-        pytest.param(True, 1, marks=open_bug("W215", "without a grade")),
+        (True, 1),
         pytest.param(False, 2, marks=pytest.mark.control),
     ],
 )

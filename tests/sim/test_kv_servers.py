@@ -7,8 +7,12 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
+from keelhaul.backends.continuing import Tried, check_after_reasoning
+from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.gauges import parse_metrics
+from keelhaul.backends.prompt import Trial, open_turn
 from keelhaul.local.fetch import fetch
+from keelhaul.routing.interface import Stem
 from keelhaul.sim.servers.pool import LocalPool
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.world import QUILLMARK, Traffic, grade
@@ -77,6 +81,26 @@ async def test_a_stem_is_continued_to_a_whole_answer(ask, stem_chars):
     stem = (await ask(PROMPT)).text[:stem_chars]
     joined = stem + (await ask(PROMPT, stem, **CONTINUE)).text
     assert grade(QUILLMARK, REQUEST, [joined], ["small"]).violation is None
+
+
+@pytest.mark.parametrize("stem_chars", [10, 30, 120])
+async def test_a_stem_after_reasoning_passes_the_checks_and_is_continued(ask, stem_chars):
+    prompt = Ask(0, QUILLMARK.kinds[0], 1000, reasoning_share=0.9, calls_tool=False).marker()
+
+    async def send(trial):
+        turns = [{"role": "user", "content": prompt}]
+        turns += [open_turn(trial.text, trial.reasoning, USUAL)] * bool(trial.text)
+        turns += [{"role": "user", "content": "."}] * trial.is_closed
+        fields = CONTINUE if trial.text and not trial.is_closed else {}
+        reply = await ask(messages=turns, max_tokens=trial.max_tokens, temperature=0, **fields)
+        return Tried(reply.text, reply.usage["prompt_tokens"])
+
+    whole = await send(Trial(max_tokens=9000))
+    stem = Stem(whole.text[:stem_chars], "small", reasoning="Let me think. " * 9)
+    join = await check_after_reasoning(send, stem, backs_off=True)
+    rest = await send(Trial(join.given, stem.reasoning, 9000))
+    assert join.is_sound(rest.text, rest.read, is_whole=True)
+    assert join.given + rest.text == whole.text
 
 
 async def test_continuing_needs_both_of_vllms_fields(ask):

@@ -19,6 +19,7 @@ class _Part(msgspec.Struct, gc=False):
 class _Message(msgspec.Struct, gc=False):
     # A message that calls tools may have no content.
     content: str | list[_Part] | None = None
+    reasoning_content: str | None = None
 
     @property
     def text(self) -> str:
@@ -80,12 +81,14 @@ class Prompt:
     salt: str | None = None
     # A part of `text` that counts for just as many tokens as it would as a stem.
     last_answer: str = ""
+    # What led to the stem.
+    reasoning: str = ""
 
     @property
     def tokens(self) -> int:
         parts = self.tools, self.text[len(self.last_answer) :], self.last_answer, self.stem
-        return sum(map(count_tokens, parts))
+        return sum(map(count_tokens, parts)) + count_tokens(self.reasoning)
 
     def block_keys(self) -> list[int]:
         scope = f"{self.adapter} {self.salt}" if self.adapter or self.salt else ""
-        return block_keys(self.tools + self.text + self.stem, scope)
+        return block_keys(self.tools + self.text + self.reasoning + self.stem, scope)

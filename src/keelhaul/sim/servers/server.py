@@ -19,7 +19,7 @@ from keelhaul.sim.servers.record import Arrival, Recorder
 from keelhaul.sim.servers.spec import Placement
 from keelhaul.sim.servers.stream import Stream
 from keelhaul.sim.world import Answer, World, answer
-from keelhaul.sim.world.exchange import CONTINUED_NONCES, rest_of_answer
+from keelhaul.sim.world.exchange import CONTINUED_NONCES, count_tokens, rest_of_answer
 from keelhaul.sim.world.spec import CHARS_PER_TOKEN
 
 _REFUSALS = {"loading": 503, "http_429": 429, "http_500": 500, "http_503": 503}
@@ -174,12 +174,17 @@ class ModelServer:
             chat.model if chat.model in self._adapters else None,
             chat.cache_salt,
             texts[-2] if self._continues and len(texts) > 2 else "",
+            (chat.messages[-1].reasoning_content or "") if stem else "",
         )
 
     def _answer(self, chat: Chat, prompt: Prompt) -> Answer:
         world, name = self._world, self._model.name
         room = self._model.context_tokens - prompt.tokens
         limit, nonce = min(chat.max_tokens or room, room), random.getrandbits(32)
+        if prompt.reasoning and chat.temperature == 0 and limit <= _FEWER_TOKENS_THAN_A_MARKER:
+            # A check, whose stem may begin no answer. Each token need only follow from its place.
+            places = range(start := count_tokens(prompt.stem), start + limit)
+            return Answer("".join(f" {n % 1000:03}" for n in places), limit, "length", None)
         if prompt.stem:
             return rest_of_answer(world, name, prompt.text, prompt.stem, max_tokens=limit)
         if self._continues:
