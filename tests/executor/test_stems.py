@@ -5,7 +5,9 @@ from types import SimpleNamespace
 import pytest
 
 from keelhaul.executor.audience import Audience, DraftOutbox
-from keelhaul.executor.stems import REPORTS_WITHIN_S, StemGate
+from keelhaul.executor.stems import REPORTS_WITHIN_S, SOLE_READER_S, StemGate
+from keelhaul.jobs.records import Entry, Unattended
+from keelhaul.jobs.request import JobRequest
 from keelhaul.leader.drafts import Addressee, Held, Subscriber
 from keelhaul.routing.interface import Stem
 
@@ -18,10 +20,12 @@ class Moved:
 
     is_live, has_awaited_stem, stem, step = True, False, None, 0
 
-    def __init__(self):
+    def __init__(self, *, attended=False, records=()):
         self.outbox, self.gate = DraftOutbox(), StemGate()
         audience = Audience(self.outbox, has_moved=True)
         self.run = SimpleNamespace(handout=HANDOUT, audience=audience, spotlight=self, stems={})
+        self.run.request = JobRequest(attended=attended)
+        self.run.history = [Entry(0, 0.0, record) for record in records]
         audience.renumber(HANDOUT)
         for number in 1, 2:
             self.report(number, None)
@@ -48,6 +52,20 @@ def test_a_silent_watcher_is_asked_again_and_then_left_out():
     assert [piece[0] for piece in step.outbox.pop().pieces] == [[2]]
     assert step.gate.take_overdue(REPORTS_WITHIN_S) == [step]
     assert step.gate.admits(REPORTS_WITHIN_S, step) and step.stem.text == "So far"
+
+
+def test_a_keyless_chat_waits_for_its_paused_reader():
+    step = Moved(attended=True)
+    assert step.gate.take_overdue(SOLE_READER_S) == []
+    step.report(1, Held(HANDOUT, "small", "So far"))
+    assert step.gate.take_overdue(SOLE_READER_S) == [step]
+    assert step.gate.admits(SOLE_READER_S, step) and step.stem.text == "So far"
+
+
+@pytest.mark.parametrize(("records", "more_s"), [((), SOLE_READER_S), ([Unattended(b"", "")], 0)])
+def test_but_not_for_ever_nor_if_it_was_told_to_go_on(records, more_s):
+    step = Moved(attended=True, records=records)
+    assert step.gate.take_overdue(REPORTS_WITHIN_S + more_s) == [step]
 
 
 def test_under_a_new_leader_it_waits_for_a_watcher_that_has_text():

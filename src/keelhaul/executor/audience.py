@@ -61,6 +61,7 @@ class Audience:
         "_subscriptions",
         "_unreported",
         "_writer",
+        "has_any_report",
         "latest",
         "longest",
         "sole_source",
@@ -81,6 +82,7 @@ class Audience:
         self._asked: set[int] = set()
         self._unreported: dict[int, Addressee] = {}
         self.longest: Held | None = None
+        self.has_any_report = False
         self._outbox, self._has_moved = outbox, has_moved
         self._handout: int | None = None
         self._subscriptions = Subscriptions()
@@ -95,6 +97,8 @@ class Audience:
     def subscribe(self, now: float, subscriber: Subscriber) -> None:
         self._subscriptions.renew(now, subscriber)
         self._numbers = None
+        if subscriber.held is not None and subscriber.held.handout == self._handout:
+            self.has_any_report = True
         if subscriber.to.needs_copy or not self._subscriptions.has_only_one:
             self.sole_source = 0
         if (held := self.latest) is not None:

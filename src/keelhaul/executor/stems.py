@@ -6,11 +6,16 @@ See `leader/drafts.py`.
 import math
 
 from keelhaul.executor.run import Branch, RunningJob
+from keelhaul.jobs.records import Answered, Unattended
 from keelhaul.jobs.transcript import TranscriptReader
+from keelhaul.leader.attendance import LEASE_S
 from keelhaul.routing.interface import Stem
 
 # A watcher that has not answered by then may be gone, and the step must not wait for it for ever.
 REPORTS_WITHIN_S = 1.0
+# A job that has only one reader waits this much longer for it. If that reader is still silent by
+# then, the leader has suspended or cancelled the job.
+SOLE_READER_S = LEASE_S + 2.0
 # A new leader may hand a job out before its watchers have subscribed there, within this time.
 _SUBSCRIBING_S = 2.0
 
@@ -43,6 +48,8 @@ class StemGate:
 
     def _awaits_reports(self, now: float, run: RunningJob) -> bool:
         """A client that has just resumed has no text, and may subscribe before the one that has."""
+        if _lacks_its_reader(run):
+            return True
         audience = run.audience
         if audience is not None and (audience.awaits_reports or audience.longest):
             return audience.awaits_reports
@@ -55,10 +62,22 @@ class StemGate:
 
     def take_overdue(self, now: float) -> list[Branch]:
         """Call at each tick. It also reminds the watchers of the steps that go on waiting."""
-        due = [branch for branch, until in self._waiting.items() if now >= until]
+        due = [
+            branch
+            for branch, until in self._waiting.items()
+            if now >= until + (SOLE_READER_S if _lacks_its_reader(branch.run) else 0.0)
+        ]
         for branch in due:
             del self._waiting[branch]
         for branch in self._waiting:
             if branch.run.audience is not None:
                 branch.run.audience.ask_again()
         return due
+
+
+def _lacks_its_reader(run: RunningJob) -> bool:
+    """A keyless chat's text has no second copy, so a new start would break it or be for nobody."""
+    if not run.request.attended or (run.audience and run.audience.has_any_report):
+        return False
+    # After either, the job goes on although no stream may be open.
+    return not any(isinstance(entry.record, Answered | Unattended) for entry in run.history)
