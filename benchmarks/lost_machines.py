@@ -38,8 +38,8 @@ from keelhaul_bench.cluster.scenarios import SCENARIOS
 from keelhaul_bench.routing.arrivals import Fate
 
 WARM_UP_S, DRAIN_S, KILLED = 30.0, 90.0, 5
-# For `agents`: from one death to the next, and until the dead node is started again.
-BETWEEN_S, DEAD_S = 30.0, 10.0
+# For `agents`: until a dead node is started again.
+DEAD_S = 10.0
 UNUSED_TLS = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 
 
@@ -149,7 +149,8 @@ async def offer_agents(stage, arrivals, options):
             tasks = {each: group.create_task(clients.bring(each)) for each in arrivals}
             struck, deaths = set(), 0
             for name in itertools.cycle(cluster.names):
-                if (at_s := measured[0].at_s + deaths * BETWEEN_S * spec.speed) > measured[-1].at_s:
+                at_s = measured[0].at_s + deaths * options.between * spec.speed
+                if at_s > measured[-1].at_s:
                     break
                 await asyncio.sleep((at_s - clients.now) / spec.speed)
                 struck.update(each for each in arrivals if each.at_s < at_s and not each.fate)
@@ -163,7 +164,7 @@ async def offer_agents(stage, arrivals, options):
                 await asyncio.sleep(1)
             for task in tasks.values():
                 task.cancel()
-    fates = Counter((each.fate or Fate.LATE).value for each in struck)
+    fates = Counter(f"{each.work.kind} {(each.fate or Fate.LATE).value}" for each in struck)
     return {"deaths": deaths, "jobs": len(struck), "fates": fates, "causes": clients.causes}
 
 
@@ -183,6 +184,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--servers", type=int, help="default: 30 for real, 9 for agents")
     parser.add_argument("--seconds", type=float, default=120, help="of measured offers")
+    parser.add_argument("--between", type=float, default=120, help="seconds, for agents' deaths")
     parser.add_argument("--speed", type=float, default=5, help="of the agents' world")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
