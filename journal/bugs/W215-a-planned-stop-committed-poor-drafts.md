@@ -24,12 +24,21 @@ That holder has one slot fewer until the last such step ends, and the last grade
 
 **The third fix.** A tester (a model) found 8 of 8 outputs ungraded in a stop, beside an idle kept slot. A router with no open slot expected to wait one of the judge's whole steps, and so gave the grade up if the job had less than twice that to spare. It now counts the grades ahead, and a step only if one still fills the kept slot.
 
-**What remains.** An executor with only one of the judge's slots keeps none. That slot may be the only one, and the next holder's outputs would then go ungraded instead, while its steps for that model waited.
-To grade without a slot would overfill the server, and to redo the step would break the promise that a stop redoes none.
-Outputs that a stop has no time to grade go ungraded too ([B180](B180-a-stop-lost-outputs-that-queued-for-a-grade.md)).
-An executor that is not stopping waits for its judge as usual, so a chat at a stopping node breaks if its step and that wait together outlast `drain_s`, as in 0.6.0.
-Telling that executor of the stop needs a new message. The last case of `test_a_stop_loses_no_output_that_it_has_no_time_to_grade` is the expected failure.
+**The fourth fix.** Two cases were left. An executor with only one of the judge's slots keeps none, since the next holder could then not use that model. And a stop can [run out of time](B180-a-stop-lost-outputs-that-queued-for-a-grade.md) for its grades.
+Such an output now moves with its job, as a [stem](../planned-stops.md) that is already finished (`ungraded.py`). The next router takes it as its own first attempt, and asks its judge. No server writes it again, so this also works where servers cannot continue a text.
+With one judge's slot, on real processes, the test of eight outputs failed every time before, and now all are graded.
+
+| Other option | Why not |
+|---|---|
+| Send the text as an ordinary stem, for a server to finish | The server would read the prompt again and might add to the text. On one that cannot continue, the step would be redone. |
+| Move every output, and delete the kept slot | A lone node has nobody to move to, and the next executor may hold none of the judge's slots. |
+
+**What remains.**
+
+- A chat that is not live must end within its node's stop, which [the 30 s bound](B109-stop-breaks-a-workflows-chat.md) limits. If a grade and a second attempt would not fit, its output is committed ungraded. Moving it would turn an answer that is probably right into a certain 504.
+- An output is not moved if no other executor exists, if it was paid for, or if its job is due within 2 s. A move is not stored, so a lost leader would make the step run, and be paid for, again.
+- An executor that is not stopping waits for its judge as usual, so a chat at a stopping node breaks if its step and that wait together outlast `drain_s`. So does a chat whose draft is poor and cannot be made again in time. With the SDK adapter it goes on at another node.
 
 **A wrong lead.** The scripted test first failed with the fix. Its successor joined after the scores were learned, and that leader tells a newcomer nothing.
 
-**The tests** are `tests/executor/test_stop_commits_a_poor_draft.py`, `tests/routing/quality_signals/test_last_grades.py`, and `test_an_output_that_ends_during_a_stop_is_graded`, whose case with one slot is the expected failure.
+**The tests** are `tests/executor/test_stop_commits_a_poor_draft.py`, `tests/executor/test_outputs_move_to_their_judge.py`, `tests/routing/quality_signals/test_last_grades.py` and `tests/executor/test_stop_drops_an_output_held_for_a_judge.py`. The two expected failures among them are the chats that break.
