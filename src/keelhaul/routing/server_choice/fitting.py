@@ -5,6 +5,7 @@ refusal or its count of the prompt corrects.
 """
 
 import math
+import operator
 from collections.abc import Sequence
 
 from keelhaul.config.permitted import tried_models
@@ -71,8 +72,8 @@ def _least_prompt_tokens(step: Step) -> int:
     job, chars = step.job, step.prompt_chars
     if job.plain_chars is None:
         text = job.task.request.input_text
-        places = range(1, len(text), len(text) // SAMPLED_PAIRS | 1)
-        job.plain_chars = sum([text[at] != text[at - 1] for at in places]) * places.step
+        gap = len(text) // SAMPLED_PAIRS | 1
+        job.plain_chars = sum(map(operator.ne, text[1::gap], text[::gap])) * gap
     # Only the input is read, so any of the rest may be padding too.
     plain = 0 if step.request.prompt else min(job.plain_chars, chars)
     return plain // MOST_CHARS_PER_TOKEN + (chars - plain) // MOST_PADDING_PER_TOKEN
