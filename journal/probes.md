@@ -15,6 +15,10 @@ A setting alone would have left the default unsafe, so Keelhaul has to find out 
 `backends/probes.py` asks a question of a server once, shares the verdict, and asks again after a possible restart. The requests go one at a time, in the slot of the attempt that needs the verdict.
 Probing every server at start was ruled out: any process may come to hold any server, most pools never see a tool, and the requests would fill slots that nobody had counted.
 
+**Old verdicts outlived a redeploy.** A closed connection counted as a possible restart, so a pause that doubled up to ten minutes kept a server that often hangs up from being probed for every step. But each plain renewal doubled it too, and it also excused a failed health check.
+A tester (a model) restarted a server five times, and then redeployed it so that it dropped tools and ignored salts. Ten of ten chats were answered without their tools, and ten of ten guesses showed another tenant's cached tokens.
+Now a failed health check always makes a probe due. Only hang-ups grow the pause for hang-ups, which stops at 15 s. The same script then finds none of either. A server that is replaced within 15 s of a probe, and between two health checks, is trusted for the rest of those 15 s.
+
 ## Tools
 
 | option | outcome |

@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 
 import pytest
-from support.model_servers import PAID, refusal
+from support.model_servers import PAID, listing, refusal
 from support.probed_servers import Engine
 from support.scripted_server import DONE, ScriptedServer, answering, delta, finish, streamed, usage
 
 from keelhaul.backends.cache_probe import CACHE, TAKES_SALTS, Cache
+from keelhaul.backends.listings import Listings, Restarts
 from keelhaul.backends.pool import ConnectionPool
 from keelhaul.backends.probes import Probes
 from keelhaul.backends.tools_probe import SEES_TOOLS
@@ -20,7 +22,7 @@ SHARED = Cache(heeds_salts=False, counts_only_new_tokens=False)
 
 
 @contextlib.asynccontextmanager
-async def probing(*scripts, restarts=lambda server: 0):
+async def probing(*scripts, restarts=lambda server: Restarts()):
     async with ScriptedServer(*scripts) as server:
         server.plays_probes = True
         with contextlib.closing(ConnectionPool()) as pool:
@@ -100,15 +102,49 @@ async def test_whether_a_server_takes_salts(server, takes):
 
 
 async def test_a_crowd_shares_one_probe_and_a_restart_brings_another():
-    engine, restarts = Engine(), [0]
+    engine, restarts = Engine(), [Restarts()]
     async with probing(engine, restarts=lambda server: restarts[0]) as (server, probes):
         asked = server.url, MODEL, SEES_TOOLS
         await asyncio.gather(*[probes.ask(*asked) for _ in range(10)])
         assert (len(server.probes), probes.is_due(*asked)) == (2, False)
-        engine.sees_tools, restarts[0] = False, 1
+        engine.sees_tools, restarts[0] = False, Restarts(hang_ups=1)
         assert probes.is_due(*asked)
         await probes.ask(*asked)
         assert probes.known(*asked) is False
+
+
+@pytest.mark.parametrize(
+    ("earlier", "sign", "after_s", "is_due"),
+    [
+        ("outages", "outages", 0, True),
+        ("hang_ups", "outages", 0, True),
+        (None, "hang_ups", 0, True),
+        ("hang_ups", "hang_ups", 0, False),
+        ("hang_ups", "hang_ups", 15, True),
+    ],
+)
+async def test_probes_that_brought_no_news_hide_no_restart(earlier, sign, after_s, is_due):
+    counts = Counter()
+    async with probing(Engine(), restarts=lambda server: Restarts(**counts)) as (server, probes):
+        asked = server.url, MODEL, SEES_TOOLS
+        for _ in range(8):
+            counts.update([earlier] if earlier else [])
+            await probes.ask(*asked)
+        counts[sign] += 1
+        probes._inquiry(*asked).at -= after_s
+        assert probes.is_due(*asked) is is_due
+
+
+async def test_a_list_that_fails_for_a_while_is_an_outage_at_its_start_and_its_end():
+    down = refusal(503, "Loading.")
+    replies = [listing("small"), down, down, listing("small"), listing("small")]
+    async with ScriptedServer(*replies) as server:
+        with contextlib.closing(Listings(lambda: [MODEL])) as listings:
+            outages = []
+            for _ in replies:
+                await listings.probe(server.url, MODEL)
+                outages.append(listings.restarts(server.url).outages)
+    assert outages == [0, 1, 1, 2, 2]
 
 
 async def test_a_busy_server_gives_no_verdict_and_is_asked_again():

@@ -50,6 +50,14 @@ class _Listing(msgspec.Struct):
     data: list[_Card]
 
 
+class Restarts(NamedTuple):
+    """Counts of the signs that another process may have taken a server's address."""
+
+    outages: int = 0
+    # A weak sign, since some servers close every connection, and idle ones are closed here too.
+    hang_ups: int = 0
+
+
 class OtherModel(NamedTuple):
     """What a server's list says that it runs, in place of the model that is asked for."""
 
@@ -118,8 +126,9 @@ class _Server:
     witness: Connection | None = None
     asking: asyncio.Task[bool] | None = None
     failure: str | None = None
-    # How often it has failed to answer, or closed that connection.
-    restarts: int = 0
+    # How often it has stopped or resumed answering, and how often that connection has closed.
+    outages: int = 0
+    hang_ups: int = 0
     # Whether a request for its list breaks off an answer.
     is_serial: bool = False
     # When each of those that are still unanswered was sent, and when the last slow one ended.
@@ -189,10 +198,9 @@ class Listings:
         server = self._servers.get(url)
         return server is not None and server.failure is None
 
-    def restarts(self, url: str) -> int:
-        """A number that rises whenever another process may have taken the address."""
+    def restarts(self, url: str) -> Restarts:
         server = self._servers.get(url)
-        return 0 if server is None else server.restarts
+        return Restarts() if server is None else Restarts(server.outages, server.hang_ups)
 
     def close(self) -> None:
         for server in self._servers.values():
@@ -213,7 +221,7 @@ class Listings:
             return (await fetch(self._pool, target, None, TIMEOUT_S))[0] < 500
         except FetchError:
             # Another kind of server may be next to have the address.
-            server.restarts, server.is_serial = server.restarts + 1, False
+            server.outages, server.is_serial = server.outages + 1, False
             return False
 
     async def _ask(self, url: str, server: _Server, model: Model) -> bool:
@@ -221,7 +229,7 @@ class Listings:
         if self.must_be_left_alone(url):
             return True
         if server.witness is not None and not server.witness.is_open:
-            server.restarts += 1
+            server.hang_ups += 1
         target = route("GET", model.address(url), "/models", model.api_key)
         server.asked_at.append(began_at)
         try:
@@ -246,7 +254,7 @@ class Listings:
         server.checked_at = now if failure is None or is_ignored else -math.inf
         if failure not in (None, server.failure):
             logger.warning("a probe failed", extra={"server": url, "cause": failure})
-        if failure is not None:
-            server.restarts += 1
+        if (failure is None) != (server.failure is None):
+            server.outages += 1
         server.failure = failure
         return failure is None

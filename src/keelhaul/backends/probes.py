@@ -9,7 +9,7 @@ import contextlib
 import math
 import secrets
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Generic, NamedTuple, TypeVar, cast
 
 import msgspec
@@ -17,6 +17,7 @@ import msgspec
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.exchange import FetchError, UnreachableError, fetch
 from keelhaul.backends.faults import AttemptError, status_error, stream_error
+from keelhaul.backends.listings import Restarts
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool, route
 from keelhaul.backends.prompt import CONTROL_INPUT
 from keelhaul.backends.usage import Usage
@@ -31,6 +32,8 @@ OPENING = f"{CONTROL_INPUT} Probe "
 TIMEOUT_S = 120.0
 # A server can be replaced with no sign of it, so no verdict is kept for longer.
 _KEPT_S = 600.0
+# A server that often hangs up is asked no more often than this, and few redeploys are so quick.
+_MOST_HANG_UP_PAUSE_S = 15.0
 # After these the server may well answer later, and would not have run a step either.
 _PASSING = Fault.UNREACHABLE, Fault.OVERLOADED
 
@@ -97,17 +100,16 @@ class _Inquiry:
     verdict: object = None
     # When the verdict came, and the server's count of restarts when it was asked for.
     at: float = -math.inf
-    restarts: int = 0
+    restarts: Restarts = field(default_factory=Restarts)
     has_failed: bool = False
-    # It is not asked again for this long, even after a failure or a restart. That doubles each time
+    # It is not asked again for this long, even after a failure or a hang-up. That doubles each time
     # that nothing new comes of it, since a server may merely hang up often.
     pause_s: float = 0.0
     asking: asyncio.Task[AttemptError | None] | None = None
 
 
 class Probes:
-    def __init__(self, pool: ConnectionPool, restarts: Callable[[str], int]) -> None:
-        """`restarts` gives a number for a server, which rises whenever that may have restarted."""
+    def __init__(self, pool: ConnectionPool, restarts: Callable[[str], Restarts]) -> None:
         self._pool, self._restarts = pool, restarts
         self._inquiries: dict[tuple[str, str, str | None, str], _Inquiry] = {}
 
@@ -122,9 +124,13 @@ class Probes:
             return False
         if (inquiry := self._inquiries.get(_key(server, model, question))) is None:
             return True
-        age_s = self._pool.loop.time() - inquiry.at
-        if inquiry.has_failed or inquiry.restarts != self._restarts(server):
+        age_s, restarts = self._pool.loop.time() - inquiry.at, self._restarts(server)
+        if restarts.outages != inquiry.restarts.outages:
+            return True
+        if inquiry.has_failed:
             return age_s >= inquiry.pause_s
+        if restarts.hang_ups != inquiry.restarts.hang_ups:
+            return age_s >= min(inquiry.pause_s, _MOST_HANG_UP_PAUSE_S)
         # A verdict that is merely old serves others while it is renewed.
         return age_s >= _KEPT_S and (inquiry.asking is None or inquiry.at == -math.inf)
 
@@ -179,7 +185,11 @@ class Probes:
         finally:
             inquiry.asking = None
         is_news = inquiry.at == -math.inf or verdict != inquiry.verdict
-        inquiry.pause_s = float(has_failed) if is_news else min(2 * inquiry.pause_s + 1, _KEPT_S)
+        has_hung_up = restarts.hang_ups != inquiry.restarts.hang_ups
+        if not is_news and (has_failed or has_hung_up):
+            inquiry.pause_s = min(2 * inquiry.pause_s + 1, _KEPT_S)
+        else:
+            inquiry.pause_s = float(has_failed)
         inquiry.verdict, inquiry.has_failed = verdict, has_failed
         inquiry.at, inquiry.restarts = self._pool.loop.time(), restarts
         return None
