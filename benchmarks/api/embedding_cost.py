@@ -7,11 +7,13 @@ turns.
 """
 
 import asyncio
+import base64
 import contextlib
 import json
 import statistics
 import tempfile
 import time
+from array import array
 from pathlib import Path
 
 import aiohttp
@@ -23,20 +25,22 @@ from keelhaul.local.layout import lay_out, write_config
 
 JSON = {"Content-Type": "application/json"}
 DIMENSIONS = 1024
-# Inputs in a request, and how many requests are timed.
-SIZES = (1, 1000), (32, 300), (2048, 10)
+# Inputs in a request, its format, and how many are timed. OpenAI's SDKs ask for base64.
+SIZES = (1, "float", 1000), (32, "float", 300), (32, "base64", 300), (2048, "float", 10)
 
 
-def reply_for(inputs: int) -> bytes:
-    vector = [n / 997 for n in range(DIMENSIONS)]
+def reply_for(inputs: int, form: str) -> bytes:
+    numbers = [n / 997 for n in range(DIMENSIONS)]
+    vector = numbers if form == "float" else base64.b64encode(array("f", numbers)).decode()
     return json.dumps({"data": [{"index": n, "embedding": vector} for n in range(inputs)]}).encode()
 
 
 async def main() -> None:
-    replies = {inputs: reply_for(inputs) for inputs, _ in SIZES}
+    replies = {(inputs, form): reply_for(inputs, form) for inputs, form, _ in SIZES}
 
     async def embed(request: web.Request) -> web.Response:
-        return web.Response(body=replies[len((await request.json())["input"])])
+        asked = await request.json()
+        return web.Response(body=replies[len(asked["input"]), asked["encoding_format"]])
 
     app = web.Application(client_max_size=1 << 24)
     app.router.add_post("/v1/embeddings", embed)
@@ -54,8 +58,9 @@ async def main() -> None:
         cluster.start()
         await asyncio.to_thread(cluster.wait_ready)
         async with aiohttp.ClientSession() as session:
-            for inputs, count in SIZES:
-                body = json.dumps({"model": "embed", "input": ["A sentence. " * 40] * inputs})
+            for inputs, form, count in SIZES:
+                texts = ["A sentence. " * 40] * inputs
+                body = json.dumps({"model": "embed", "input": texts, "encoding_format": form})
                 times: dict[str, list[float]] = {server: [], cluster.urls[0]: []}
                 for url in list(times) * count:
                     began = time.perf_counter()
@@ -66,9 +71,7 @@ async def main() -> None:
                         await reply.read()
                     times[url].append(1000 * (time.perf_counter() - began))
                 straight, through = map(statistics.median, times.values())
-                print(
-                    f"{inputs} inputs: {straight:.2f} ms straight, {through:.2f} ms through a node"
-                )
+                print(f"{inputs} as {form}: {straight:.2f} ms straight, {through:.2f} via a node")
     await runner.cleanup()
 
 

@@ -95,6 +95,8 @@ class Forwarder:
 
     async def forward(self, model: Model, request: Forwarded) -> Answered:
         """Raises NoSlotError, or the AttemptError of the last server that was tried."""
+        if not self._pools:
+            _keep_freed_memory()
         pool = self._pools.setdefault((model.name, model.asked_for), _Pool())
         untried = [url for url in model.servers if url not in (*model.draining, *model.locked)]
         body = msgspec.json.encode({"model": model.asked_for, **request.fields})
@@ -202,6 +204,15 @@ class Forwarder:
     def _id_on(self, url: str, model: Model) -> str:
         other = self._listings.other_model(url, model)
         return model.asked_for if other is None else other.id
+
+
+def _keep_freed_memory() -> None:
+    """glibc keeps free memory up to twice the size of the largest block that it has unmapped.
+
+    Without a large one, the copies of each reply are given back to the kernel, and the next reply's
+    page faults take longer than reading it does. See journal/embeddings.md.
+    """
+    bytes(4 << 20)
 
 
 def _settle(future: asyncio.Future[None]) -> None:
