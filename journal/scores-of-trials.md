@@ -20,5 +20,7 @@ A quarter of a trial's jobs are sampled, and as many of the rest, so a trial of 
 The executor acts when it hears that a job's last output is committed. If that output has a score already, it sends the score to its leader. Otherwise it asks the judge first, on a task of its own that outlasts the job.
 So a job costs one grade and not one for each step, and being sampled changes nothing about how it is routed.
 
+An open job has an answer for each turn. At first a turn of only the client's outputs counted the earlier answer again, as an independent tester (a model) found.
+
 Such a grade gets the judge's next free slot, as any grade does, since prices keep a strong model full. No more of them wait than the judge has slots, and none lasts over 10 s.
 A score is sent once. A fail-over or a stop therefore loses the scores that were under way, which makes the sample smaller but counts nothing twice.

@@ -75,3 +75,4 @@ A key's only record was its job's `Accepted`, in the partition that the key hash
 The archive and the bucket keep such a row as they keep a verdict. To every look-up it is a deletion, so the rule that a try must name its key's last deletion already keeps rivals and late tries out.
 Only `submission.submit` asks what the name stands for. The same body follows it, another gets 422, and once the job is erased both get `key_ended`.
 The claim is committed before the results are posted, so of two rival bodies only one posts. That costs a keyed turn one commit and one read. A post that then gets `busy` leaves the key tied to its body.
+A repeat with other tags once started a second job, since tags are among the options that must match. An independent tester (a model) found that. A keyed request that does not match now looks for its own claim first.

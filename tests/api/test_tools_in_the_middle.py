@@ -323,6 +323,12 @@ def test_a_key_of_a_request_that_goes_on_keeps_its_promises(site, session):
     chat.history.pop()
     assert chat.ask(extra_headers=second).reply.id == job_id
     chat.history.pop()
+    retagged = {"Keelhaul-Tags": "second-try"}
+    assert chat.ask(extra_headers=second | retagged).reply.id == job_id
+    chat.history.pop()
+    other_key = {"Idempotency-Key": uuid.uuid4().hex}
+    assert chat.ask(extra_headers=second | retagged | other_key).reply.id != job_id
+    chat.history.pop()
     with pytest.raises(openai.UnprocessableEntityError, match="another body"):
         Chat(site, "review").ask(extra_headers=second)
     assert site.call("n1", f"/v1/jobs/{job_id}", method="DELETE", headers=bearer(ACME))[0] == 204

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition, pool
 
-from keelhaul.jobs.records import Score
+from keelhaul.jobs.packing import pack_steps
+from keelhaul.jobs.records import Appended, Score
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.trials import Trial
 from keelhaul.leader.protocol import Hold
@@ -67,6 +68,18 @@ def test_other_answers_are_not_shown_to_the_judge(partition, job):
     partition.run(3, answering=True)
     assert not partition.leader.find(job.record.key_hash)
     assert [attempt.model for attempt in partition.sent] == ["m0"] and not scores(partition)
+
+
+def test_an_open_jobs_turn_is_graded_only_if_a_model_wrote_in_it(partition):
+    record = replace(partition.record(open=True, **SAMPLED), open_steps=1)
+    partition.leader.offer(partition.now, 0, record)
+    turns = StepRequest(output="A note."), StepRequest(), StepRequest(output="Another.")
+    for after, step in enumerate(turns, 1):
+        partition.run(1, answering=True)
+        more = Appended(record.key_hash, record.nonce, after, 1, False, pack_steps((step,)))
+        assert partition.leader.append(partition.now, partition.leader.find(record.key_hash), more)
+    partition.run(1, answering=True)
+    assert [each.inputs.id for each in partition.sent if each.graded] == [0, 2]
 
 
 def test_few_answers_wait_for_a_full_judge(partition):

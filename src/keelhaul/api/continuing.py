@@ -14,7 +14,7 @@ from keelhaul.api.chat_turns import Asked, asked_in
 from keelhaul.api.parsing import check_message_images
 from keelhaul.api.protocols import Fields
 from keelhaul.api.session_headers import SessionHeaders
-from keelhaul.api.submitting import all_rounds, claim_key
+from keelhaul.api.submitting import all_rounds, claim_key, has_claimed
 from keelhaul.backends import arguments
 from keelhaul.config.permitted import may_see_images
 from keelhaul.jobs.images import no_model_for_images
@@ -76,17 +76,23 @@ async def continued(
             job = msgspec.json.decode(found.json, type=Job)
             # With a key, a repeat gets the same failure. Without, it is a new try.
             is_alike = found.options_digest == digest_options(call, fields, inherited_tags)
-            if not is_alike or (job.error and key is None):
+            if key is None and (job.error or not is_alike):
                 return None
             request = msgspec.convert(job.request, JobRequest)
+            asked = replace(request, messages=chat.messages, body_digest=body_digest)
+            if job.session is not None:
+                asked = replace(asked, session=SessionCall(job.session))
+            if key is not None and not is_alike:
+                # A repeat may bring other tags than its first try, and must still get its job.
+                headers = SessionHeaders.of(call.http)
+                is_of_session = (headers and headers.session) == job.session
+                if not (is_of_session and await has_claimed(call, asked, key, job_id)):
+                    return None
             if not (turns := _turns(job, request.messages or (), chat.messages)):
                 return None
             check_message_images(chat.messages)
             if (refusal := _refusal_of_images(call, job, request, turns[-1])) is None:
                 if key is not None:
-                    asked = replace(request, messages=chat.messages, body_digest=body_digest)
-                    if job.session is not None:
-                        asked = replace(asked, session=SessionCall(job.session))
                     # This comes first, so that of two bodies under one key only one is posted.
                     if not (has_claim := await claim_key(call, asked, key, job_id)):
                         return None

@@ -74,6 +74,16 @@ async def claim_key(call: Call, request: JobRequest, key: str, job_id: str) -> b
     return await call.service.claim_key(request, key, call.follows(), job_id, _context(call))
 
 
+async def has_claimed(call: Call, request: JobRequest, key: str, job_id: str) -> bool:
+    """Whether an earlier try of this request has tied the key to that job. It ties none."""
+    try:
+        return await call.service.claim_key(request, key, FIND_ONLY, job_id, _context(call))
+    except Problem as problem:
+        if problem.code == "key_ended":
+            return False
+        raise
+
+
 async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:
     """The key's job, which must have this request. It creates none."""
     try:

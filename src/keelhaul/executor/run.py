@@ -12,7 +12,7 @@ from keelhaul.executor.attachment import Attachment
 from keelhaul.executor.audience import Audience
 from keelhaul.jobs.facts import untimed_facts
 from keelhaul.jobs.history import JobState, unpacked_bytes, with_append
-from keelhaul.jobs.ledger import acceptance, setbacks
+from keelhaul.jobs.ledger import acceptance, appends, setbacks
 from keelhaul.jobs.packing import pack_result, repack_history, unpack_tool_results
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Addition, Answered, Appended, Entry, RetrySpent, StepDone, Summary
@@ -223,8 +223,16 @@ class RunningJob:
         return Task(self.id, self.request, self.accepted_at, self.progress)
 
     def answer(self) -> tuple[Branch, StepResult] | None:
-        """A model's output that ends the job, on a branch of its own that may outlast the job."""
-        written = [(step, result) for step, result in self.progress.outputs.items() if result.model]
+        """A model's output that ends the job, on a branch of its own that may outlast the job.
+
+        An open job has one for each turn, unless its client gave all of that turn's outputs.
+        """
+        first = max([each.after for each in appends(self.history) if each.count], default=0)
+        written = [
+            (step, result)
+            for step, result in self.progress.outputs.items()
+            if result.model and index_of(step) >= first
+        ]
         shown = [each for each in written if index_of(each[0]) == self.request.output_index]
         if not written:
             return None
