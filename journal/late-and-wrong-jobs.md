@@ -34,4 +34,17 @@ Subtracting two reports that both end now would have needed no change to the arc
 | An hour's report | 0.05 to 0.34 |
 
 Three of 82 lists ran out of time and gave a short page with a cursor. Beside a day's report and a list of 1,000 jobs each second, the slowest took 1.24 s. That was before a verdict's mark was trusted without a second read.
+
+It was measured again for the release, on two cores that the node shared with its load and its model servers.
+
+| question | seconds | times asked |
+| --- | --- | --- |
+| 50 late or 50 wrong jobs, on an idle node | 0.03 to 0.13 | 6 |
+| The same with a tenant, a workflow, a tag or both outcomes | 0.04 to 0.51 | 21 |
+| 1,000 late jobs | 0.38 to 0.44 | 3 |
+| `keelhaul jobs --late` or `--wrong`, of which 0.5 s is the command's start | 0.45 to 0.63 | 6 |
+| 50 late jobs, under load and beside four other questions a second | 0.03 to 0.73 | 52 |
+| 50 wrong jobs, likewise | 0.12 to 0.995 | 43 |
+
+Under that load 26 of the 95 lists gave a short page with a cursor. Paging gave all 20,000 late jobs in order in 8.7 s, and all 200 wrong ones in 0.4 s.
 Lists from a bucket, and those of earlier releases' jobs, were tested but not timed.

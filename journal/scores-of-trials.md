@@ -24,3 +24,5 @@ An open job has an answer for each turn. At first a turn of only the client's ou
 
 Such a grade gets the judge's next free slot, as any grade does, since prices keep a strong model full. No more of them wait than the judge has slots, and none lasts over 10 s.
 A score is sent once. A fail-over or a stop therefore loses the scores that were under way, which makes the sample smaller but counts nothing twice.
+
+With a judge that takes 0.5 s, 100 chats ran in turn on one node, three times with each design. Before, 24 to 28 of them took over 0.4 s, and the 90th percentile was 517 ms. Now none does, it is 16 to 19 ms, and 23 to 30 are scored.
