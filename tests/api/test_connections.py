@@ -34,6 +34,19 @@ async def test_unknown_paths_and_methods_are_problems(api):
     assert wrong.headers["Allow"] == "DELETE, GET"
 
 
+@pytest.mark.parametrize(
+    ("path", "ending"),
+    [
+        ("/chat/completions", "add that to the client's base URL."),
+        ("/v1/v1/messages", "leave that out of its base URL."),
+        ("/v1/completions", "/openapi.json lists them."),
+    ],
+)
+async def test_an_unknown_path_says_when_the_base_url_is_wrong(api, path, ending):
+    reply = await reply_to(api, get(path))
+    assert b" 404 " in reply and f'{ending}"'.encode() in reply
+
+
 @pytest.mark.parametrize("raw", [b"nonsense\r\n\r\n", post(0, b"X: " + b"x" * 9000 + b"\r\n")])
 async def test_malformed_http_is_a_problem(api, raw):
     reply = await reply_to(api, raw)

@@ -279,6 +279,19 @@ async def test_a_reply_that_keeps_moving_may_take_longer_than_an_answer(monkeypa
             assert (await client.jobs()).jobs == []
 
 
+async def test_a_peer_port_given_as_the_url_is_explained():
+    async def greet(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"\0\0\0000keelhaul-peer-4\n\xce\xd4")
+        writer.close()
+
+    async with await asyncio.start_server(greet, "127.0.0.1", 0) as server:
+        url = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with AsyncClient(url, patience_s=0) as client:
+            with pytest.raises(Unavailable, match=r"not valid HTTP; .* `api` address$"):
+                await client.jobs()
+
+
 async def test_a_value_that_json_cannot_hold_is_refused(api, client):
     with pytest.raises(InvalidRequest, match="`timeout_s` must be a finite"):
         await client.submit("x", STEPS, timeout_s=math.inf)

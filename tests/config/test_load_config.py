@@ -120,6 +120,7 @@ def test_accepted_addresses(load, content):
         (MINIMAL + 'api_key = "file:absent.key"', "absent.key cannot be read: No such file"),
         (PUBLIC, "cluster.secret: is required, because 0.0.0.0:7400"),
         (MINIMAL + '[[keys]]\ntoken = "t"', "cluster.secret: is required with keys"),
+        (MINIMAL + '[[keys]]\ntoken = "t"', "every node's file, and restart all nodes together"),
         (MINIMAL + '[cluster]\nid = "blue"', "cluster.id: must be the 32 hex digits"),
         (MINIMAL + f"slots = {10**12}", "models[0].slots: must be at most"),
         (MINIMAL + f"context_tokens = {10**20}", "models[0].context_tokens: is too large"),

@@ -434,7 +434,9 @@ def test_a_recovery_suspends_issued_keys_until_apply(site):
 
 def test_a_cluster_with_no_keys_issues_none(site):
     site.form(["n1"], keys=())
-    assert site.call("n1", "/v1/keys", {"tenant": "acme"})[0] == 409
+    status, problem = site.call("n1", "/v1/keys", {"tenant": "acme"})
+    assert status == 409
+    assert "`cluster.secret`" in problem["detail"] and "restart all nodes" in problem["detail"]
     assert site.call("n1", "/v1/keys")[0] == 409
 
 

@@ -53,7 +53,10 @@ async def delete(call: Call) -> web.Response:
 def _settings(call: Call) -> Settings:
     settings = call.service.settings.committed
     if settings is None or not settings.entries.keys:
-        raise conflict("This cluster has no keys. Give it an operator's with `keelhaul apply`.")
+        raise conflict(
+            "This cluster has no keys. First add `cluster.secret` and an operator's key, which is "
+            "a [[keys]] entry with no tenant, to every node's file, and restart all nodes together."
+        )
     return settings
 
 

@@ -193,7 +193,8 @@ def _check_access(config: Config) -> None:
         _check_exposure(config, f"node {node.name}", node.api, node.peer)
     cause = (
         "is required with keys, or any user of the machine could get past them at a peer port. "
-        "Each node takes it from its own file, and not from `keelhaul apply`"
+        "`keelhaul apply` does not carry it: to give a running cluster one, add it to every "
+        "node's file, and restart all nodes together"
     )
     _require(config.cluster.secret is not None or not config.keys, "cluster.secret", cause)
 
