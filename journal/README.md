@@ -174,6 +174,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Six leads about settings, keys and money](leads-about-settings.md)
 - [Which model an entry stands for](model-identity.md)
 - [Only `apply` loosens a limit](only-apply-loosens.md)
+- [Following the manual of 0.8.0 as a newcomer](newcomer-to-0.8.0.md)
 
 ## Speed and scale
 
