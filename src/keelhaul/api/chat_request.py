@@ -12,6 +12,7 @@ from keelhaul.api.parsing import explain
 from keelhaul.api.workflows import job_fields
 from keelhaul.config.schema import Workflow
 from keelhaul.jobs.bodies import Ignored, Messages
+from keelhaul.jobs.messages import MeasuredMessages
 from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.repeated_requests import digest_overrides
 from keelhaul.jobs.request import (
@@ -138,7 +139,7 @@ def to_job(
     is_live = bool(chat.stream) and (workflow.live if chat.live is None else chat.live)
     return JobRequest(
         **fields,
-        messages=chat.messages,
+        messages=MeasuredMessages(chat.messages),
         tenant=tenant,
         live=is_live and runs_once(steps, place) and follows_every_wait(steps, place),
         shows_reasoning=bool(chat.include_reasoning),

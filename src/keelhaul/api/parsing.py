@@ -52,7 +52,10 @@ def count_marks(body: bytes) -> int:
     codes, count = np.frombuffer(body, np.uint8), 0
     for at in range(0, len(body), _BLOCK_BYTES):
         block = codes[at : at + _BLOCK_BYTES]
-        count += sum([int(np.count_nonzero(block == mark)) for mark in _MARKS])
+        # A square bracket differs from its brace only in this bit.
+        folded = block | 0x20
+        for found in block == ord(","), folded == ord("{"), folded == ord("}"):
+            count += int(np.count_nonzero(found))
     return count
 
 

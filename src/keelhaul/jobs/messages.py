@@ -4,9 +4,9 @@ A message's content is a list of parts. Each kind of part says what it weighs in
 tells it from others, and no other code needs to know the kinds.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from xxhash import xxh3_128_hexdigest
@@ -126,6 +126,35 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
         parts = self.content if isinstance(self.content, tuple) else ()
         images = sum([part.chars for part in parts if not isinstance(part, TextPart)])
         return images + indentation_chars(self.text)
+
+
+class MeasuredMessages(tuple[Message, ...]):
+    """Keeps what has been worked out about them, for each copy of a request and for the next turn.
+
+    An agent's call has hundreds, and one pass over them takes about 0.3 ms.
+    """
+
+    # Only routers read it. It is about the first so many, so it also holds for a later turn's.
+    hashed: Any = None
+
+    @classmethod
+    def of(cls, messages: tuple[Message, ...] | None) -> "MeasuredMessages":
+        return messages if isinstance(messages, cls) else cls(messages or ())
+
+    @cached_property
+    def chars(self) -> int:
+        return sum([message.chars for message in self])
+
+    @cached_property
+    def call_ids(self) -> frozenset[str]:
+        return frozenset([call.id for message in self for call in message.tool_calls or ()])
+
+    def followed_by(self, later: Iterable[Message]) -> "MeasuredMessages":
+        added = MeasuredMessages(later)
+        whole = MeasuredMessages(self + added)
+        whole.chars, whole.call_ids = self.chars + added.chars, self.call_ids | added.call_ids
+        whole.hashed = self.hashed
+        return whole
 
 
 def result_message(call_id: str, text: str, images: Sequence[ImagePart]) -> Message:

@@ -25,7 +25,7 @@ from msgspec.structs import astuple, replace
 
 from keelhaul.jobs import format_1
 from keelhaul.jobs.compression import compress, compress_harder, decompress
-from keelhaul.jobs.messages import Message, ToolCall
+from keelhaul.jobs.messages import MeasuredMessages, Message, ToolCall
 from keelhaul.jobs.open_calls import ToolResult
 from keelhaul.jobs.records import Accepted, Addition, Entry, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
@@ -263,9 +263,10 @@ def unpack_turns(frames: list[bytes], earlier: Input | None) -> Input:
     """Takes those of whole turns, which follow `earlier` or else are the first."""
     text = b"".join(map(_text_of_frame, frames))
     if earlier is None:
-        return _decode_input(text + _CLOSING)
+        first = _decode_input(text + _CLOSING)
+        return replace(first, messages=first.messages and MeasuredMessages(first.messages))
     later = _decode_messages(b"[" + text.removeprefix(b",") + b"]")
-    return replace(earlier, messages=(*(earlier.messages or ()), *later))
+    return replace(earlier, messages=MeasuredMessages.of(earlier.messages).followed_by(later))
 
 
 def with_input(head: JobRequest, rest: Input) -> JobRequest:

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import UNSET, Meta
 from msgspec.structs import replace
 
-from keelhaul.jobs.messages import Message, indentation_chars, last_user_message
+from keelhaul.jobs.messages import MeasuredMessages, Message, indentation_chars, last_user_message
 from keelhaul.jobs.sampling import extra_options
 from keelhaul.jobs.sessions import BeforeHeaders, SessionCall, session_tag
 from keelhaul.jobs.stored_response import StoredResponse
@@ -222,7 +222,7 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     @property
     def input_chars(self) -> int:
         """The size of the input, or of all the messages."""
-        return len(self.input) if self.messages is None else self._messages_chars
+        return len(self.input) if self.messages is None else self._measured.chars
 
     def template(self, prompt: str) -> Template:
         """The `prompt` of one of its steps, which is scanned only once."""
@@ -259,10 +259,10 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         in_all = sum([message.doubtful_chars for message in self.messages])
         return in_all, in_all - last_user_message(self.messages).doubtful_chars, in_input
 
-    @cached_property
+    @property
     def earlier_call_ids(self) -> frozenset[str]:
         """Those of the tool calls in its messages."""
-        return frozenset(call.id for each in self.messages or () for call in each.tool_calls or ())
+        return self._measured.call_ids
 
     @cached_property
     def _has_images(self) -> tuple[bool, bool]:
@@ -272,9 +272,8 @@ class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         return holders > 0, holders > last_user_message(messages).has_images
 
     @cached_property
-    def _messages_chars(self) -> int:
-        """It is asked for again for each step, and there may be thousands of messages."""
-        return sum([message.chars for message in self.messages or ()])
+    def _measured(self) -> MeasuredMessages:
+        return MeasuredMessages.of(self.messages)
 
 
 class Append(msgspec.Struct, frozen=True):

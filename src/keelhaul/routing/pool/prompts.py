@@ -8,12 +8,12 @@ from __future__ import annotations
 
 from bisect import bisect_right
 from itertools import islice
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
 from keelhaul.config.schema import Model
-from keelhaul.jobs.messages import Message
+from keelhaul.jobs.messages import MeasuredMessages, Message
 from keelhaul.routing.interface import Task
 from keelhaul.routing.pool.memory import CERTAIN
 from keelhaul.routing.pool.prefill import age_bin
@@ -48,6 +48,17 @@ class Match(msgspec.Struct, frozen=True, gc=False):
 NO_MATCH = Match()
 
 
+class _Hashed(NamedTuple):
+    """A `Prefix` as it was after so many of a conversation's messages."""
+
+    # The hash of the tenant, and of what came before the messages.
+    start: int
+    messages: int
+    keys: tuple[int, ...]
+    rest: str
+    chars: int
+
+
 class Prefix:
     """The start of a job's next prompt, and of the later ones for as long as they extend it."""
 
@@ -67,10 +78,21 @@ class Prefix:
         # The hash of each whole block, and the text after those.
         self.keys: list[int] = []
         self._rest, self.chars = "", 0
-        parts = _parts(task)
-        self._append(task, "".join(parts))
+        request, step, messages = task.request, self._step, task.request.messages or ()
+        # Chat templates put the tools at the start.
+        opening = (msgspec.json.encode(step.tools).decode() if step.tools else "") + step.system
+        # This approximates the prompt. Two begin alike exactly when the real prompts do.
+        if step.prompt is None:
+            self._append_messages(task, opening, messages)
+            text = request.input + "".join([each.output for each in task.inputs.earlier])
+            last = len(text) + len(_identity(messages[-1])) if messages else 0
+        else:
+            users = [n for n, message in enumerate(messages) if message.role == "user"]
+            self._append_messages(task, opening, messages[: users[-1]] if users else messages)
+            text = request.template(step.prompt).expand(task.inputs.texts())
+            last = len(text) if messages else 0
+        self._append(task, text)
         # The blocks before its last message, which a client may yet rewrite.
-        last = sum(map(len, parts[-2:])) if task.request.messages else 0
         self.settled_blocks = bisect_right(EDGES, self.chars - last) - 1
         # `Claims.begin` sets it, before the prompt is matched or sent.
         self.conversation: Conversation
@@ -129,6 +151,18 @@ class Prefix:
             )
         return Match(kept, cached, age, scarce, running, wanted)
 
+    def _append_messages(self, task: Task, opening: str, messages: tuple[Message, ...]) -> None:
+        """Goes on from the hashes that an earlier turn left with the messages, if any fit."""
+        start, known = hash((task.request.tenant, opening)), getattr(messages, "hashed", None)
+        if known is not None and known.start == start:
+            self.keys, self._rest, self.chars = list(known.keys), known.rest, known.chars
+            self._append(task, "".join(map(_identity, messages[known.messages :])))
+        else:
+            self._append(task, "".join([opening, *map(_identity, messages)]))
+        if isinstance(messages, MeasuredMessages):
+            keys = tuple(self.keys)
+            messages.hashed = _Hashed(start, len(messages), keys, self._rest, self.chars)
+
     def _append(self, task: Task, text: str) -> None:
         keys = self.keys
         self.chars += len(text)
@@ -149,20 +183,6 @@ def holders(path: Path, model: ModelState) -> list[Server]:
         for server in islice(reversed(segment.holders), LATEST_HOLDERS)
         if server.counted_slots and server.model is model
     ]
-
-
-def _parts(task: Task) -> list[str]:
-    """An approximation of the next prompt. Two begin alike exactly when the real prompts do."""
-    request, step = task.request, task.inputs.step
-    messages = request.messages or ()
-    # Chat templates put the tools at the start.
-    tools = msgspec.json.encode(step.tools).decode() if step.tools else ""
-    parts = [tools + step.system, *map(_identity, messages)]
-    if step.prompt is None:
-        return [*parts, request.input + "".join([each.output for each in task.inputs.earlier])]
-    users = [n for n, message in enumerate(messages, 1) if message.role == "user"]
-    del parts[users[-1] if users else len(parts) :]
-    return [*parts, request.template(step.prompt).expand(task.inputs.texts()), ""]
 
 
 def _identity(message: Message) -> str:
