@@ -44,6 +44,12 @@ A long step that meets four unrelated crashes is alone in them too. It is told a
 poisoned request kills at about the same age or length each time. One that does not is left to the
 budget of eight failures. The count lives in the executor, so a job that moves starts it again.
 
+### A router that holds one or two servers
+
+Such a router let one job kill six to nine servers, in pools of 6 to 16 on a virtual clock. After two failures it sent control requests to its own servers, which the job had killed.
+When no control request works, a step asks no more, since the servers may refuse all such requests. But these had shown nothing of the kind, because no other server had been sought.
+The step now goes on asking in that case, and costs four servers in all 48 such simulations, half of them with the dealer's own rule for replacing servers. A sound job still gets past five broken servers. It was not tried on real nodes.
+
 ## Wrong guesses
 
 - **Giving up on a model after two working servers had failed the step.** With six servers of eight

@@ -64,7 +64,7 @@ The old tests of the first four rows fail on today's router. Each fault was plan
 | A skewed scale: a mean of three seeds within 0.25, and not one seed within 0.3 | No, and it passes today, but the new one is stricter. The mean shift is 0.247, so that is a bias and not chance, and a small change to the router may fail it. | Histograms are trusted at any separation. |
 
 **The first change hid a cost.** In the old workload, a surge of 40 s in which all jobs are alike, `30dd03f4` ends 788 jobs on time where its parent ended 849 (three seeds, each within 3 of that).
-The new router refuses them with "takes shorter jobs first", though none is shorter. In a surge of 120 s the figures are 1,591 and 1,599. It is not fixed.
+The new router refuses them with "takes shorter jobs first", though none is shorter. In a surge of 120 s the figures are 1,591 and 1,599. It has [since been fixed](overload-by-work-left.md#jobs-of-one-size).
 
 ### The stories' checks
 

@@ -83,8 +83,7 @@ A node's imports take 0.8 s of CPU, and a full run starts about 4,000 such proce
 
 - These failed only at four to six times the usual crowding, and were not changed: the story run with two of its spoilers, the planted bug `early-acknowledgement`,
   `test_a_rolling_restart_under_load_costs_nothing` (its scripted server stalled for 2 s) and `test_the_busy_tenant_gives_way[uploads-n1]`.
-- A router that holds only two servers lets such a job kill 7 of 10, on a virtual clock with a stand-in for the dealer. To see it, give `test_it_costs_four_though_its_router_holds_only_a_share_of_the_servers` a share of 2.
-  The likely cause is that its first control requests all fail, after which it asks no more. It was not tried on real nodes.
+- A router that held only two servers let such a job kill 7 of 10. That has [since been fixed](blame.md#a-router-that-holds-one-or-two-servers).
 - One or two runs of a test say little about a failure that comes once in fifty.
 - The tests still have some 500 fixed sleeps. None failed here.
 - We did not pin workers to cores. That would make a test independent of its neighbours, but a cluster of several nodes would lose its bursts.

@@ -147,6 +147,18 @@ def test_as_the_queue_grows_long_jobs_are_refused_before_short_ones():
     assert pool.submit(steps=1, deadline_s=30) is not None
 
 
+@pytest.mark.parametrize("seconds", [40, 80])
+def test_jobs_of_one_size_are_refused_only_if_they_would_be_late(seconds):
+    pool = ScriptedPool()
+    pool.run(30, 5)
+    pool.run(seconds, 30, deadline_s=30)
+    pool.run(40)
+    assert all("would queue" in refusal.cause for _, refusal in pool.refusals)
+    on_time = sum(took_s(pool, task) <= 30 for task in pool.completed if task.request.deadline_s)
+    # Each of the 16 slots takes 1.2 s for a job, and the last jobs have 30 s more.
+    assert on_time > 0.9 * 16 * (seconds + 30) / 1.2
+
+
 @pytest.mark.parametrize("timeout_s", [60, 900])
 def test_a_job_that_is_already_late_yields_but_ends_before_its_timeout(timeout_s):
     pool = ScriptedPool()

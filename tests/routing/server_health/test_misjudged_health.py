@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 from support.scripted_pool import ScriptedPool, models
 
+from keelhaul.leader.slots import assign
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import TICK_S, Failure, Fault
 
@@ -94,7 +95,7 @@ def test_such_a_job_costs_four_servers_of_an_idle_pool(jobs_per_s, fuse_s, seed)
     assert (len(ruined), pool.failures) == (4, {poison: "attempts_exhausted"})
 
 
-@pytest.mark.parametrize("held", [3, 4, 5])
+@pytest.mark.parametrize("held", [1, 2, 3, 4, 5])
 def test_it_costs_four_though_its_router_holds_only_a_share_of_the_servers(held):
     pool, ruined = one_model(10), set()
     urls = list(pool.servers)
@@ -114,6 +115,47 @@ def test_it_costs_four_though_its_router_holds_only_a_share_of_the_servers(held)
             # The dealer then gives it others.
             pool.router.hold(pool.now, pool.models, dict.fromkeys(urls, 8))
     assert (len(ruined), pool.failures) == (4, {poison: "attempts_exhausted"})
+
+
+def run_as_a_holder_of_two(pool, seconds):
+    """The dealer's own rule replaces the servers that fail, one or two at a time."""
+    slots = dict.fromkeys(pool.servers, 8)
+    shares = assign(slots, [{}] * (len(slots) // 2), ())
+    pool.router.hold(pool.now, pool.models, shares[0])
+    task = pool.submit()
+    for _ in range(2 * seconds):
+        pool.run(0.5)
+        failing = [s.url for s in pool.router.server_loads(pool.now) if s.state == "failing"]
+        shares = assign(slots, shares, failing)
+        pool.router.hold(pool.now, pool.models, shares[0])
+    return task
+
+
+@pytest.mark.parametrize("servers", [6, 10, 16])
+def test_it_costs_four_though_its_router_never_has_more_than_two_sound_servers(servers):
+    pool, ruined = one_model(servers), set()
+
+    def fault(attempt):
+        if not attempt.is_control:
+            ruined.add(attempt.server)
+        return ENGINE_DEAD if attempt.server in ruined else None
+
+    pool.fault = fault
+    poison = run_as_a_holder_of_two(pool, 120)
+    assert (len(ruined), pool.failures) == (4, {poison: "attempts_exhausted"})
+
+
+@pytest.mark.parametrize("broken", [2, 3, 4, 5])
+def test_a_sound_job_gets_past_the_broken_servers_that_such_a_router_is_dealt_first(broken):
+    pool, met = one_model(10), set()
+
+    def fault(attempt):
+        if len(met) < broken:
+            met.add(attempt.server)
+        return ENGINE_DEAD if attempt.server in met else None
+
+    pool.fault = fault
+    assert run_as_a_holder_of_two(pool, 30) in pool.completed
 
 
 @pytest.mark.parametrize("seed", range(10))

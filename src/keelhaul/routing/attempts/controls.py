@@ -162,7 +162,10 @@ def _conclude(now: float, step: Step, experiment: _Experiment) -> None:
     working = [server for server in asked if server.controlled_at >= experiment.began_at]
     if not working:
         # Either all are broken or none takes such a request, so nothing is known of the step.
-        history.examined_until = math.inf
+        # If it had been to all of them, and no other was sought, that comparison is still to come.
+        is_uncompared = experiment.is_cornered and experiment.awaits_others_until is None
+        if not is_uncompared:
+            history.examined_until = math.inf
         return
     for server in working:
         # The step could not go to the quick ones while it waited for the slow.

@@ -11,6 +11,7 @@ would displace such a job, so it prices second attempts, and a job that is surel
 """
 
 import math
+from collections import deque
 
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.pool.step_queue import StepQueue
@@ -54,6 +55,9 @@ MOST_STEP_PRICE = 0.3
 # One of unsure length gets the benefit of the doubt, by this many times its log variance.
 MARGIN = 1.6
 DOUBT = 8.0
+# Refusing a job gains nothing unless shorter ones take its place. So it must also be longer, by this
+# factor, than this part of the jobs that are offered.
+CLEARLY_LONGER, SHORTEST_SHARE = 1.2, 0.1
 # Jobs with no deadline are promised that this spares them for so long.
 PROMISED_S = 60.0
 # A tenant that has fewer jobs than this for each of its assured slots may have longer ones: by e to
@@ -92,7 +96,9 @@ class Shedding:
         self.mean_tokens = 400.0
         self._backlog = backlog
         self._queue = queue
-        self._offers = 0
+        # The tokens of the latest offers, and those of the shortest among them.
+        self._offers = deque[float](maxlen=MEAN_OF_JOBS)
+        self._short_tokens = 0.0
         # The mean over the offers' tokens of 1 / deadline, times `mean_tokens`.
         self._urgency = 0.0
         self._age_s = 0.0
@@ -148,13 +154,13 @@ class Shedding:
         self._age_s = max(self._age_s, age_s)
 
     def note_offer(self, job: RoutedJob) -> None:
-        self._offers += self._offers < MEAN_OF_JOBS
-        tokens = job.remaining_tokens
+        self._offers.append(tokens := job.remaining_tokens)
+        offers = len(self._offers)
         self._offered += tokens
-        self.mean_tokens += (tokens - self.mean_tokens) / self._offers
+        self.mean_tokens += (tokens - self.mean_tokens) / offers
         excess = (not job.has_deadline) - self._share_without_deadline
-        self._share_without_deadline += excess / self._offers
-        self._urgency += (tokens / min(job.deadline_s, HORIZON_S) - self._urgency) / self._offers
+        self._share_without_deadline += excess / offers
+        self._urgency += (tokens / min(job.deadline_s, HORIZON_S) - self._urgency) / offers
 
     def note_refusal(self, job: RoutedJob) -> None:
         self._refused += job.remaining_tokens
@@ -168,7 +174,7 @@ class Shedding:
             is_early = self._age_s < _even_age_s(job.deadline_s)
             tokens = _tokens(job) * math.exp(-DOUBT * job.forecast.size.variance)
         excess = MARGIN * self._scarcity * tokens
-        if is_early or excess <= 1:
+        if is_early or excess <= 1 or job.remaining_tokens < CLEARLY_LONGER * self._short_tokens:
             return True
         room = JOBS_A_SLOT * tenants.assured_slots(job.tenant) / (tenants.jobs[job.tenant] + 1)
         job.is_spared = math.log(excess) < FAVOUR * (room - 1) or self._for_long.take(job)
@@ -196,6 +202,8 @@ class Shedding:
         lead_s = self._queue.priority_at(int(DEPTH * backlog.slots)) - now
         scarcity = min(self._token_delay_s / max(lead_s, 1e-6), 1 / (LEAST_CUT_OFF * mean))
         self._scarcity += elapsed_s / CUT_OFF_MEMORY_S * (scarcity - self._scarcity)
+        if self._is_overloaded() and self._offers:
+            self._short_tokens = sorted(self._offers)[int(SHORTEST_SHARE * len(self._offers))]
         self._for_long.earn(LONG_SHARE * elapsed_s * backlog.tokens_per_s, mean)
         self._for_late.earn(LATE_SHARE * elapsed_s * backlog.tokens_per_s, mean)
 
