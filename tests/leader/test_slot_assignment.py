@@ -1,5 +1,6 @@
 from collections import ChainMap, Counter
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.lone_dealer import dealing
@@ -81,7 +82,13 @@ def test_no_holder_depends_on_a_single_server():
     shares = [{}]
     for _ in range(3):
         shares = assign(whole(pool((3, 16))), [*shares, {}], ())
-        assert {len(share) for share in shares} == {3}
+        assert all(len(share) > 1 for share in shares)
+
+
+@pytest.mark.parametrize("first", [{}, dict.fromkeys("abc", 16)], ids=["new", "had all"])
+def test_a_server_is_split_between_no_more_holders_than_that_needs(first):
+    shares = slots.assign(dict.fromkeys("abc", 16), [first, {}, {}], ())
+    assert [list(share.values()) for share in shares] == [[8, 8]] * 3
 
 
 def test_a_draining_server_gets_no_slots():

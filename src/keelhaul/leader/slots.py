@@ -6,7 +6,8 @@ server's cached prefixes and idles the slot for a while, so as few as possible a
 
 import math
 import zlib
-from collections.abc import Collection, Sequence
+from collections import deque
+from collections.abc import Collection, Iterator, Sequence
 from itertools import chain, filterfalse, takewhile
 
 from keelhaul.config.schema import Model
@@ -14,11 +15,10 @@ from keelhaul.leader.protocol import Slots
 
 # A holder this close to its due is left alone, so that one dead server moves nothing.
 _SLACK = 0.1
-# A holder's slots of a model are spread over this many servers, so that it depends on no one.
-_LEAST_SERVERS = 3
-# With this many for each holder, no server is split. A router that holds part of a server cannot
-# see the rest of its KV memory.
-_WHOLE_SERVERS = 2
+# A holder's slots of a model are spread over this many servers, so that it depends on no one. With
+# this many for each holder, no server is split. A router has only its part of a split server's KV
+# memory, and long prompts fit small parts badly. See journal/sessions-on-split-servers.md.
+_LEAST_SERVERS = 2
 
 
 def pool_slots(model: Model) -> Slots:
@@ -53,7 +53,7 @@ def assign(
     shares = [_claim(slots, free) for slots in held]
     for url in list(filter(down.__contains__, free)):
         _move(url, free[url], free, min(shares, key=len))
-    parts, is_whole = weights or [1] * len(held), len(working) >= _WHOLE_SERVERS * len(held)
+    parts, is_whole = weights or [1] * len(held), len(working) >= _LEAST_SERVERS * len(held)
     if any(widths) and 0 < (idle := sum(working.values()) - jobs) < len(held) * max(widths):
         served, is_whole = min(idle / sum(widths), 1.0), False
         parts = [max(jobs, 1) / len(held) + served * width for width in widths]
@@ -137,18 +137,24 @@ def _even_out(
         if lack < 0:
             _give_up(share, -lack, free, most, down)
     for limits in most_a_server, dues:
-        # In reverse, so that servers leave the line cheaply as they are used up.
-        line = list(reversed(free))
+        # Each holder goes on from where the last stopped, or the last would get a single server.
+        line = deque(free)
         for holder, share in enumerate(shares):
             if lacks[holder] <= 0:
                 continue
-            while line and line[-1] not in free:
-                line.pop()
-            for url in chain(list(filter(free.__contains__, share)), reversed(line)):
-                if lacks[holder] <= 0:
-                    break
+            for url in chain(list(filter(free.__contains__, share)), _one_round(line, free)):
                 count = min(lacks[holder], free.get(url, 0), limits[holder] - share.get(url, 0))
                 lacks[holder] -= _move(url, count, free, share)
+                if lacks[holder] <= 0:
+                    break
+
+
+def _one_round(line: deque[str], free: Slots) -> Iterator[str]:
+    """Each server goes to the back of the line as it is offered, and leaves once it is used up."""
+    for _ in range(len(line)):
+        if (url := line.popleft()) in free:
+            line.append(url)
+            yield url
 
 
 def _give_up(share: Slots, count: int, free: Slots, most: int, down: Collection[str]) -> None:

@@ -33,6 +33,11 @@ def measure_agents(setup: Setup, system: System, folder: Path) -> Figures:
     world = agent_world(setup.world, setup.servers, is_held_out=setup.held_out)
     length = setup.measure_s * setup.speed / _USUAL_MEASURED_S
     plan = schedule(world, setup.traffic, 1000 * setup.seed + setup.world, length)
+    measured = [each for each in plan.arrivals if each.is_measured]
+    ends_s = measured[-1].at_s + setup.drain_s * setup.speed
+    for arrival in measured:
+        # Going by deadlines, and not by what has ended, leaves out the same jobs for every system.
+        arrival.is_measured = arrival.at_s + arrival.work.deadline_s <= ends_s
     spec = pool_of(world, setup)
     if system.rule:
         urls = {fleet.name: spec.urls(fleet.name) for fleet in world.fleets}
@@ -43,8 +48,7 @@ def measure_agents(setup: Setup, system: System, folder: Path) -> Figures:
     with staged(folder, spec, setup.nodes, command=system.command, cluster=setup.cluster) as stage:
         nodes = Nodes(stage.cluster.urls, setup.speed)
         killed, spared = stage.cluster.names[: setup.killed], stage.cluster.names[setup.killed :]
-        begins_s = next(each.at_s for each in plan.arrivals if each.is_measured) / setup.speed
-        killer = threading.Timer(begins_s, _kill, (stage, killed))
+        killer = threading.Timer(measured[0].at_s / setup.speed, _kill, (stage, killed))
         killer.start()
         try:
             figures = offer(stage.pool, nodes, plan.arrivals, stage.nodes_cpu_s)
@@ -93,15 +97,13 @@ def offer(
     if not clients.checked_answers:
         raise WrongResult("No call was answered.")
     jobs = [arrival for arrival in arrivals if arrival.is_measured]
-    fates = Counter(job.fate or Fate.LATE for job in jobs)
     waits = [each for job in jobs for each in job.first_tokens_s]
     return {
-        "offered": len(jobs),
-        "miss_rate": miss_rate(jobs),
-        **{fate.value: fates[fate] / len(jobs) for fate in Fate if fate is not Fate.HIT},
+        **_misses(jobs),
         **{
-            f"{kind}_miss_rate": miss_rate([job for job in jobs if job.work.kind == kind])
+            f"{kind}_{name}": figure
             for kind in sorted({job.work.kind for job in jobs})
+            for name, figure in _misses([job for job in jobs if job.work.kind == kind]).items()
         },
         "cached_share": sum(c.cached_tokens for c in counters)
         / sum(c.prompt_tokens for c in counters),
@@ -113,6 +115,12 @@ def offer(
         "cores": (nodes_cpu_s() - began_cpu_s) / seconds,
         "generator_cores": (time.process_time() - began_own_s) / seconds,
     }
+
+
+def _misses(jobs: list[Arrival]) -> Figures:
+    fates = Counter(job.fate or Fate.LATE for job in jobs)
+    shares = {fate.value: fates[fate] / len(jobs) for fate in Fate if fate is not Fate.HIT}
+    return {"offered": len(jobs), "miss_rate": miss_rate(jobs), **shares}
 
 
 async def _drive(spec: PoolSpec, target: Target, arrivals: list[Arrival]) -> Clients:

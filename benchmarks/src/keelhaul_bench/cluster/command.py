@@ -62,7 +62,9 @@ _LISTING = "\b\nScenarios:\n" + "\n".join(f"  {n:13} {s.about}" for n, s in SCEN
 @click.option("--speed", type=POSITIVE, help="Speed up servers, deadlines and traffic alike.")
 @click.option("--warmup", "warmup_s", type=POSITIVE, help="Seconds. Default: 40.")
 @click.option("--measure", "measure_s", type=POSITIVE, help="Seconds. Default: mostly 30.")
-@click.option("--drain", "drain_s", type=POSITIVE, help="Longest wait for jobs. Default: 300.")
+@click.option(
+    "--drain", "drain_s", type=POSITIVE, help="Longest wait for jobs. Default: mostly 300."
+)
 @click.option("--retained", type=click.IntRange(2), help="Jobs to keep. Default: 200,000.")
 @click.option("--world", type=click.IntRange(0), help="For agents: its number. Default: 0.")
 @click.option("--held-out", is_flag=True, help="For agents: take it from the held-out worlds.")

@@ -1,5 +1,6 @@
 """Every measurement that `keelhaul bench cluster` knows."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,7 +37,15 @@ SCENARIOS = {
     ),
     "agents": Scenario(
         "agents' sessions, reasoning and short jobs, on 9 servers with KV memory",
-        Setup(nodes=3, workers=1, servers=9, servers_per_process=5, speed=5, measure_s=120),
+        Setup(
+            nodes=3,
+            workers=1,
+            servers=9,
+            servers_per_process=5,
+            speed=5,
+            measure_s=120,
+            drain_s=math.inf,
+        ),
         measure_agents,
     ),
     "live-chats": Scenario(

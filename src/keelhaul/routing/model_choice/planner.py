@@ -12,7 +12,6 @@ from keelhaul.routing.queueing.pacing import Pacing
 from keelhaul.routing.queueing.preferences import RUN_TIMES
 from keelhaul.routing.server_choice.fitting import asked_of
 from keelhaul.routing.server_choice.memory_fit import slots_worth
-from keelhaul.routing.server_choice.preview import REREADING_FACTOR
 from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics import probability
 
@@ -157,7 +156,7 @@ class Planner(Pacing):
         if step.comparison is not None:
             time_cost += self._opinions.time_cost(step, self._step_tokens)
         utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
-        if is_turn := step.job.turns > 1:
+        if step.job.turns > 1:
             markup = _overvalued(step.job)
             rent = RENT * markup
         else:
@@ -173,8 +172,6 @@ class Planner(Pacing):
                 held_s *= slots_worth(step, choice.model, seconds)
             choice.cost = price * (held_s + choice.stall_s) + time_cost * (seconds + choice.wait_s)
             choice.cost += choice.fee + rent * choice.crowding
-            if is_turn and choice.model.roomiest:
-                choice.cost += markup * self.prices.haste(choice.model) * _delay_caused_s(choice)
         return utility
 
 
@@ -188,17 +185,6 @@ def _overvalued(job: RoutedJob) -> float:
     if turns > 1 and job.forecast.later and job.prefix is not None:
         wholes = max((1 + job.prefix.conversation.turns_left) / (1 + sum(job.forecast.later)), 1.0)
     return wholes / math.sqrt(turns)
-
-
-def _delay_caused_s(choice: Choice) -> float:
-    """What the other streams on its server would lose, in all.
-
-    Long prompts slow a server while most of its slots are free, so slots do not show this. Each
-    request causes about as much delay as it suffers, and holds the others up while it is read.
-    """
-    speed = choice.model.speed
-    suffered_s = choice.seconds * (1 - speed.least_token_s / speed.token_s)
-    return suffered_s + choice.stall_s / REREADING_FACTOR
 
 
 def _pick(

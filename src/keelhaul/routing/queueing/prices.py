@@ -106,10 +106,6 @@ class Prices:
         crowding = model.taken / (market.slots / CROWDING - model.taken)
         return price / market.step_s + market.haste * crowding
 
-    def haste(self, model: ModelState) -> float:
-        """What a second's delay costs a step that runs there."""
-        return self._markets[model.name].haste
-
     def levels(self) -> Levels:
         return {name: (m.level, m.step_s, m.haste) for name, m in self._markets.items()}
 
