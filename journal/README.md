@@ -28,6 +28,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [How near the router is to the bound, on agents' traffic](near-the-bound.md)
 - [A turn stands aside, and what a session is worth](turns-stand-aside.md)
 - [Why sessions ended late](late-sessions.md)
+- [Why sessions did worse on real processes](sessions-on-split-servers.md)
 - [A price for a standing queue](standing-queue.md)
 - [Silence is not a fault](silence.md)
 - [Hundreds of models or adapters](many-models.md)

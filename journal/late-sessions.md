@@ -94,4 +94,4 @@ At the size `tiny`, `no-scores` then had no failed job, against 0.4%, and went f
 | All 2,393 jobs | 14.9, 14.8, 14.3 | 14.0, 15.3, 14.4 |
 | 132 sessions | 12.1, 11.4, 10.6 | 12.9, 12.1, 15.2 |
 
-At `0aefbc15`, before this entry's changes, sessions had missed 9.1, 10.6 and 6.8%. So in this mix the changes cost sessions, as they did in the open mixes on the virtual clock. The cause has not been traced.
+At `0aefbc15`, before this entry's changes, sessions had missed 9.1, 10.6 and 6.8%. So in this mix the changes cost sessions, as they did in the open mixes on the virtual clock. [A later entry](sessions-on-split-servers.md) traces that, and takes out the price of the delay caused.

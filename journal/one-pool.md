@@ -106,7 +106,7 @@ Some first guesses were wrong:
 - Runners come first. Each gets slots if that leaves every holder 4 slots of the scarcest model, and with enough runners the nodes run no jobs.
 - An executor gets no slots if it reaches no server. The same holds if over a fifth of a model's servers are unknown to it, need a secret that its file lacks, or answer other executors but not it.
 - An executor that the servers deny gets no slots while another has a different `api_key`. If the servers have denied every key, the keys take turns.
-- Holders share each model equally, or by their CPU once one of them is short of it. They get whole servers if there are two for each, and otherwise slots on up to three servers each. Slots move only when a holder is 10% from its due, and then as few as possible.
+- Holders share each model equally, or by their CPU once one of them is short of it. They get whole servers if there are two for each, and otherwise slots on [two servers or more](sessions-on-split-servers.md). Slots move only when a holder is 10% from its due, and then as few as possible.
 
 ### Placing jobs
 

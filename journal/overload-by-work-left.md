@@ -56,6 +56,21 @@ missed, against 85%. The mean time of all completed jobs is four times 0.5.0's, 
 - **One credit for refused and late jobs** would have gone to the late ones, which ask at every sorting. Each has its own.
 - **The queue kept every tenant that it had seen** until it was empty, which late jobs now prevent. It forgets them once they outnumber the waiting steps.
 
+## Jobs of one size
+
+Once an overload has lasted, a job must be shorter than the cut-off by a margin, and one of unsure length gets the benefit of the doubt. Where all jobs are alike, the cut-off is their own length, so all of them fail that test until the queue has drained.
+Release 0.7.0 learned the variance of lengths slowly, and its doubt let them in for a while. When [variances came to settle sooner](near-the-bound.md#what-was-tried), the fault showed in a surge of 40 s.
+
+A job is now shed only if it is also a fifth longer than the shortest tenth of the latest offers. Otherwise nothing shorter would take its place, and only its deadline can refuse it.
+These are the jobs that ended on time, of 30 a second on 16 scripted slots, with one seed:
+
+| the surge lasts | before variances settled sooner | before this change | after |
+| --- | --- | --- | --- |
+| 40 s | 849 | 782 | 860 |
+| 120 s | 1,599 | 1,585 | 1,920 |
+
+The price is that five or six admitted jobs end late, where none did, and that such jobs queue for most of their deadline.
+
 ## Open
 
 Late jobs are held until the overload ends or they time out. In an overload of a quarter of an hour they can reach the limits on unfinished jobs,

@@ -55,8 +55,8 @@ MOST_STEP_PRICE = 0.3
 # One of unsure length gets the benefit of the doubt, by this many times its log variance.
 MARGIN = 1.6
 DOUBT = 8.0
-# Refusing a job gains nothing unless shorter ones take its place. So it must also be longer, by this
-# factor, than this part of the jobs that are offered.
+# Refusing a job gains nothing unless shorter ones take its place. So it must also be longer, by
+# this factor, than this part of the jobs that are offered.
 CLEARLY_LONGER, SHORTEST_SHARE = 1.2, 0.1
 # Jobs with no deadline are promised that this spares them for so long.
 PROMISED_S = 60.0
