@@ -21,7 +21,6 @@ from pathlib import Path
 
 import aiohttp
 import httpx2
-import uvloop
 
 from keelhaul.client import sdk
 from keelhaul.config.schema import Cluster
@@ -135,7 +134,7 @@ def real(folder, options):
     """Counts the jobs that are open at the deaths, and those that are offered after them."""
     spec = PoolSpec.sized(options.servers or 30, tokens_per_chunk=1, continues=True)
     with staged(folder, spec, 12, cluster=Cluster(workers=1)) as stage:
-        return uvloop.run(offer_real(stage, folder, options))
+        return asyncio.run(offer_real(stage, folder, options))
 
 
 async def offer_agents(stage, arrivals, options):
@@ -174,7 +173,7 @@ def agents(folder, options):
     world = agent_world(options.seed, options.servers or setup.servers, is_held_out=False)
     plan = schedule(world, setup.traffic, options.seed, options.seconds * setup.speed / 600)
     with staged(folder, pool_of(world, setup), 3, cluster=setup.cluster) as stage:
-        return uvloop.run(offer_agents(stage, plan.arrivals, options))
+        return asyncio.run(offer_agents(stage, plan.arrivals, options))
 
 
 def main():
