@@ -93,6 +93,28 @@ def test_a_step_may_wait_only_for_a_model_that_is_full(wait_s, model, running, i
     assert (not checks.violations(record, "jobs_advance")) == is_excused
 
 
+@pytest.mark.parametrize(
+    ("priority", "chars", "outcome", "running", "is_excused"),
+    [
+        ("background", 2000, "closed", 24, True),
+        ("background", 1999, "closed", 32, False),
+        ("background", 2000, "whole", 32, False),
+        ("background", 2000, "closed", 23, False),
+        ("normal", 2000, "closed", 32, False),
+    ],
+)
+def test_a_background_step_may_wait_for_the_full_model_whose_text_it_kept(
+    priority, chars, outcome, running, is_excused
+):
+    record = pool(running, drained=True)
+    mark = add_job(record, 10, 33)
+    record.submissions[mark].job["priority"] = priority
+    stopped = request(mark, 10, 20, "b")
+    stopped.text, stopped.outcome = "x" * chars, outcome
+    record.requests += [stopped, request(mark, 33, 33.1, "of small", "small")]
+    assert (not checks.violations(record, "jobs_advance")) == is_excused
+
+
 def test_a_model_is_not_full_while_one_of_its_servers_is_never_sent_anything():
     record = pool(32, drained=False)
     del record.requests[0]

@@ -12,6 +12,7 @@ from keelhaul_chaos.stories.checks.timeline import SPREAD_S
 from keelhaul_chaos.stories.plans import PAID
 
 IDLE_S = 10  # The longest pause before a retry is 6 s.
+KEPT_CHARS = 2000  # A background step that gives way keeps this much text or more.
 
 
 @covers("P99")
@@ -50,6 +51,14 @@ def keys_go_to_their_servers(h: History) -> Iterator[str]:
             yield f"request {request.n} to {request.model} had the key of {request.key_of}"
 
 
+def _full_seconds_of_kept_text(h: History, mark: str, at: float) -> set[int]:
+    """A step that kept its text waits for the model that wrote it, even if it then starts again."""
+    last = max((r for r in h.requests[mark] if r.end <= at), key=lambda r: r.end, default=None)
+    if last is None or last.outcome != "closed" or len(last.text) < KEPT_CHARS:
+        return set()
+    return h.full_seconds[last.model]
+
+
 @covers("P103")
 def jobs_advance(h: History) -> Iterator[str]:
     """Beside idle servers, no job stands still for 10 s in a settled cluster."""
@@ -63,6 +72,8 @@ def jobs_advance(h: History) -> Iterator[str]:
         since, requests = job.known_at, in_turn if job.mark in patient else h.requests[job.mark]
         waits = [(r.start, r.end, h.full_seconds[r.model]) for r in requests]
         for start, end, full in [*waits, (job.ended_after, job.ended_after, set())]:
+            if job.mark in patient:
+                full = full | _full_seconds_of_kept_text(h, job.mark, since)
             for at in range(int(since) + 1, int(min(start, job.ended_after)) - IDLE_S):
                 span = at, at + IDLE_S
                 # A step may queue for the model that it then gets, while that is mostly full.
