@@ -94,7 +94,7 @@ class Forwarder:
         self._connections.close()
 
     async def forward(self, model: Model, request: Forwarded) -> Answered:
-        """Raises NoSlotError, or the AttemptError of the last server that was tried."""
+        """Raises NoSlotError, or the AttemptError of a server that was tried."""
         if not self._pools:
             _keep_freed_memory()
         pool = self._pools.setdefault((model.name, model.asked_for), _Pool())
@@ -113,7 +113,9 @@ class Forwarder:
             except AttemptError as error:
                 if error.fault is Fault.REJECTED:
                     raise
-                failure = error.with_traceback(None)
+                # That one server is down must not hide why the others were passed over.
+                if (failure.fault, error.fault) != (Fault.WRONG_MODEL, Fault.UNREACHABLE):
+                    failure = error.with_traceback(None)
                 # Passing over a server that is down or runs another model costs next to nothing.
                 tries += error.fault not in (Fault.UNREACHABLE, Fault.WRONG_MODEL)
                 server.rest_s = min(2 * server.rest_s or _FIRST_REST_S, _LONGEST_REST_S)
