@@ -1,4 +1,6 @@
-# B170: beside a scarce model, adding servers to another overfills one (open)
+# B170: beside a scarce model, adding servers to another overfills one
+
+**Closed in 0.8.0** by [the one pool](../one-pool.md), in which partitions no longer split the servers. Its test now passes. The rest of this page describes 0.7.0.
 
 **Found by** the independent tester of the fixes to slots (a model). It is what remains of B154, and 0.6.0 has it too.
 

@@ -1,4 +1,6 @@
-# C190: a wide job on a free model breaks off another partition's paid background steps (open)
+# C190: a wide job on a free model breaks off another partition's paid background steps
+
+**Closed in 0.8.0** by [the one pool](../one-pool.md), in which partitions no longer split the servers. Its test now passes. The rest of this page describes 0.7.0.
 
 **Found by** the independent tester of the fixes to slots (a model). 0.6.0 has it too.
 

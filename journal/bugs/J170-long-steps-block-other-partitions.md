@@ -1,4 +1,6 @@
-# J170: one partition's long steps blocked every other partition's slots (partly open)
+# J170: one partition's long steps blocked every other partition's slots
+
+**Closed in 0.8.0** by [the one pool](../one-pool.md), in which partitions no longer split the servers. Its test of a growth now passes. The rest of this page describes 0.7.0.
 
 **Found by** the independent tester of the fixes to slots (a model).
 

@@ -1,4 +1,6 @@
-# J171: a silent request gets no rival if its partition has only one slot (open)
+# J171: a silent request gets no rival if its partition has only one slot
+
+**Closed in 0.8.0** by [the one pool](../one-pool.md), in which partitions no longer split the servers. Its test now passes. The rest of this page describes 0.7.0.
 
 **Found by** the independent tester of the long run (a model).
 

@@ -1,4 +1,6 @@
-# J184: after servers are added, one partition's jobs can time out beside idle slots (open)
+# J184: after servers are added, one partition's jobs can time out beside idle slots
+
+**Closed in 0.8.0** by [the one pool](../one-pool.md), in which partitions no longer split the servers. Its test now passes. The rest of this page describes 0.7.0.
 
 **Found by** the independent tester of the last fixes to slots (a model). 0.6.0 does not have it, since it overfills the old servers.
 

@@ -1,5 +1,7 @@
 # J79: a step gave up with most servers untried
 
+**Closed in 0.8.0** by [the one pool](../one-pool.md), in which partitions no longer split the servers. Its test of the limit now passes. The rest of this page describes 0.7.0.
+
 **Found by** an independent tester (a model).
 
 **How it showed.** With four runners it got three attempts, and in a planned stop two.

@@ -631,7 +631,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [C177](C177-growth-refuses-sessions-calls.md): a `repartition` briefly refused sessions' calls
 - [C189](C189-kept-judge-slot-breaks-the-router.md): a grade from a kept slot made a stopping router divide by zero
 - [C191](C191-two-broken-pods.md): the manual's loop never mended two pods that a bad change had broken
-- [C190](C190-wide-job-breaks-off-paid-steps.md): a wide job on a free model breaks off another partition's paid background steps (open)
+- [C190](C190-wide-job-breaks-off-paid-steps.md): a wide job on a free model breaks off another partition's paid background steps
 - [C193](C193-failed-disk-calls-leak.md): lists that reached the bucket leaked memory, and kept removed files open
 - [C192](C192-sessions-bound-after-their-first-call-starve.md): sessions that were bound to one model after their first call starved (partly open)
 - [C187](C187-first-calls-wait-in-line.md): in an overload, a session's overlapping first calls can get 503
@@ -794,15 +794,15 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [J159](J159-a-graph-keeps-slots-of-other-models.md): after a runner joined, half of a model that a graph never used stood idle
 - [J164](J164-a-background-step-kept-the-last-slot.md): a background step kept a paid model's last slot, and normal jobs timed out
 - [J172](J172-check-passed-a-dead-workflow.md): `keelhaul check` passed a workflow that the upgrade stopped
-- [J170](J170-long-steps-block-other-partitions.md): one partition's long steps blocked every other partition's slots (partly open)
-- [J171](J171-no-rival-with-one-slot.md): a silent request gets no rival if its partition has only one slot (open)
+- [J170](J170-long-steps-block-other-partitions.md): one partition's long steps blocked every other partition's slots
+- [J171](J171-no-rival-with-one-slot.md): a silent request gets no rival if its partition has only one slot
 - [J176](J176-spent-budget-after-a-restart.md): a machine that had just started accepted jobs for a spent budget
 - [J180](J180-background-step-kept-a-shared-slot.md): a background step in another process kept a shared slot from a normal job
 - [J181](J181-raised-slots-stayed-idle.md): after `apply` raised a scarce model's slots, some stayed idle
 - [J177](J177-a-rename-opens-a-spent-budget.md): just after a rename, jobs are accepted for a spent budget (open)
 - [J182](J182-lowered-slots-kept-background-steps.md): after `slots` was lowered, a normal job timed out behind background steps
 - [J183](J183-held-back-requests-blamed-a-server.md): a sound server was called failing for requests that it never got
-- [J184](J184-added-servers-fall-to-one-partition.md): after servers are added, one partition's jobs can time out beside idle slots (open)
+- [J184](J184-added-servers-fall-to-one-partition.md): after servers are added, one partition's jobs can time out beside idle slots
 
 ## Other faults
 
@@ -970,7 +970,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [B166](B166-pool-counts-unsent-requests.md): `/v1/pool` counted requests that no server had
 - [B167](B167-slow-repeat-loses-its-chat.md): in an overload, a chat can be cancelled although its proxy repeated it at once (open)
 - [B172](B172-follower-without-the-bucket.md): the status did not name a follower that could not use the bucket
-- [B170](B170-added-servers-beside-a-scarce-model.md): beside a scarce model, adding servers to another overfills one (open)
+- [B170](B170-added-servers-beside-a-scarce-model.md): beside a scarce model, adding servers to another overfills one
 - [B171](B171-a-shared-slot-is-dealt-to-one.md): a scarce model got a second server, and the first ran two requests on one slot
 - [B173](B173-check-passed-a-schema-without-a-verdict.md): `keelhaul check` called a file valid without a verdict on its schemas
 - [B174](B174-a-pause-in-an-only-slot.md): a request that pauses in an only slot is closed after 30 s (open)

@@ -1,5 +1,7 @@
 # W224: a background batch kept the lent strong slot, and normal jobs got wrong answers
 
+**Closed in 0.8.0** by [the one pool](../one-pool.md), in which partitions no longer split the servers. Its test of the wait now passes. The rest of this page describes 0.7.0.
+
 **Found by** an independent tester (a model). The fixes of J83 and J146 caused it.
 
 **How it showed.** With one of the strong model's two one-slot servers dead, and a background batch on it in the other partition, 0 of 40 of the lender's jobs were right. With a paid model as the other choice, all 40 were paid for.
