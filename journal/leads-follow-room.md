@@ -64,7 +64,7 @@ One machine cannot answer these: the load takes about 190 cores, and the cause i
 **300,000 `real` jobs a minute hold again, and agents' calls meet their target with none lost. 600,000 small jobs a minute do not hold with five nodes cut off.**
 
 One set of 92 virtual machines ran everything in turn, in [the last run's shape](slow-leaders-on-separate-machines.md#how-it-was-measured). They were faster than that set: a fixed loop took about 6.3 ms, against 8. So only the columns below can be compared, and not this run with the last.
-Hosts stole up to 4.8 of a node's 8 cores. The first two runs of `real` with the rule and the first of small jobs had this entry's code, and the very first lacked the last fix below. The first run without it had the same code with the rule switched off. Later runs also had other changes of the release. The log of each build also gave the nodes' estimates.
+Hosts stole up to 4.8 of a node's 8 cores. The runs without the rule used the same code with the rule switched off. Midway, both builds took in other changes of the release, such as a shorter commit cycle. Both also logged the nodes' estimates.
 
 | refused, each run | with the rule | without | 0.7.0 |
 | --- | --- | --- | --- |
@@ -78,9 +78,9 @@ Hosts stole up to 4.8 of a node's 8 cores. The first two runs of `real` with the
 
 The dealer was among the five each time. Of the `real` jobs offered in the first 20 to 30 s at full load, 10.2 to 11.0% missed, against 10.5% on 0.7.0. That leaves out the 1 to 3% that had not ended.
 
-- **The runs are too few to say how much the rule gains.** With `real` it moved one lead in three runs, 2 s after that leader had logged its limit. Without it, two leaders limited jobs for 20 and 30 s in one run, and the dealer for over 10 s in the other.
-- **The older rule for starved leaders moved the stopped node's leads,** after 5 to 7 s in each run. The 0.08% and the 2.6% came from other leaders, whose machines were short of CPU at that time.
-- **No lead went to and fro.** With small jobs the rule moved 5 and 7 leads of 16, none of them twice. Once three went to one node within a second, which had led nothing.
+- **The runs are too few to say how much the rule gains.** With `real` it moved one lead in three runs, 2 s after that leader had logged its limit. Without it, a leader limited jobs for about 30 s in one run, and the dealer for over 10 s in the other.
+- **The older rule for starved leaders moved the stopped node's leads,** after 5 to 7 s in each run. The 0.08% and the 2.6% came from other leaders, whose machines were short of CPU at that time. In the first run without the rule, the stopped node led nothing, so that figure is left out.
+- **No lead went to and fro.** With small jobs the rule made 5 and 7 moves among 16 leads. One lead moved twice, 43 s apart. Once three went to one node within a second, which had led nothing.
 - **The first run showed a needless move.** A lead that had moved for room went on to its home 0.1 s later. It now stays for the 30 s.
 
 No client saw a job lost or answered wrongly. But these runs stopped the cluster before the clients had read all the jobs that were still running: 60,000 to 70,000 of 100,000 for `real`, and nearly all for small jobs, were left unread.
@@ -139,7 +139,7 @@ The slowest jobs had more work: their limit at p99 was 76 and 68 s. The longest 
 | Agents, five nodes cut off: each node's busiest process | 44 | 7 | 10 | 2 | 40 |
 | Runners' busiest workers | 24 | 3 | 2 | 0 | 69 |
 
-Threads count separately, so a row may pass 100.
+Each row covers 6 s, a little later in those runs. Threads count separately, so a row may pass 100.
 
 ## Why leaders cost more than in 0.7.0
 
@@ -158,10 +158,10 @@ A leader now exchanges messages with all 240 executors in place of 30, so fewer 
 
 ## What stands in the way
 
-**600,000 small jobs a minute with five nodes cut off, and their acknowledgements.** The seven nodes that remain are full. Their leaders ran for 0.56 of the time and waited for a core for 0.41, and no node had room to move a lead to.
+**600,000 small jobs a minute with five nodes cut off, and their acknowledgements.** The seven nodes that remain are full. Their leaders ran for 0.55 to 0.57 of the time and waited for a core for 0.30 to 0.42, and a node seldom had room for another lead.
 Each such node runs two or three leaders and 13 or 14 followers, and the followers take about 3.5 of its 8 cores. Nodes need more cores, or followers must do less. With all nodes up, the p99 is missed too, and we did not trace its 0.6 to 1.6 s.
 
-**A bare majority has no slack.** In the run that refused 18.9%, one of the seven lost 4.1 cores to its host in the seconds of the cut. All partitions then lost their majority, before the rule had moved any lead, and had leaders again 8 to 16 s after the cut.
+**A bare majority has no slack.** In the run that refused 18.9%, one of the seven lost 4.1 cores to its host in the seconds of the cut. All partitions then lost their majority, before the rule's first move after the cut, and had leaders again 8 to 16 s after the cut.
 Clients repeated two million requests in the next 40 s, and 17% of offers were still not acknowledged at the end. One run cannot show whether the rule's four moves slowed that recovery.
 
 **A million jobs a minute** were not run, since 600,000 did not hold.
