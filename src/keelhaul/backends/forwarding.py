@@ -184,8 +184,9 @@ class Forwarder:
     async def _require_same_model(self, pool: _Pool, url: str, model: Model) -> None:
         """Two models' vectors cannot be compared, and some servers answer to any model's name."""
         own = await self._listed_id(url, model)
-        if own == model.asked_for and self._listings.has_answered(url):
-            pool.model_id = own
+        if own == model.asked_for != pool.model_id and self._listings.has_answered(url):
+            if pool.model_id is None or self._listings.names(url, model):
+                pool.model_id = own
         elif own != model.asked_for and pool.model_id is None:
             # llama.cpp lists its file unless it has an alias, which will do if all list the same.
             # A server that is down may be the only one that runs the right model.

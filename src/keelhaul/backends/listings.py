@@ -82,12 +82,16 @@ def _base_of_adapters(listing: bytes) -> str | None:
     return _short(bases[0].id) if len(bases) == 1 < len(cards) else None
 
 
-def other_model(listing: bytes, model: Model, configured: Iterable[Model]) -> OtherModel | None:
-    cards, asked = _cards(listing), model.asked_for
-    stem, _, tag = asked.partition(":")
-    ours = {each.name: each.asked_for for each in configured}
+def _card_of(cards: list[_Card], asked: str) -> _Card | None:
     # Ollama adds its default tag, and SGLang is asked for an adapter as `base:adapter`.
-    if card := next((c for c in cards if c.id in (asked, f"{asked}:latest", tag)), None):
+    ids = asked, f"{asked}:latest", asked.partition(":")[2]
+    return next((card for card in cards if card.id in ids), None)
+
+
+def other_model(listing: bytes, model: Model, configured: Iterable[Model]) -> OtherModel | None:
+    cards, stem = _cards(listing), model.asked_for.partition(":")[0]
+    ours = {each.name: each.asked_for for each in configured}
+    if card := _card_of(cards, model.asked_for):
         return _misapplied_adapter(card, model, ours)
     bases = [card for card in cards if card.parent in (None, card.id)]
     if len(bases) == 1:
@@ -174,6 +178,10 @@ class Listings:
         if (asked := model.model or model.name) not in server.others:
             server.others[asked] = other_model(server.listing, model, self._configured())
         return server.others[asked]
+
+    def names(self, url: str, model: Model) -> bool:
+        """Whether its list has the model's id. An empty list has no `other_model` either."""
+        return _card_of(_cards(self._server(url).listing), model.asked_for) is not None
 
     def base_id(self, url: str) -> str | None:
         """The model on which the server runs its adapters, if its list shows that."""
