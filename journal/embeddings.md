@@ -28,7 +28,7 @@ Of that case's 2 ms, 0.6 are those of any request, 0.6 check that the reply is J
 ## Which model a server runs
 
 The first version took the id that all *reachable* servers listed, if none listed the configured one. An independent tester (a model) had the right servers down at a process's first request, and that process then gave another model's vectors for good.
-Now every server must answer before such an id is taken, and the configured id wins as soon as any server lists it. So a pool with no alias and a dead server gets 503 after a restart, with a message that names `model`.
+Now every server must answer before such an id is taken, and the configured id wins as soon as any server lists it. At first an empty list counted as that, and a reviewer (a model) showed that one such reply ended a process's embeddings. So a pool with no alias and a dead server gets 503 after a restart, with a message that names `model`.
 
 ## On a real llama.cpp
 
