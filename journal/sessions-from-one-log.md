@@ -68,3 +68,11 @@ Those that used only the HTTP API were first run once against the new code. All 
 
 - Four files required the time with every machine off to count.
 - Two could no longer stage their faults. One used a key from outside the session to get a call refused, and the other killed a node between a call's commit and its report.
+
+## A row with an earlier number
+
+One of the 7,950 schedules of `make simulate` found an ended job whose row differed from its log: the call was the session's third in the log, and its second in the row.
+A leader numbers a call when it offers it to an executor, and again when it proposes it. Another call had overtaken this one in between. The executor then packed the row from the record that it had been offered.
+
+No client could see that, since a row's number is only compared with zero, and a call whose number moves from or to zero is refused. But a row must equal its log.
+The leader now packs the row itself for such a call. Refusing the call instead would have made many overlapping calls of one session start again.

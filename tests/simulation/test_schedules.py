@@ -187,3 +187,8 @@ def test_a_schedule_does_not_depend_on_the_real_clock(monkeypatch):
     with monkeypatch.context() as patched:
         patched.setattr(time, "time", itertools.count(time.time(), 1).__next__)
         run_schedule(3, 199, "sessions")
+
+
+def test_a_row_keeps_the_number_that_its_call_was_committed_with():
+    """In this schedule, one call of a session overtakes another that is being offered."""
+    run_schedule(3, 162, "sessions")

@@ -69,6 +69,8 @@ class LiveJob(msgspec.Struct, eq=False):
     short_offer: Offer | None = None
     # Whether it was refused only because its place in its session changed while it was offered.
     is_displaced: bool = False
+    # Another call of its session overtook it, so its executor may hold an earlier number for it.
+    is_renumbered: bool = False
     # Why it was refused. None if judging it raised an error.
     refusal: Refusal | None = None
     # Its size with its outputs: unpacked, packed, and as last counted in its tenant's share.
