@@ -182,6 +182,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Where the time goes in 0.7.0, at full size](where-the-time-goes.md)
 - [Where the time goes, after the first redesigns](where-the-time-goes-in-one-pool.md)
 - [Where the time goes in 0.8.0](where-the-time-goes-in-0.8.0.md)
+- [The speed of 0.8.0, against its targets](speed-of-0.8.0.md)
 - [Where a node's time goes](node-speed.md)
 - [What a step costs when CPU is the limit](cpu-limit.md)
 - [When to look for cyclic garbage](garbage-collection.md)

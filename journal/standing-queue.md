@@ -26,7 +26,7 @@ These are tuning worlds of about six servers and one router, with one seed. Most
 - By world, the chosen design has 0.81, 1.00, 1.01 and 1.06 of the misses. It did not act in the second.
 - Before it waited for a queue that does not drain, one surge of six missed 9% more, since its backlog was priced in the calm.
 
-It has not been run at full scale, with several routers or tenants' weights, or on held-out worlds.
+It has not been run with tenants' weights, or on held-out worlds. [Fresh worlds and full scale](speed-of-0.8.0.md#the-standing-queue-on-fresh-worlds) came later.
 
 ## What stands in the way of fewer misses on short jobs
 

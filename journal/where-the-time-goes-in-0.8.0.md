@@ -1,6 +1,6 @@
 # Where the time goes in 0.8.0
 
-This repeats [the table for 0.7.0](where-the-time-goes.md) on `0aefbc15`, which has [the cheaper step](cheaper-steps.md) and the new bids. Later changes to the router are not in it.
+This repeats [the table for 0.7.0](where-the-time-goes.md) on `0aefbc15`, which has [the cheaper step](cheaper-steps.md) and the new bids. [A later entry](speed-of-0.8.0.md) has the release's own figures.
 
 - **A step takes 0.85 times 0.7.0's CPU, against a target of 0.45.** That is five times the limit that includes the router.
 - **A chain takes 3 to 5% longer than on 0.7.0,** in each of three pairs, and misses did not fall. The target was no worse.
