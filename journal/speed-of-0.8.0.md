@@ -73,7 +73,7 @@ The CPU that the first and third cost was not measured alone. The 50 ms cycle ha
 
 The profiles took the Python stack after each 2 ms of CPU, in one run each on a crowded machine. So trust only their shares.
 
-**A step's CPU.** Three nodes ran `real` at 60 jobs a second, with the cycle held at 25 ms. A step made 2,100 Python calls, and no function had over 3.2% of the CPU.
+**A step's CPU.** Three nodes ran `real` at 60 jobs a second, with the cycle held at 25 ms. A step made 2,100 Python calls, and no function of ours had over 3.2% of the CPU.
 
 | router | streams | live text | consensus and links | log and archive | API and gateway | executor and leader | packing | the loop and timers |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -89,7 +89,7 @@ So it is 0.7.0 that leaves slots unused on real processes. We did not find out w
 
 **Overload.** At 1,000 chats a second, refusing from the socket takes 15% of the core, of which a third is the two searches of each body. About one request is also decoded and refused for each that is admitted. So the flood leaves about 70% of the core, before any loss of batching.
 
-A trace showed one more thing. Each process's door lets through a little more than it lately got admitted, so the process that does best keeps winning. That was the leader's own, with about four fifths of the jobs. It ran 50 to 96 ms late while the others ran 6 to 17, and its lateness sets the limit.
+A trace showed one more thing. Each process's door lets through a little more than it lately got admitted, so the process that does best keeps winning. That was the leader's own, with about three quarters of the jobs. It ran 22 to 96 ms late while the others ran 6 to 17, and its lateness sets the limit.
 
 | two runs each, in turn, on a crowded machine | good chats a second, of 200 | of 1,000 |
 | --- | --- | --- |
@@ -103,20 +103,20 @@ The C library's `memmem` searches 400 KB in 88 µs against 209, which would free
 
 **Streams.** With 4,500 streams the core is 93 to 97% busy, and admission refuses the rest. [Half of that is the kernel's](native-reader.md#lending-the-clients-socket), and a stream's text is still kept three times.
 
-**Five of twelve nodes killed (C82).** `keelhaul chaos --scenario kill-minority --seed 801166` ran once, on `53819b5d`, while other work took up to half of the cores. It passed 32 of 34 checks. In the minute after the kill 58% of jobs missed, nearly all of them refused, and one acknowledgement took 2.8 s.
-The cause is [the known one](one-worker-nodes.md#tolerating-late-executors): seven workers must carry a load that takes 9 to 10 cores on twelve nodes. It needs about a third less CPU a step, and was not run again.
+**Five of twelve nodes killed (C82).** `keelhaul chaos --scenario kill-minority --seed 801166` ran once, on `53819b5d`, while other work at times took up to half of the cores. It passed 32 of 34 checks. In the minute after the kill 58% of jobs missed, nearly all of them refused, and one acknowledgement took 2.8 s.
+The cause is [the known one](one-worker-nodes.md#tolerating-late-executors): seven workers must carry a load that takes 9 to 10 cores on twelve nodes. Only less CPU a step can mend that. The scenario was not run again.
 
 ## The standing queue on fresh worlds
 
-These are the row `long` on the virtual clock, with one seed, for the router of `53819b5d` over that of 0.7.0. Tuning worlds 700 to 715 had never been run. We took the ten with the loosest deadlines, and called a queue standing if 0.7.0 kept every model 99.99% full.
+These are the row `long` on the virtual clock, with one seed, for the router of `53819b5d` over that of 0.7.0. Of the tuning worlds 700 to 715, which no row uses by default, we took the ten with the loosest deadlines, and called a queue standing if 0.7.0 kept every model 99.9% full.
 
 | pool | worlds | mean time | p99 | misses |
 | --- | --- | --- | --- | --- |
 | About 6 servers, where a queue stands | 706, 707, 709, 711 | 0.67, 0.61, 0.57, 0.69 | 0.82, 0.60, 0.60, 0.77 | 0.94, 1.06, 1.10, 0.98 |
 | The same, where none does | five others | 0.98 to 1.05 | 0.96 to 1.14 | 0.99 to 1.07 |
 | About 19 servers and 3 routers | 714 | 0.27 | 0.20 | 1.00 |
-| **Full scale:** 75 servers and 12 routers | 707, 709, 714 | 0.98, 1.01, 1.05 | 0.97, 1.02, 1.13 | 1.00, 0.99, 1.00 |
+| **Full scale:** 75 servers and 12 routers | 706, 707, 709, 714 | 1.00, 0.98, 1.01, 1.05 | 1.01, 0.97, 1.02, 1.13 | 1.01, 1.00, 0.99, 1.00 |
 | The row `surge`, in small pools | all ten | 1.01 ± 0.01 | 1.01 ± 0.01 | 0.99 ± 0.02 |
 
-**At full scale no queue stood under 0.7.0,** in the very worlds that had the longest in small pools. Its jobs took 19 to 40 s there, and not 68 to 99. So the price had nothing to do, and the target could be neither met nor refuted at that size. Each such run takes 10 to 17 minutes, and we tried no other worlds.
+**At full scale no queue stood under 0.7.0,** in the very worlds that had the longest in small pools. Its jobs took 19 to 40 s there, and not 64 to 99. So the price had nothing to do, and the target could be neither met nor refuted at that size. Each such run takes 10 to 17 minutes, and we tried no other worlds.
 In small pools the price leaves 0.63 of the mean time and not half, for 1.02 times the misses. It aims at a queue of half a step for each slot, and no shorter one was tried on these worlds.
