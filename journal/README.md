@@ -124,6 +124,7 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Continuing a text that follows reasoning](continuing-after-reasoning.md)
 - [Showing reasoning, and resuming a stream](resuming-streams.md)
 - [Planned stops that throw nothing away](planned-stops.md)
+- [Streams under faults: the aims, and what stands in the way](streams-under-faults.md)
 - [Lending slots between partitions and executors](lending-slots.md)
 - [A cheaper step in the executor](cheaper-steps.md)
 - [One pool under many logs](one-pool.md)

@@ -22,11 +22,11 @@ Starting a new job when the process wakes was the other option. It would keep ea
 **The aim of cancelling such a job within 10 s is not met, on purpose.** At 10 s a leader cannot tell a lost machine from a 12 s pause, and a cancellation is final.
 A new job could not stand in for it: a stream has already sent the job's id, which a stored response and a tool call's id also name. Suspending costs no tokens, only the job's place in its tenant's share for a minute.
 
-We measured both choices, with four keyless chats at a node that was paused for 12 or 30 s, as a leader and as a follower. When a lapse cancelled the job, all 16 chats ended in `cancelled`. With suspension none did.
+We measured both choices, with four keyless chats at a node that was paused for 12 or 30 s, as a leader and as a follower. When a lapse cancelled the job, all 16 chats ended in `cancelled`. With suspension none did, though 4 broke for the reason below.
 So the 10 s would cost every such chat its answer, to free a place in a share a minute sooner. A process that is killed on a machine that stays up does close its links, and its chats are cancelled after about 7 s.
 
-That run showed that **a short pause cost more than a long one.** After a pause of 5 s, 8 chats of 8 ended in `stream_superseded`, and so did 4 of the 16 above. The job's next executor waited 1 s for the chat's text, which only the paused process had, and then started the step again.
-A keyless chat has one reader and no second copy, so that new start either breaks the chat or is for nobody. Such a step now waits for its reader until the leader suspends or cancels the job. After pauses of 3, 5 and 8 s, all 24 chats were then whole.
+That run showed that **a short pause cost more than a long one.** After a pause of 5 s, 8 chats of 8 ended in `stream_superseded`. The job's next executor waited 1 s for the chat's text, which only the paused process had, and then started the step again.
+A keyless chat has one reader and no second copy, so that new start either breaks the chat or is for nobody. Such a step now waits for its reader until the leader suspends or cancels the job. After pauses of 3, 5, 8, 12 and 30 s, all 40 chats were then whole.
 
 Tokens did leak in another way. A live chat with no key runs in the process that took it, and a cut-off process keeps its steps for 20 s in case it is the leader that is missing.
 With four chats at a follower, a leader or a runner that was then cut off from the other machines, the server wrote its last token 24.0, 21.4 and 23.8 s later.

@@ -27,7 +27,7 @@ The leader prefers an executor that is under half as old as the one that stops. 
 
 The stop ends 12 s after the last sign of work that is worth it, and all of a machine's workers share that time. A client's node cannot see hidden reasoning, so it asks the job's executor whether its server still sends.
 
-A chat that is not streamed, or that waits for a slot, does not prolong a default stop, which is promised to end in 30 s for all else. So [B109](bugs/B109-stop-breaks-a-workflows-chat.md) stays open for clients that cannot resume. [W215](bugs/W215-a-planned-stop-committed-poor-drafts.md) is about finished outputs that wait for a judge, and is untouched.
+A chat that is not streamed, or that waits for a slot, does not prolong a default stop, which is promised to end in 30 s for all else. So [B109](bugs/B109-stop-breaks-a-workflows-chat.md) stays open for clients that cannot resume. [W215](bugs/W215-a-planned-stop-committed-poor-drafts.md) is about finished outputs that wait for a judge, which can now move too.
 
 ## Results
 
@@ -40,6 +40,6 @@ A chat that is not streamed, or that waits for a slot, does not prolong a defaul
 
 The first stop lasts as long as its longest client's stream, and by then little is left for the other two. So these runs test the wait much harder than the choice of executor.
 
-`stream_survival.py redeploy` broke none of 1,068 chats at 6 a second. At 12 a second, three runs were ended by our own time limits before they gave a count. In the one that we looked at, the three large servers were crowded, and stops took 28 and 52 s. Chats that wait for a slot may well break there.
+`stream_survival.py redeploy` broke none of 1,068 chats at 6 a second. At 12 a second, three runs were ended by our own time limits before they gave a count. In the one that we looked at, the three large servers were crowded, and stops took 28 and 52 s. [Later runs](../benchmarks/live-streams.md#everything-is-redeployed) at that rate and above did finish.
 
 An independent tester (a model) found that in a small, mixed pool, a live step fails if the one other server of its executor cannot continue, though others' servers could. The step would have to move, and remember the servers that refused it. That is not built.

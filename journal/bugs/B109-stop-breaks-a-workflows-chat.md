@@ -20,4 +20,8 @@ A chat at one worker may need a partition at another, so the workers share the t
 **The cost.** The bound on the exit now counts from the last such commit, if that is later than the signal. The chat's `timeout_s` bounds that, so the shipped unit and chart wait 900 s longer before they kill.
 A step that needs more than `drain_s` with its wait for a slot still ends its chat with 504.
 
-**The tests** are `tests/executor/test_stop_breaks_a_workflows_chat.py` and `tests/executor/test_restart_breaks_a_workflows_chat.py`.
+**Since streams can be resumed,** a client with the SDK adapter or an idempotency key goes on at another node. `test_with_the_adapter_chats_outlast_the_stop` shows that for plain and workflows' chats, streamed or not, running or queued. A default stop also [waits for a stream that flows](../planned-stops.md).
+
+**What keeps it open.** A step can move with its stem, but a connection cannot. For any other client the node would have to stay, and it promises to exit within 30 s unless a stream flows, or within 4 s of a set `drain_s`. `test_chats_that_wait_for_a_slot_are_answered` is the expected failure.
+
+**The other tests** are `tests/executor/test_stop_breaks_a_workflows_chat.py` and `tests/executor/test_restart_breaks_a_workflows_chat.py`.

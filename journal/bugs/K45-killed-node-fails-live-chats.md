@@ -7,6 +7,6 @@ The run of twelve nodes was not repeated, so we have not shown that all its fail
 
 **Cause.** Live text is sent before it is committed. The step runs again from its start, and the model writes other text. `docs/api.md` says so.
 
-**Why it is open.** A step now [goes on from its text](../continuing.md), also [after reasoning](../continuing-after-reasoning.md). That leaves steps with a format, and servers that cannot continue, such as the test's.
+**Why it is open.** A step now [goes on from its text](../continuing.md), also [after reasoning](../continuing-after-reasoning.md). On servers that can continue, [none of 132 chats broke](../../benchmarks/live-streams.md) when a node was killed. That leaves steps with a format, servers that cannot continue, such as the test's, and several deaths at once.
 
 **Test.** `test_live_chats_outlast_the_death_of_a_node_that_their_callers_do_not_use` is an expected failure.
