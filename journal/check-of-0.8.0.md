@@ -263,3 +263,75 @@ The fix changed the probe in `test_quotas.py`, since a job that can reach no mod
 - An outage that spans a batch's expiry, and a tag that is erased while its upload is still arriving.
 - `recover` from histories that diverged after each had added to the same conversation.
 - Real model servers and TLS.
+
+## A sixth check, of replaced servers and the last changes
+
+A sixth tester (a model) read the code behind the new promises, and drove real nodes with the official OpenAI and Anthropic SDKs. Its mock servers recorded each request byte for byte, where the toy language shows only words. Those scripts were not kept.
+The nodes were unchanged processes on two to four cores of a busy machine. Each row is one run, unless it says otherwise. [The soak](soak.md#under-agents-traffic) has an entry of its own.
+
+### What it found
+
+| find | cause | outcome |
+| --- | --- | --- |
+| A server was replaced by one that drops tools and ignores salts, after five harmless restarts. It then answered 10 of 10 chats without seeing their tools, and showed one tenant another's cached tokens in 10 of 10 guesses. With no earlier restart, neither happened. | The pause between probes doubled whenever one brought no news, and no restart counted during that pause. | Fixed, and checked again. If a server is replaced too quickly to fail a health check, the old verdict can hold for 15 s, as the manual now says. |
+| One node gave another model's vectors in 20 of 20 requests, while the other nodes gave the right ones. | Its first request came while only a wrong server was up, and it kept that server's id for good. | Fixed, and checked again. |
+| One idempotency key had two jobs, if a chat that continued a workflow was repeated with other tags. | The tags were compared before the key was looked up. | Fixed, and checked again. |
+| A trial's report counted an open job's answer up to four times. | The answer was graded again after each append. | Fixed, and checked again. |
+| After reasoning, 6 of 6 streams of single words or Chinese lines failed with their server. | The check of a server needs the next token to be more than white space. | Open. The manual now lists it. |
+| An embedding request took 30 s when its server hung, although the guarantees gave every request 10 s. | Each server gets that long. | The manual now states the longer limit. |
+
+Both wrong answers came from something that a process had learned about a server, and kept after the server had changed. The earlier checks had restarted servers, but never as anything else.
+
+### What held
+
+| what was tried | size |
+| --- | --- |
+| Seven workflows and `auto`, with parallel calls, in all three protocols. Responses went whole, chained, by reference and in the background, each with and without streams and keys. | 192 conversations, twice. |
+| Four rival results for one call, another tenant's result and another history. Waiting chats through two repartitions and a `recover`. | 24 forks and 36 waiting chats. |
+| Chats that waited for their tools for over seven times `retention_s`, with shared text, through a crash of every node. | 12 chats. Two got the documented 404 for an expired item. |
+| Shared text, byte for byte, with images, edits, deletions, crashes and a `recover`. The second run also had a `repartition`. | 3,105 answers. |
+| Cached counts in 42 kinds of reply, with issued keys, an adapter and batches. None showed if the server ignored salts, and 32 did if it heeded them. | Two tenants. |
+| Streams that broke at every token of six awkward texts. All those with no reasoning went on. | 133 streams in each of two runs. |
+| Live streams in a workflow's second turn, with escaped and halved characters, while nodes and servers failed together. | 117 streams. Nine with no adapter broke with their own node. |
+| Real llama.cpp behind a proxy that cut its streams. Each answer and its usage equalled the unbroken one's. A workflow's tool call and embeddings worked too. | 23 joins, in Chinese, Russian, emoji, code and English. |
+| The upgrade after a crash of 0.7.0, with 13 shapes of job and 24 keyed chats, some of them unfinished. | One run. |
+| Usage against the clients' own sums, through planned stops. It was exact. | 3,857 embeddings, and 465 steps under a judge. |
+| A trial with a judge, through faults, a `repartition` and a `recover`. | 1,315 jobs. |
+| 9,000 background jobs that timed out together, a second before every node crashed. | One run. |
+| `recover` from two histories that had diverged. It refused them. | One run. |
+| Three partitions, with one node's core shared with busy loops. Every acknowledged job was in the feed once with the right output, no refused job was, and no stream broke. | Five runs, 77,596 jobs. |
+
+[The new hand-over](leads-follow-room.md) acted in one of those five runs, 3.7 s after its leader had logged its limit. No job was refused in the last 15 s of that run. The older rule for starved leaders acted in another.
+In two runs the leader refused 5 to 20% of the jobs for about 30 s, and kept its lead. Its peers had only two cores, which other work shared, but we did not record their estimates.
+
+### The checker
+
+The changes of `7f1751ec` had had no review. They are as strict as before, except that any line from the logger of a failing disk was excused, even one with a user's text. Such a line now counts. The review also found promises that nothing checked:
+
+| gap | now |
+| --- | --- |
+| The check of salts passed if no salt was sent at all. | Every request of a tenant must have one. |
+| Reservations were read only after the load, although the brief gives a dead server 5 s. | Two new faults read them 5 s after a server dies or hangs. |
+| No session had a deadline. | Half of them do, and each call must get what its session had left. |
+| Usage was checked only by its answers and money. | Its tokens may not pass the servers' own counts. |
+| Faults came one at a time. | They can be paired. Two runs with 14 pairs were clean, over 2,019 jobs and 61 joins. |
+
+There are now 24 checks, and all 32 planted breaches are found. The planted breach of the quota went unseen at first, because it added no tokens, and it now does.
+This checker still has no overload, embeddings, batches or judges. The stories cover the first and the last.
+
+### The tests that changed
+
+| change | is it as strict as before? |
+| --- | --- |
+| `keelhaul chaos` sets `drain_s = 26` | Yes for its limit of 30 s. It no longer runs the default, which the stories and this checker still do. |
+| `test_last_grades.py` | Yes. An ungraded output must now be ready to move, and the counts of grades are the same. |
+| `jobs_advance` excuses a background step that waits for the model whose text it kept | **No,** and it was changed after a failure. The promise does allow that wait. But the check joins two models' full seconds, so it can excuse a wait in which neither was mostly full. Judging each model alone would close that gap. |
+| `test_no_holder_depends_on_a_single_server` wants two servers or more, and not three | It follows a change of design, and a new test holds the exact shares. |
+| The probe in `test_quotas.py` | Yes. |
+
+### What was not tried
+
+- TLS, reranking, and real vLLM or SGLang.
+- A server that is replaced within one health check, or behind a proxy that keeps its connections.
+- A call through the SDK adapter that is not streamed and is given up. By the code, its job runs on for nobody.
+- Usage across midnight, and the lead's return to a node that has room again.

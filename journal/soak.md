@@ -44,6 +44,35 @@ Its first run found [a cycle in each call of a session](bugs/C102-four-slow-leak
 From minute 4 on, no node gained any garbage, and `malloc` had 37 to 42 MiB in use with no trend. From minute 25 the nodes grew by 0.02 to 0.08 MiB a minute, mostly when more jobs than before were in flight.
 So what remains looks like the allocator's high-water mark and caches that fill. No run of hours with the real caches was made.
 
+## Under agents' traffic
+
+Release 0.8.0 was to show memory levelling off in 30 minutes of `agents`. **It did not,** and [the figures](../benchmarks/performance.md#memory-over-time) are of `53819b5d`. The nodes ran unchanged, except that a signal made each fork a child that counted its objects as above.
+
+A second run, of `3a6a7e60`, had the same traffic. Six limits were cut to 200 or 400 entries, so that the growing tables were full by minute 6. A full CI shared its cores from minute 29.
+
+| over three nodes | the real limits | small limits |
+| --- | --- | --- |
+| MiB at minute 10 | 160 to 169 | 158 to 167 |
+| MiB at minute 20 | 173 to 184 | 165 to 177 |
+| MiB at minute 40 | 184 to 193 | 172 to 182 |
+| Thousands of Python's blocks, at minute 20 | 634 to 638 | 535 to 552 |
+| The same at minute 40 | 699 to 715 | 543 to 548 |
+| MiB that `malloc` held, used or free, at minute 20 | 87 to 96 | 84 to 96 |
+| The same at minute 40 | 93 to 102 | 89 to 100 |
+
+With small limits the count of blocks stayed level, and in neither run did a node gain any garbage. So we found no leak of objects. These tables explain the blocks of the first run:
+
+| table | entries at minute 40 | new in a minute | limit |
+| --- | --- | --- | --- |
+| The ends of conversations, `Claims._by_end` | 5,200 | 135 | 40,000 |
+| Conversations' latest parts, `LatestParts` | 5,800 | 150 | 32,768, or an hour's |
+| Sessions' depths by tenant, in `CallsLeft` and in `Conversations` | 700 each | 7 | 20,000 each, though this traffic has too few tenants to reach that |
+
+Memory rose with small limits too, by 0.03 to 0.65 MiB a minute at the end. `malloc` had 56 to 75 MiB in use with no trend, so we take that rise for its high-water mark. The collector returns such memory only after 256 MiB of growth.
+
+**What stands in the way** is that the ends of conversations leave only when their table is full, and that nothing trims the heap sooner. Dropping an end an hour after its turn would make the tables level off within that hour, and the first option below is for the heap. Neither was tried.
+C102 therefore stays open, as growth with known limits that no run has reached.
+
 ## Options
 
 | option | verdict |
