@@ -102,3 +102,22 @@ A job of one step makes 4,000 Python calls at 40 jobs a second, of which `gatewa
 | A list of 100 jobs | 6.7 | 7.5 | 6.0 | 5.6 |
 
 The widest gap between protocols is for many short messages, and its profile is flat: no line has over 0.3 ms. At 2 MB, over a quarter is the removal of escapes above, since this benchmark's text is dense with brackets.
+
+## A second round
+
+The sampler ran again on turns of 900 KB. The machine was busy, and a turn took 34 ms of CPU, of which about 12 went with its size. Three changes were kept:
+
+| pass | ms a turn before | now |
+| --- | --- | --- |
+| Adding up the messages' sizes, four times, and gathering their calls' ids | 1.4 | Once in the process that takes the request. `MeasuredMessages` carries them to each copy of a request, and at the executor to the next turn. |
+| Hashing the prompt's blocks for the router | 1.3 | Only the new messages are hashed. |
+| Counting brackets | 0.8 | Three comparisons of each byte, in place of five. |
+
+They were timed only together, in turn with the code before, on 240 turns of 923 KB a run. CPU went from 38.7, 34.7 and 35.6 ms to 31.6, 33.7 and 34.0. The first token went from 57, 43 and 52 ms to 42, 46 and 45. [The benchmark](../benchmarks/sessions.md#a-long-conversation) has the whole table.
+
+**The aims of 20 ms of CPU and 35 ms of delay are still missed.** Two things stand in the way.
+
+- **A turn's fixed cost is already past the aim for CPU.** In the benchmark's runs, a turn of 92 KB takes 23 to 31 ms, and the other 820 KB add 6 to 13. So the aim would be missed if text were free. That cost has no peak: the API, the router, reading the stream and replication take 2 to 5 ms each. 61% of all CPU is in the interpreter, and 12% in the kernel. Only fewer layers or fewer wake-ups for a call would cut it.
+- **The text is parsed and encoded once, before the server sees any of it.** Reading it takes 0.9 ms, parsing and checking it 4.2, its digests 1.2, and encoding and writing it 1.7. That is 8 ms on a busy machine, against the limit of 3.4 on a warm core. A turn of 92 KB has its first token after 20 to 27 ms. Thirty large turns a second then also wait for each other, on cores that the clients and servers share: the slowest 1% take 145 to 201 ms.
+
+What is left to take is the cache of parsed bodies and the kept JSON above, about 5 ms together. By these figures that would meet neither aim. No run was made on an idle machine.

@@ -50,6 +50,9 @@ The same work as whole jobs and as sessions, on three real nodes with three part
 | Whole jobs | 13.3, 12.2, 14.1% | 125, 132, 137 |
 | Sessions | 13.8, 12.8, 14.2% | 175, 190, 198 |
 
+That was too few jobs to tell one point apart, so [a later run](../benchmarks/sessions.md#on-real-processes) sent 16,406 jobs each way through one partition. Whole jobs missed 13.7%, and sessions 13.2%. The error of that difference is about 0.4 points.
+The first run of sessions with seed 1 shared its cores with a test suite. It refused 372 sessions and missed 22.5%, and was run again alone. Sessions take 1.43 times the CPU, so they are refused sooner when that runs out.
+
 With 320,000 sessions in one table:
 
 | | |
@@ -59,6 +62,9 @@ With 320,000 sessions in one table:
 | A replica's CPU for a call and its end | 5 µs |
 | Taking a checkpoint's image, on the event loop; encoding it, on a thread | 18 ms; 60 ms |
 | Loading it | 0.7 s |
+
+One real node began 282,022 sessions in 270 s and refused none. A sample of 5,500 had kept their deadlines, and so had another after the node was killed and started again. The run stopped there because the first sessions would soon have been idle for five minutes.
+The leader's own check, run alone at full size, refuses a tenant after 320,001 sessions and still takes another tenant's.
 
 ## Tests
 
