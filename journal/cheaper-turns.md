@@ -118,6 +118,6 @@ They were timed only together, in turn with the code before, on 240 turns of 923
 **The aims of 20 ms of CPU and 35 ms of delay are still missed.** Two things stand in the way.
 
 - **A turn's fixed cost is already past the aim for CPU.** In the benchmark's runs, a turn of 92 KB takes 23 to 31 ms, and the other 820 KB add 6 to 13. So the aim would be missed if text were free. That cost has no peak: the API, the router, reading the stream and replication take 2 to 5 ms each. 61% of all CPU is in the interpreter, and 12% in the kernel. Only fewer layers or fewer wake-ups for a call would cut it.
-- **The text is parsed and encoded once, before the server sees any of it.** Reading it takes 0.9 ms, parsing and checking it 4.2, its digests 1.2, and encoding and writing it 1.7. That is 8 ms on a busy machine, against the limit of 3.4 on a warm core. A turn of 92 KB has its first token after 20 to 27 ms. Thirty large turns a second then also wait for each other, on cores that the clients and servers share: the slowest 1% take 145 to 201 ms.
+- **The text is parsed and encoded once, before the server sees any of it.** Reading it takes 0.9 ms, parsing and checking it 4.2, its digests 1.2, and encoding and writing it 1.7. That is 8 ms on a busy machine, against the limit of 3.4 on a warm core. A turn of 92 KB has its first token after 20 to 27 ms. Thirty large turns a second then also wait for each other, on cores that the clients and servers share: the slowest 1% take 138 to 201 ms.
 
 What is left to take is the cache of parsed bodies and the kept JSON above, about 5 ms together. By these figures that would meet neither aim. No run was made on an idle machine.
