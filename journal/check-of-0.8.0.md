@@ -291,7 +291,7 @@ Both wrong answers came from something that a process had learned about a server
 | Chats that waited for their tools for over seven times `retention_s`, with shared text, through a crash of every node. | 12 chats. Two got the documented 404 for an expired item. |
 | Shared text, byte for byte, with images, edits, deletions, crashes and a `recover`. The second run also had a `repartition`. | 3,105 answers. |
 | Cached counts in 42 kinds of reply, with issued keys, an adapter and batches. None showed if the server ignored salts, and 32 did if it heeded them. | Two tenants. |
-| Streams that broke at every token of six awkward texts. All those with no reasoning went on. | 133 streams in each of two runs. |
+| Streams that broke at every token of six awkward texts. All those with no reasoning went on. | 133 streams. |
 | Live streams in a workflow's second turn, with escaped and halved characters, while nodes and servers failed together. | 117 streams. Nine with no adapter broke with their own node. |
 | Real llama.cpp behind a proxy that cut its streams. Each answer and its usage equalled the unbroken one's. A workflow's tool call and embeddings worked too. | 23 joins, in Chinese, Russian, emoji, code and English. |
 | The upgrade after a crash of 0.7.0, with 13 shapes of job and 24 keyed chats, some of them unfinished. | One run. |
@@ -302,7 +302,7 @@ Both wrong answers came from something that a process had learned about a server
 | Three partitions, with one node's core shared with busy loops. Every acknowledged job was in the feed once with the right output, no refused job was, and no stream broke. | Five runs, 77,596 jobs. |
 
 [The new hand-over](leads-follow-room.md) acted in one of those five runs, 3.7 s after its leader had logged its limit. No job was refused in the last 15 s of that run. The older rule for starved leaders acted in another.
-In two runs the leader refused 5 to 20% of the jobs for about 30 s, and kept its lead. Its peers had only two cores, which other work shared, but we did not record their estimates.
+In two runs the leader refused 7 to 18% of the jobs for 30 to 40 s, and kept its lead. Its peers had only two cores, which other work shared, but we did not record their estimates.
 
 ### The checker
 
@@ -314,7 +314,7 @@ The changes of `7f1751ec` had had no review. They are as strict as before, excep
 | Reservations were read only after the load, although the brief gives a dead server 5 s. | Two new faults read them 5 s after a server dies or hangs. |
 | No session had a deadline. | Half of them do, and each call must get what its session had left. |
 | Usage was checked only by its answers and money. | Its tokens may not pass the servers' own counts. |
-| Faults came one at a time. | They can be paired. Two runs with 14 pairs were clean, over 2,019 jobs and 61 joins. |
+| Faults came one at a time. | They can be paired. Two runs with 12 pairs were clean, over 2,019 jobs and 61 joins. |
 
 There are now 24 checks, and all 32 planted breaches are found. The planted breach of the quota went unseen at first, because it added no tokens, and it now does.
 This checker still has no overload, embeddings, batches or judges. The stories cover the first and the last.
@@ -335,3 +335,13 @@ This checker still has no overload, embeddings, batches or judges. The stories c
 - A server that is replaced within one health check, or behind a proxy that keeps its connections.
 - A call through the SDK adapter that is not streamed and is given up. By the code, its job runs on for nobody.
 - Usage across midnight, and the lead's return to a node that has room again.
+
+### On the final source
+
+Each of these ran once on `4e28ef5a`, while a full-size benchmark shared the machine.
+
+| run | size | result |
+| --- | --- | --- |
+| The default run's 17 faults | 2,039 jobs, 770 streams, 948 resumptions and 52 joins | All 24 checks passed, and all 32 breaches that were planted in its record were found. |
+| The upgrade from 0.7.0 under load, with a bucket, a `repartition` and a `recover` | 810 jobs | All 24 checks passed. |
+| The scripts of the four finds that were fixed | | None showed its fault. |
