@@ -115,6 +115,19 @@ def test_a_background_step_may_wait_for_the_full_model_whose_text_it_kept(
     assert (not checks.violations(record, "jobs_advance")) == is_excused
 
 
+def test_two_models_that_are_each_full_for_a_short_time_excuse_no_wait():
+    record = pool(0, drained=True)
+    mark = add_job(record, 10, 33)
+    record.submissions[mark].job["priority"] = "background"
+    stopped = request(mark, 10, 20, "b")
+    stopped.text, stopped.outcome = "x" * 2000, "closed"
+    record.requests += [stopped, request(mark, 33, 33.1, "of small", "small")]
+    for at in range(20, 33):
+        server, model = ("a", "large") if at % 2 else ("of small", "small")
+        record.requests += [request("other", at, at + 0.5, server, model) for _ in range(200)]
+    assert checks.violations(record, "jobs_advance")
+
+
 def test_a_model_is_not_full_while_one_of_its_servers_is_never_sent_anything():
     record = pool(32, drained=False)
     del record.requests[0]

@@ -72,12 +72,12 @@ def jobs_advance(h: History) -> Iterator[str]:
         since, requests = job.known_at, in_turn if job.mark in patient else h.requests[job.mark]
         waits = [(r.start, r.end, h.full_seconds[r.model]) for r in requests]
         for start, end, full in [*waits, (job.ended_after, job.ended_after, set())]:
-            if job.mark in patient:
-                full = full | _full_seconds_of_kept_text(h, job.mark, since)
+            kept = _full_seconds_of_kept_text(h, job.mark, since) if job.mark in patient else set()
             for at in range(int(since) + 1, int(min(start, job.ended_after)) - IDLE_S):
                 span = at, at + IDLE_S
                 # A step may queue for the model that it then gets, while that is mostly full.
-                if start - since < PATIENCE_S and len(full.intersection(range(*span))) > IDLE_S / 2:
+                full_s = max(len(each.intersection(range(*span))) for each in (full, kept))
+                if start - since < PATIENCE_S and full_s > IDLE_S / 2:
                     continue
                 settled = any(h.timeline.settled(n, *span) for n in h.timeline.memberships(at)[-1])
                 settled = settled and not any(at - IDLE_S < t < span[1] for t in h.timeline.turns)
