@@ -325,7 +325,7 @@ This checker still has no overload, embeddings, batches or judges. The stories c
 | --- | --- |
 | `keelhaul chaos` sets `drain_s = 26` | Yes for its limit of 30 s. It no longer runs the default, which the stories and this checker still do. |
 | `test_last_grades.py` | Yes. An ungraded output must now be ready to move, and the counts of grades are the same. |
-| `jobs_advance` excuses a background step that waits for the model whose text it kept | **No,** and it was changed after a failure. The promise does allow that wait. But the check joins two models' full seconds, so it can excuse a wait in which neither was mostly full. Judging each model alone would close that gap. |
+| `jobs_advance` excuses a background step that waits for the model whose text it kept | **No,** and it was changed after a failure. The promise does allow that wait. But the check joins two models' full seconds, so it can excuse a wait in which neither was mostly full. It now judges each model alone. A second review found that it also excused steps that cannot be continued, and it no longer does. |
 | `test_no_holder_depends_on_a_single_server` wants two servers or more, and not three | It follows a change of design, and a new test holds the exact shares. |
 | The probe in `test_quotas.py` | Yes. |
 

@@ -115,6 +115,17 @@ def test_a_background_step_may_wait_for_the_full_model_whose_text_it_kept(
     assert (not checks.violations(record, "jobs_advance")) == is_excused
 
 
+def test_a_background_step_with_a_format_keeps_no_text_to_wait_with():
+    record = pool(32, drained=True)
+    mark = add_job(record, 10, 33)
+    record.submissions[mark].job["priority"] = "background"
+    stopped = request(mark, 10, 20, "b")
+    stopped.text, stopped.outcome = "x" * 2000, "closed"
+    stopped.options = '{"response_format": {"type": "json_object"}}'
+    record.requests += [stopped, request(mark, 33, 33.1, "of small", "small")]
+    assert checks.violations(record, "jobs_advance")
+
+
 def test_two_models_that_are_each_full_for_a_short_time_excuse_no_wait():
     record = pool(0, drained=True)
     mark = add_job(record, 10, 33)

@@ -1,5 +1,6 @@
 """What each model server is sent, and what the pool shows of it."""
 
+import json
 from collections import defaultdict
 from collections.abc import Iterator
 from urllib.parse import urlsplit
@@ -55,6 +56,9 @@ def _full_seconds_of_kept_text(h: History, mark: str, at: float) -> set[int]:
     """A step that kept its text waits for the model that wrote it, even if it then starts again."""
     last = max((r for r in h.requests[mark] if r.end <= at), key=lambda r: r.end, default=None)
     if last is None or last.outcome != "closed" or len(last.text) < KEPT_CHARS:
+        return set()
+    # These are the only steps of a story that cannot be continued.
+    if last.model == PAID or "response_format" in json.loads(last.options):
         return set()
     return h.full_seconds[last.model]
 
