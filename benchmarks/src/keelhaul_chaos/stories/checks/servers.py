@@ -58,7 +58,7 @@ def _full_seconds_of_kept_text(h: History, mark: str, at: float) -> set[int]:
     if last is None or last.outcome != "closed" or len(last.text) < KEPT_CHARS:
         return set()
     # These are the only steps of a story that cannot be continued.
-    if last.model == PAID or "response_format" in json.loads(last.options):
+    if (h.plan.paid and last.model == PAID) or "response_format" in json.loads(last.options):
         return set()
     return h.full_seconds[last.model]
 
