@@ -54,6 +54,24 @@ A step took 5.6 ms of CPU, against a limit of 1.0 with the router. A chain took 
 The slowest 1% of chains were last for having more work. They made 11 requests of 9.5 s, against 7.9 of 3.6 s. Their servers were no slower than others, and they waited for the scheduler for 0.2 s.
 The leader used 75 to 81% of a core, against 0.7.0's 71%.
 
+## The final source
+
+`4211279c` ran in turn with 0.7.0, with `--measure 30 --drain 100`. The host withheld 10 to 21 cores from the first three runs, which refused 39 to 98% of their jobs. These are the other three.
+
+| | 0.7.0 | 0.8.0 | 0.8.0, disturbed |
+| --- | --- | --- | --- |
+| Cores that the host withheld | 0.18 | 0.02 | 0.70 |
+| CPU a step, ms | 6.46 | 5.72 | 6.02 |
+| Acknowledgement p50; p99, ms | 46; 139 | 47; 139 | 62; 442 |
+| A chat's first token, added; its longest pause, p50, ms | 8; 112 | 11; 107 | 13; 113 |
+| Missed, percent | 11.9 | 11.5 | 11.9 |
+| A finished chain's mean time, s | 29.1 | 29.5 | 28.7 |
+
+Over both benchmarks, then, **a step takes 0.89 to 0.99 times 0.7.0's CPU,** where it took 0.85 with the longer cycle, and a chain takes 1 to 4% longer. That rests on only two undisturbed runs of 0.7.0 and three of 0.8.0.
+
+`real --rate 500` also ran once for its full ten minutes, on a machine that other work shared, and **missed the targets for latency there.** It verified 317,621 jobs, refused 0.7%, and missed 12.9%. One job failed, for a cause that we did not look up, and no leader changed.
+A step took 6.1 ms of CPU. An acknowledgement took 116 ms at the median and 390 at p99, and a chat's longest pause was 130 ms. We cannot tell how much of that was the other work, and how much the run's length.
+
 ## What each change gains alone
 
 These are runs of `real --rate 500 --warmup 35 --measure 12 --drain 1`.
