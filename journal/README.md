@@ -235,3 +235,4 @@ A patch beside an entry holds an option that was not chosen. The [bugs](bugs/REA
 - [Leads from the testers of overload, budgets, blame and sessions](leads-after-the-overload-fixes.md)
 - [Checking the new promises of 0.8.0 from outside](check-of-0.8.0.md)
 - [A review of the tests that 0.8.0 deleted or loosened](changed-tests-of-0.8.0.md)
+- [The release of 0.8.0: what was checked, and what is left](what-0.8.0-left.md)

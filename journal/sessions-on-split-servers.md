@@ -86,7 +86,7 @@ The held-out worlds were run once, after the last change. They have one router, 
 | With 66 long calls finished | 63 | missed | Each of three routers keeps one of its two or three servers clear of long prompts. Without that, [an earlier run](turns-stand-aside.md#the-other-targets-measured-again) finished 67, and began only 88% of short ones in time at the lowest load. |
 | 110 requests for 100 jobs, where prefills pause streams | 101 | met | |
 | A call's CPU with 500 adapters: 1.3 times one model's | 1.09, 1.15 | met | |
-| The same with 500 models | 1.42, 1.50 | missed | Earlier runs had 1.05 to 1.29. These two shared the machine with other work, and were not profiled. |
+| The same with 500 models | 1.42, 1.50 | missed | Earlier runs had 1.05 to 1.29. These two shared the machine with other work. Three more pairs on a quieter machine gave 1.49, 1.35 and 1.38. None was profiled. |
 | With 50 adapters, 5% of calls load one | 1% | met | |
 | The older rows rise by at most 2% | 0.94 to 1.016 of 0.7.0's, in ten rows of the size `tiny` | met | |
 
