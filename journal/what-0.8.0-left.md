@@ -24,7 +24,7 @@ We set out to leave the project simpler than 0.7.0, and to check every promise b
 | Known issues | 61 | 47 | 30 |
 
 **The source.** The mechanisms that were deleted were smaller than the features that were added. The largest growth is in `api` (3,500 lines), `routing` (3,300), `jobs` (1,600), `backends` (1,500) and `sim` (1,000).
-A search for unused functions found only callbacks, public names and one helper of the tests, and a search for repeated blocks of six lines found none in the source. So tidying cannot close the gap.
+A search for unused functions found only callbacks, public names and one helper of the tests. A search of the whole tree found 333 pairs of places with six or more similar lines, and 275 of those share only their shape. We did not go through them, since they are far too few to close a gap of 15,000 lines.
 Moving the simulator and the forecasts to a second package would take out about 7,800 lines, but users would then install two packages, and nothing would be simpler. Anything more means dropping features.
 
 **The manual.** A search for similar sentences found little that is said twice. What remains is mostly limits, formats and promises, for more features than 0.7.0 had. We chose to keep those.
