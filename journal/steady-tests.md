@@ -63,6 +63,9 @@ Another rolling restart paged because a ready node "reaches no majority". A stat
 
 **A race at the end of a drain.** A stopping node ended its chats 10 ms after it gave up their steps. In 2 of 64 runs the step's new text came first, and the chat ended in `stream_superseded` in place of `outcome_unknown`. The chats now end first.
 
+**A command that was less patient than its node.** In one full run, `adopt-bucket` gave up after its 25 s while the node was still adopting, which takes 10 s as a rule. The node logged no error.
+Our guess is that one request to the bucket got no reply, which a node waits 30 s for. We did not reproduce it. The command now waits 60 s, so that it outlasts one such request.
+
 ## Where the time goes
 
 | phase | seconds, on a shared machine | cores in use by the tests |

@@ -7,7 +7,8 @@ from keelhaul.client import AsyncClient
 
 
 @click.command("adopt-bucket")
-@remote(patience_s=25.0)
+# A node gives up a lost request to the bucket after 30 s, and also waits 10 s for a rival.
+@remote(patience_s=60.0)
 async def command(client: AsyncClient, as_json: bool) -> None:
     """Let a recovered cluster erase and expire what the old one put in the bucket.
 
